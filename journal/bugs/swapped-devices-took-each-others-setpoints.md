@@ -20,3 +20,10 @@ A tester of the operator's tools found these on real daemons. Each showed `appli
 
 **A reload forgot the serials,** so two swapped devices that had been left out got each other's setpoints: 0.025 pu over the limit. They were kept only by the driver's tasks. Now the process keeps them,
 for each device, address and unit (`a_reload_does_not_forget_which_device_belongs_at_an_address`).
+
+**A new inverter was proved at its predecessor's cap,** which it had never been given: 0.026 pu over. Another serial was a failure like any other. Now it makes the cap unknown, also a saved one
+(`the_cap_is_unknown_once_another_device_answers`). One that has never answered looks just like its predecessor out of reach, so the manual says to wait for it.
+
+**An old disk brought back a cap** from before a change of `fallback_kw` and its undoing, with the same excess. The saved iterate was tied only to the site. Now the saved cap of a device that has had another
+is dropped if the iterate's session was issued before the site's last change (`a_saved_cap_is_not_believed_after_a_later_revision`). That rests on the clock of the machine that runs `change`.
+Dropping the whole iterate failed: the bus no longer resumed from it, in 35 of 1,000 seeds.

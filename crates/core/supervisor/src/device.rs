@@ -491,6 +491,9 @@ impl DeviceVisits {
                 self.lapse.note_released(asked, turn.terms);
             }
         }
+        if matches!(failure.cause, Cause::Stranger(_)) {
+            self.reporter.withdraw_cap(turn.out);
+        }
         match failure.cause {
             Cause::Interrupted => self.stage = Stage::Resting { until: turn.now },
             Cause::Outdated if self.cuts + 1 < MOST_CUTS => {
@@ -520,7 +523,7 @@ impl DeviceVisits {
                 let state = self.state_when_released(asked, turn.terms);
                 self.rest(state, asked, turn);
             }
-            Cause::Faulty(problem) => {
+            Cause::Faulty(problem) | Cause::Stranger(problem) => {
                 if self.reporter.status.problem.as_deref().is_none_or(|problem| problem == DERATED) {
                     self.lapse.note_lost(asked);
                 }

@@ -136,6 +136,8 @@ pub enum Cause {
     Inexpressible(String),
     /// The device does not answer, or cannot be driven.
     Faulty(String),
+    /// Another device answers in its place, so nothing that was read before holds any more.
+    Stranger(String),
 }
 
 /// What has become of a request's writes.

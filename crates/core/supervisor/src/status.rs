@@ -115,6 +115,12 @@ impl Reporter {
         }
     }
 
+    /// Also one that the controller has from its disk.
+    pub fn withdraw_cap(&mut self, out: &mut Vec<Output>) {
+        self.cap_mw = None;
+        out.push(Output::Cap(self.position, None));
+    }
+
     pub fn end_visit(&mut self, problem: Option<String>, now: Instant, out: &mut Vec<Output>) {
         if problem.is_some() != self.status.problem.is_some() {
             out.push(Output::Problem(self.position, problem.clone()));

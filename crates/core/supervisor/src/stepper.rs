@@ -159,7 +159,10 @@ impl StepperVisits {
                     request = self.next_step(&reading, terms, now);
                 }
                 Err(Failure { cause: Cause::Outdated | Cause::Interrupted, .. }) => self.needs_reading = true,
-                Err(Failure { cause: Cause::Faulty(problem) | Cause::Inexpressible(problem), .. }) => {
+                Err(Failure {
+                    cause: Cause::Faulty(problem) | Cause::Inexpressible(problem) | Cause::Stranger(problem),
+                    ..
+                }) => {
                     self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);
                     self.permit.lost();
                     (self.read_due, self.awaits_lease) = (now + DeviceTiming::RETRY_AFTER, false);

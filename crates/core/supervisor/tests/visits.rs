@@ -718,3 +718,14 @@ fn a_limit_that_falls_below_the_setpoint_is_a_problem_but_the_setpoint_is_kept_u
         assert!(own.is_counted_on() && bench.modes.is_empty());
     }
 }
+
+/// The controller has that cap from its disk.
+#[test]
+fn the_cap_is_unknown_once_another_device_answers() {
+    let mut own = Incarnation { cap_mw: Some(0.5), ..Incarnation::new() };
+    poll(&mut own).unwrap();
+    own.supervisor
+        .on_answer(0, Err(Failure { cause: Cause::Stranger("another".into()), writes: Writes::None }));
+    poll(&mut own);
+    assert_eq!((own.cap_mw, own.condition), (None, DeviceCondition::OutOfReach));
+}

@@ -64,6 +64,8 @@ pub struct Controller {
     /// The highest of the links' rivals.
     rival: Option<Epoch>,
     iteration: Iteration,
+    /// Whether the one that it booted from is of a session that was issued before the site's last change.
+    is_iterate_before_change: bool,
     voting: Voting,
     tree_wide: TreeWide,
     overloads: Overloads,
@@ -118,6 +120,7 @@ impl Controller {
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
+        let is_iterate_before_change = header.is_some_and(|saved| saved.session.issued_ms() < revision);
         let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
             tree_wide.set_header(SessionHeader::of(saved.session, forecast, saved.issued), now);
@@ -149,6 +152,7 @@ impl Controller {
             links,
             rival: None,
             iteration,
+            is_iterate_before_change,
             resumed: voting.agreement.session(),
             voting,
             tree_wide,
@@ -271,8 +275,12 @@ impl Controller {
         }
     }
 
-    /// Takes a cap that an earlier case gave a device, which may keep that for as long as its own is unknown.
+    /// Takes, at the boot, a cap that an earlier case gave a device, which may keep that for as long as its own is unknown.
+    /// That it is if the disk is from before the last change: the device may have been given this one meanwhile.
     pub fn on_earlier_cap(&mut self, device: usize, cap_mw: f64) {
+        if self.is_iterate_before_change {
+            self.iteration.set_device_cap(&self.site, device, None);
+        }
         self.iteration.add_earlier_cap(&self.site, device, cap_mw);
     }
 

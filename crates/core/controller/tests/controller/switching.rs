@@ -1127,3 +1127,18 @@ fn a_new_line_joins_no_sessions_although_every_disk_is_lost() {
     assert_eq!(following, [Some(2), None, None, None, Some(1), None]);
     assert!(feeder.commits(3));
 }
+
+/// Its disk is from before a change of the cap and its undoing.
+#[test]
+fn a_saved_cap_is_not_believed_after_a_later_revision() {
+    for revision in [1, 1 << 42] {
+        let mut feeder = Feeder::after(1);
+        let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
+        feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
+        feeder.run(5.0);
+        feeder.buses[bus].config.revision = revision;
+        feeder.restart(bus);
+        feeder.buses[bus].controller.on_earlier_cap(0, 0.036);
+        assert_eq!(feeder.buses[bus].controller.device_caps().count(), usize::from(revision == 1));
+    }
+}

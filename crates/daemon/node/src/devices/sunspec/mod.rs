@@ -286,6 +286,7 @@ impl Fault {
         match self {
             Self::Outdated => Cause::Outdated,
             Self::Inexpressible { .. } => Cause::Inexpressible(self.to_string()),
+            Self::Stranger { .. } => Cause::Stranger(self.to_string()),
             _ => Cause::Faulty(self.to_string()),
         }
     }
