@@ -34,4 +34,20 @@ Tests: the three in `wall_clocks` with `put_right` in their names, and `pause-af
 **Left.** If one of only two clocks stays behind, each bus sees just what it would in a new fleet of which one clock has gone ahead: `known_issue_one_of_two_clocks_that_stays_behind_...`.
 A host whose wall clock is put right by a leap of both its clocks sees just what it would after a pause with its clocks running. It keeps its stamps, and dates the session for the rest: `known_issue_a_wall_clock_that_is_put_right_by_a_leap_...`.
 If that host then restarts, measuring the pause has changed which wrong answer comes: of 248 probes, four with empty disks went from a false `failed` to a second commit, and four with old disks the other way. It mended 12 others, and none that was right went wrong.
-Without any leap, a bus that restarts after the clocks are put right makes the tree report the repeat as `failed`. That has not been traced: `known_issue_a_restart_after_the_clocks_are_put_right_...`.
+
+## A restart after the clocks were put right
+
+Without any leap, a bus that restarted after the clocks were put right made the tree report the repeat as `failed`. The probes above showed it.
+
+**Cause.** Each bus moved the stamps only by what it had seen itself. The restarted one had seen nothing, and was told the oldest boot as it had been stamped. So it believed that the tree had been up since before the issue, and had not voted.
+
+**Fix.** The stamp now travels with the latest that the boot can have been. A bus raises that by what it has seen, and of one boot it takes the neighbour's newest word.
+Of 1,000 random orders of setting clocks and restarting hosts, 583 had the false report before, and 6 have it now.
+
+**Cost.** A second time in the versions of a message, which are sent only when they change.
+
+**What failed.** Telling only the moved stamp left 220. A neighbour keeps the earliest stamp, and one that restarted while the clocks were being set had heard it before it moved.
+
+**Test.** `wall_clocks::a_restart_after_the_clocks_are_put_right_...`.
+
+**Left.** The six are trees of two hosts, of which neither saw its own clock go forward and lived to tell. Each saw only the other's go ahead, as in the case of two clocks above: `known_issue_two_hosts_that_restart_with_their_clocks_put_right_...`.

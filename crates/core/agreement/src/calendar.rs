@@ -9,6 +9,7 @@
 use crate::timing::Start;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, UnixTime};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A client's clock may be this far ahead of the tree's. A forecast from the future would look new after any restart.
@@ -16,6 +17,22 @@ pub const LONGEST_LEAD: Duration = Duration::from_secs(10);
 
 /// The tree's time can be wrong by this much.
 pub(crate) const CLOCK_ERROR: Duration = Duration::from_secs(3);
+
+/// When some bus has booted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BootStamp {
+    /// By the tree's time as it was then.
+    pub stamp: UnixTime,
+    /// The latest that it can have been, if the clocks have been set forward since. A bus that booted after that has not seen it.
+    pub latest: UnixTime,
+}
+
+impl BootStamp {
+    /// This one, unless one that was told `before` is earlier. Of the same boot, the newer word counts.
+    pub(crate) fn or_earlier(self, before: Option<Self>) -> Self {
+        before.filter(|before| before.stamp < self.stamp).unwrap_or(self)
+    }
+}
 
 /// What a bus knows of the time of day at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,8 +112,18 @@ impl Calendar {
     }
 
     /// The latest that a boot with this `stamp` can have been.
-    pub fn restamp(self, stamp: UnixTime) -> UnixTime {
+    fn restamp(self, stamp: UnixTime) -> UnixTime {
         UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us.max(self.unexplained_us)))
+    }
+
+    /// This bus's own boot.
+    pub fn boot(self) -> Option<BootStamp> {
+        self.booted.map(|stamp| BootStamp { stamp, latest: self.restamp(stamp) })
+    }
+
+    /// Another's, moved by what this bus has seen of the clocks, if that is more.
+    pub fn moved(self, boot: BootStamp) -> BootStamp {
+        BootStamp { latest: boot.latest.max(self.restamp(boot.stamp)), ..boot }
     }
 
     pub fn is_agreed(self) -> bool {

@@ -1,8 +1,8 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
+use crate::{BootStamp, Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
+use feederwide_model::{BusId, Fingerprint, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -51,7 +51,7 @@ pub struct Versions {
     /// Likewise: the highest [revision](crate::Boot::revision) on that side.
     pub revision: u64,
     /// Likewise, once every bus on that side has stamped its boot: the earliest stamp that the sender has had from there.
-    pub oldest_boot: Option<UnixTime>,
+    pub oldest_boot: Option<BootStamp>,
     /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.
     pub session: Option<Fingerprint>,
     /// Of the tree that made the commit in the outcomes. Without one, of the tree that the sender last voted on.

@@ -2,10 +2,10 @@
 
 use crate::timing::{PathDelay, Start};
 use crate::{
-    Link, Message, OfferedVote, Outcomes, Payload, Reason, RecoveryReply, Refusal, Subtree, Verdict,
-    Versions, VoteRef,
+    BootStamp, Link, Message, OfferedVote, Outcomes, Payload, Reason, RecoveryReply, Refusal, Subtree,
+    Verdict, Versions, VoteRef,
 };
-use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
+use feederwide_model::{BusId, Fingerprint, SessionId};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,7 +26,7 @@ pub(crate) struct Peer<P: Payload> {
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The earliest that it has told of, since its side last changed.
-    pub oldest_boot: Option<UnixTime>,
+    pub oldest_boot: Option<BootStamp>,
     /// The newest session it has spoken of.
     pub session: SessionId,
     /// The newest session in which it has sent an offered vote.

@@ -8,8 +8,8 @@ use crate::recovery::{Past, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
 use crate::{
-    Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, RecoveryReply,
-    Request, Vote,
+    Assessment, BootStamp, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record,
+    RecoveryReply, Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
@@ -329,8 +329,9 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
-    pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<UnixTime>> {
-        self.peers_except(excluded).map(|peer| peer.oldest_boot).chain([self.calendar.booted])
+    pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
+        let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
+        told.chain([self.calendar.boot()])
     }
 
     fn past(&self) -> Past {
@@ -351,7 +352,7 @@ impl<P: Payload> Agreement<P> {
             version: self.version,
             sole: self.sole,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
-            oldest_boot: self.boots(None).flatten().min().map(|stamp| self.calendar.restamp(stamp)),
+            oldest_boot: self.boots(None).flatten().map(|boot| boot.latest).min(),
             surveyed: self.view().filter(|_| self.boots(None).all(|boot| boot.is_some())),
         }
     }

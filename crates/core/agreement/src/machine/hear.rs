@@ -270,7 +270,7 @@ impl<P: Payload> Agreement<P> {
         let Versions { side, landmark, revision, .. } = if subtree.is_some() { versions } else { before };
         self.peers[port].versions = Versions { side, landmark, revision, ..versions };
         let told = self.peers[port].oldest_boot.filter(|_| side == before.side);
-        self.peers[port].oldest_boot = told.into_iter().chain(versions.oldest_boot).min();
+        self.peers[port].oldest_boot = versions.oldest_boot.map(|boot| boot.or_earlier(told)).or(told);
         if side != before.side {
             self.view = self.view.minus(before.side).plus(side);
             if let Some(watermark) = self.watermark.as_mut().filter(|_| !side.has_buses_of(before.side)) {

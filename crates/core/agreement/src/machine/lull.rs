@@ -60,7 +60,7 @@ impl<P: Payload> Agreement<P> {
     /// A stamp from before the session proves nothing here. It is either that of a survivor, whose answer will do, or comes
     /// from clocks that are behind, as they often are on a machine that has just been restored.
     pub(super) fn has_boot_in_lull(&self) -> bool {
-        let oldest_boot = self.boots(None).flatten().min().filter(|_| {
+        let oldest_boot = self.boots(None).flatten().map(|boot| boot.stamp).min().filter(|_| {
             self.sees_tree_of_commit() && self.commit_record.past_lull < self.outcomes.committed()
         });
         oldest_boot.zip(self.lull()).is_some_and(|(boot, (issued, lull))| {

@@ -204,20 +204,43 @@ fn known_issue_a_wall_clock_that_is_put_right_by_a_leap_gets_a_session_committed
     assert_no_second_commit_after(ready_to_leap(), false, 20.0, 0..BUSES, |feeder| feeder.leap(&[1]));
 }
 
+/// Bus 1 restarts when this many clocks have been put right. The fourth makes a majority of any five.
+#[test]
+fn a_restart_after_the_clocks_are_put_right_gets_no_lost_commit_reported_as_failed() {
+    for (right, wait_s) in [(BUSES, 4.0), (BUSES, 0.0), (4, 4.0), (4, 0.0), (3, 0.0), (2, 0.0)] {
+        let mut feeder = ready_to_leap();
+        assert!(feeder.commits(2));
+        for bus in 0..BUSES {
+            feeder.buses[bus].clock.1 = -20.0;
+            feeder.restart_with_empty_disk(bus);
+        }
+        feeder.run(5.0);
+        feeder.buses[..right].iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+        feeder.run(wait_s);
+        feeder.restart(1);
+        feeder.run(1.0);
+        feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+        feeder.run(1.0);
+        feeder.run_session(2, 70.0);
+        assert_eq!(feeder.reporters(EventKind::Failed, 2), [], "{right} clocks, {wait_s} s");
+        assert_eq!(feeder.reporters(EventKind::InDoubt, 2).len(), BUSES);
+        assert!(feeder.commits(3));
+    }
+}
+
+/// Neither host ever sees its own clock go forward.
 #[test]
 #[should_panic(expected = "a commit is reported as failed")]
-fn known_issue_a_restart_after_the_clocks_are_put_right_gets_a_lost_commit_reported_as_failed() {
-    let mut feeder = ready_to_leap();
+fn known_issue_two_hosts_that_restart_with_their_clocks_put_right_fail_a_lost_commit() {
+    let mut feeder = Feeder::after(1);
     assert!(feeder.commits(2));
-    for bus in 0..BUSES {
-        feeder.buses[bus].clock.1 = -20.0;
-        feeder.restart_with_empty_disk(bus);
+    for (hosts, ahead_s) in [(0..2, -20.0), (0..1, 0.0), (1..2, 0.0)] {
+        for bus in 3 * hosts.start..3 * hosts.end {
+            feeder.buses[bus].clock = ((bus / 3).to_string(), ahead_s);
+            feeder.restart_with_empty_disk(bus);
+        }
+        feeder.run(4.0);
     }
-    feeder.run(5.0);
-    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
-    feeder.run(4.0);
-    feeder.restart(1);
-    feeder.run(1.0);
     feeder.run_session(2, 70.0);
     assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "a commit is reported as failed");
 }
