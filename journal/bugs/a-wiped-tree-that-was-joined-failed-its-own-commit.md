@@ -2,7 +2,7 @@
 
 Who found it was not recorded.
 
-**Open.** Three buses apply a session, and all restart with empty or old disks. Another tree, which never had that forecast, is joined to them. The forecast is then repeated, and all three report `failed`.
+Three buses apply a session, and all restart with empty or old disks. Another tree, which never had that forecast, is joined to them. The forecast is then repeated, and all three report `failed`.
 The clocks are right, and it also showed with 70 s between the restart and the join. The session is not committed again.
 
 **Cause.** The other tree's survivors have not voted, which proves nothing about this one. Two rules allow for that: the rewired bus discounts such an answer, and the others note the change in their watermarks.
@@ -13,4 +13,17 @@ If the forecast is repeated before the join, the two buses that stay up report `
 **What failed.** Both rules were made to cover every session from before the boot. That ended the false `failed` in all 12 variants that had it, but most buses then reported nothing,
 and five tests of `switching` failed, among them those that keep old bundles from joining two sessions.
 
-**Tests.** In the controller's `switching`: `known_issue_a_wiped_tree_that_is_joined_to_another_fails_a_repeated_forecast` and `known_issue_the_bus_that_joins_a_wiped_tree_to_another_does_not_report_its_doubt`.
+**Fix.** The watermark stays as it was, and only the reports change. A bus does not report a session from before its boot as failed if the forecast is for other buses than its tree has,
+and its proof has come over a line that is newer than its last commit. It reports `in_doubt`, unless it hears of a failure in a tree that the forecast names. A bus without a survivor notes such a line when its tree changes, and tells those that ask it.
+It answers even for a session that ended long before its boot, if a former incarnation may have logged the forecast.
+
+A search of random variants found another cause. A bus that had never committed took its version from a neighbour, and passed the failure on its disk off as that tree's. It now keeps the tree that it had saved.
+Of 1,000 variants, 270 had the false `failed` before, and 7 have it now. Those in which a bus logged the forecast and never answered fell from 154 to 14.
+
+**Cost.** A bus of the other tree that restarts after the issue can report `in_doubt` without having voted, if a rewired bus is on its way to a survivor. Variants with such a doubt rose from 50 to 84.
+A bus with such a way, which is still joining at the deadline, waits for its tree before it reports a failure.
+
+**Tests.** In the controller's `switching`: `a_wiped_tree_that_is_joined_to_another_...`, `the_bus_that_joins_a_wiped_tree_...` and `a_moved_bus_does_not_pass_a_saved_failure_off_...`.
+
+**Left.** In all seven the trees were parted again before the repeat, so that the forecast fits the tree once more: `known_issue_a_wiped_tree_that_is_joined_and_parted_again_...`.
+A line that old bundles bring back is not newer than any commit, and so is not noticed.

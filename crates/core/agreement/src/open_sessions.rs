@@ -11,6 +11,7 @@
 //! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed`: no vote of a former incarnation can count |
 //! | every bus has restarted since the forecast was issued | when it has heard of all their boots | `in_doubt`: nobody can know |
 //! | every bus that it sees has, but the forecast is for other buses | at once | `in_doubt` a minute later, unless the rest have come |
+//! | it has restarted since, and has only the word of buses that may have joined its tree later | at once | `in_doubt` |
 //! | it has waited a minute for its neighbours' answers | then | `in_doubt` then |
 //! | none of these | when it votes, or hears that the session failed | nothing, until it hears |
 
@@ -92,6 +93,8 @@ struct Entry<O> {
     foreign_due: Option<Instant>,
     /// Whether it has seen the session's own tree around it, which no later change takes back.
     is_native: bool,
+    /// Whether what it knows of the session is known to come from that tree, and not from one that was joined to it later.
+    is_first_hand: bool,
     /// For a bus with neither its disk nor the forecast: the version that it first heard of.
     first_version: Option<Fingerprint>,
     /// Likewise the [last tree](Past::last_tree), if there was one when it caught up.
@@ -118,6 +121,7 @@ impl<O: Copy> Entry<O> {
             has_committed_namesake: false,
             foreign_due: None,
             is_native: false,
+            is_first_hand: false,
             first_version: None,
             former_tree: None,
             home: None,
@@ -171,6 +175,18 @@ impl<O: Copy> Entry<O> {
         }
     }
 
+    /// Whether all that speaks against a commit may be the word of buses that have joined since, and never had the session.
+    fn review_witnesses(&mut self, past: Past, is_fresh: bool) -> bool {
+        let is_suspect = !is_fresh && past.is_joined_since(self.session) && self.part != Part::Voted;
+        let is_for = |view: Fingerprint| {
+            let last_tree = past.last_tree.filter(|_| self.trees.is_empty());
+            self.trees.iter().chain(&last_tree).any(|&tree| view.has_buses_of(tree))
+        };
+        let is_credited = past.view.is_some_and(|view| !is_suspect || is_for(view));
+        self.is_first_hand |= is_credited && self.part == Part::NoVote;
+        is_suspect && !is_credited && !self.is_first_hand
+    }
+
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
     fn review_tree(&mut self, now: Instant, past: Past, calendar: Calendar, issued: UnixTime) -> bool {
         let is_fresh = calendar.is_fresh(issued, now);
@@ -196,13 +212,15 @@ impl<O: Copy> Entry<O> {
             let mut seen = past.view.into_iter().chain(earlier.filter(|_| !self.trees.is_empty()));
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
-        let may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
+        let is_hearsay = self.review_witnesses(past, is_fresh);
+        let is_strange = (is_forgotten || is_stranded) && !self.is_native;
+        let may_be_foreign = (is_strange || is_hearsay) && past.view.is_some();
         // A forecast that is on record already must still be answered in time.
         let settled = now + VIEWS_SETTLE_WITHIN;
         let due = if self.forecast == Forecast::OnRecord { settled.min(self.waits_until()) } else { settled };
         self.foreign_due = may_be_foreign.then(|| self.foreign_due.unwrap_or(due));
         let may_wait = self.forecast < Forecast::OnRecord || self.deadline == Deadline::Doubted;
-        is_forgotten && may_wait && past.view.is_none() && !self.is_native
+        ((is_forgotten && !self.is_native) || is_hearsay) && may_wait && past.view.is_none()
     }
 
     fn ends_at(&self) -> Instant {
@@ -239,6 +257,7 @@ impl<O: Copy> Entry<O> {
         let is_undecided = past.undecided.zip(past.view).is_some_and(|((tree, above), view)| {
             self.session > above && self.trees.contains(&tree) && self.is_for_other_buses(view)
         });
+        self.is_first_hand |= is_undecided;
         let is_ruled_out = is_undecided || past.rules_out_a_vote(self.session, issued, is_fresh);
         // An old bundle can cut buses off from those that do know. Once it is too late anyway, they wait for the rest.
         // They may be too few to outvote a wrong clock, so their own must say so too.
@@ -294,13 +313,17 @@ impl<O: Copy> Entry<O> {
             (self.deadline, self.blocker) = (Deadline::Passed, blocker);
         }
         let failure = self.failure(past.covers(session, issued));
-        // It owes no word on another tree's session that had ended before its boot, nor on a rumour that names no tree.
+        // It owes no word on another tree's session that had ended before its boot, unless it may have logged the forecast.
+        // Nor does it on a rumour that names no tree.
         // If its new tree has committed that session too, it answers with its release.
         let is_rumour = self.trees.is_empty() && self.former_tree.flatten().is_none();
         let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
         let is_out_of_touch = self.part == Part::OutOfTouch;
-        let is_excused =
-            had_ended || is_rumour || (session == committed && self.forecast < Forecast::OnRecord);
+        let may_be_on_record = self.forecast == Forecast::OnRecord
+            || (self.has_forecast() && session > known.answered && past.had_tree);
+        let is_excused = (had_ended && !may_be_on_record)
+            || is_rumour
+            || (session == committed && self.forecast < Forecast::OnRecord);
         let is_owed = is_out_of_touch || !(self.foreign_due.is_some() && is_excused);
         let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| is_owed);
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
@@ -428,6 +451,8 @@ impl<O: Copy + Ord> OpenSessions<O> {
         };
         for entry in self.entries.iter_mut().filter(is_concerned) {
             entry.failed = entry.failed.into_iter().chain(outcomes.why_failed(entry.session)).min();
+            let is_named = tree.is_some_and(|tree| entry.trees.contains(&tree));
+            entry.is_first_hand |= is_named && outcomes.why_failed(entry.session).is_some();
             entry.passed_over |= outcomes.is_passed_over(entry.session);
         }
     }

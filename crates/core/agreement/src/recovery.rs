@@ -17,8 +17,8 @@
 //! earliest stamp from each side. That outlives its bus as the answers do, so the tree has forgotten nothing since then. Like
 //! an answer, it is never passed back to the side that it came from.
 
-use crate::Outcomes;
 use crate::timing::Start;
+use crate::{Commit, Outcomes};
 use feederwide_model::{Fingerprint, Instant, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
@@ -173,14 +173,15 @@ impl Watermark {
         self.unknown_up_to.get_or_insert(SessionId(session.0.saturating_sub(1)));
     }
 
-    /// Notes that the tree has got other buses during `session`. A survivor may now join, and tell an age or an older boot. It
+    /// Notes that the tree has got other buses during `session`, with this `revision`. A survivor may now join, and tell an age or an older boot. It
     /// has not said whether this bus voted in the sessions that the answers cannot speak for, and the disks prove nothing.
-    pub fn note_change(&mut self, session: SessionId) {
+    pub fn note_change(&mut self, session: SessionId, revision: u64) {
         self.voted = self.voted.max(self.unknown_up_to.unwrap_or(session));
         if self.unknown_up_to.is_none() {
             // Nor was it near enough to have heard of a commit.
             (self.forgettable, self.border) = (self.forgettable.max(session), self.border.max(session));
             self.unwitnessed = self.unwitnessed.max(session);
+            self.joined = self.joined.max(revision);
         }
     }
 
@@ -259,6 +260,12 @@ pub(crate) struct Past {
     pub saved_view: Option<Fingerprint>,
     /// The newest commit, if it has its own vote in that, and the tree that made it.
     pub own_commit: Option<(SessionId, Fingerprint)>,
+    /// Whether its disk named a tree at least, so that a former incarnation may have put a forecast on record.
+    pub had_tree: bool,
+    /// The highest revision in its tree.
+    pub revision: u64,
+    /// The newest commit that it has.
+    pub commit: Option<Commit>,
     /// Whether some site in its tree has ever been changed.
     pub is_revised: bool,
     /// Whether a neighbour has last voted or committed with other buses than it has.
@@ -284,6 +291,15 @@ impl Past {
         let by_stamps = self.oldest_boot.zip(issued).is_some_and(|(boot, issued)| boot <= issued);
         self.answers.unknown_up_to.is_some_and(|unknown| session > unknown)
             || (by_stamps && self.watermark.is_some())
+    }
+
+    /// Whether what [covers](Self::covers) `session` may have come over a line that is newer than it, and so from a tree that
+    /// never had it. A survivor's word has come one way, but the oldest boot can be from anywhere.
+    pub fn is_joined_since(self, session: SessionId) -> bool {
+        let before = self.commit.filter(|commit| commit.session <= session);
+        let has_survivor = self.answers.unknown_up_to.is_some_and(|unknown| session > unknown);
+        let joined = if has_survivor { self.answers.joined } else { self.revision };
+        joined > before.map_or(0, |commit| commit.revision)
     }
 
     /// Whether no vote of a former incarnation can count in `session`. After a change of the network the answers may

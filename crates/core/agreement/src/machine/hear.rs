@@ -274,7 +274,7 @@ impl<P: Payload> Agreement<P> {
         if side != before.side {
             self.view = self.view.minus(before.side).plus(side);
             if let Some(watermark) = self.watermark.as_mut().filter(|_| !side.has_buses_of(before.side)) {
-                watermark.note_change(self.session);
+                watermark.note_change(self.session, revision);
             }
             self.votes.note(Change::Own);
         }

@@ -48,6 +48,8 @@ pub struct Agreement<P: Payload> {
     heard_undated: SessionId,
     /// Whether the disk had no vote, so that all it says of the trees that the bus has been in may be hearsay.
     was_blank: bool,
+    /// See [`Past::had_tree`](crate::recovery::Past::had_tree).
+    had_tree: bool,
     /// See [`Past::home`](crate::recovery::Past::home).
     home: Option<Fingerprint>,
     /// `None` until the bus has caught up.
@@ -139,6 +141,8 @@ impl<P: Payload> Agreement<P> {
         let newer_vote = votes.latest().filter(|vote| Some(vote.session) > committed);
         let mut outcomes = Outcomes { commit: commit_record.commit, ..Outcomes::default() };
         outcomes.add_failure(commit_record.failure);
+        // A saved failure must not pass for that of whichever tree a neighbour is in.
+        let saved_tree = commit_record.tree.filter(|_| outcomes.newest() > SessionId(0));
         let mut agreement = Self {
             bus: boot.bus,
             peers: boot.neighbours.iter().map(peer).collect(),
@@ -150,6 +154,7 @@ impl<P: Payload> Agreement<P> {
             booted_at: Start::at(now),
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
+            had_tree: commit_record.tree.is_some(),
             home: None,
             watermark: None,
             undecided: None,
@@ -157,7 +162,7 @@ impl<P: Payload> Agreement<P> {
             sole: None,
             is_unsupplied: false,
             session: SessionId(0),
-            version: newer_vote.map(|vote| vote.tree).or(commit_record.commit.and(commit_record.tree)),
+            version: newer_vote.map(|vote| vote.tree).or(saved_tree),
             heard_at: Start::at(now),
             own_start: None,
             start: None,

@@ -805,41 +805,92 @@ fn a_restored_centre_fails_no_commit_that_a_timekeeper_beyond_a_relay_has_forgot
     }
 }
 
-/// Buses 0 to 2 apply session 2 and lose their disks. Then the other tree, which has not had that forecast, is joined to them.
-fn a_wiped_tree_is_joined(is_repeated_first: bool) -> Feeder {
+/// Buses 0 to 2 apply session 2, and lose their disks or get old ones. Then the other tree, which has not had that forecast,
+/// is joined to them. The forecast may be repeated before that.
+fn a_wiped_tree_is_joined(has_backup: bool, wait_s: f64, is_repeated_first: bool) -> Feeder {
     let mut feeder = two_trees();
     feeder.run(70.0);
     feeder.named_trees = Some(vec![feeder.status(2).tree.unwrap()]);
+    let backups = Vec::from_iter(feeder.buses[..3].iter().map(|bus| bus.disk.clone()));
     feeder.offer(2, 0..3);
     feeder.run(1.0);
     assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2]);
     feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
-    (0..3).for_each(|bus| feeder.restart_with_empty_disk(bus));
-    feeder.run(1.0);
-    feeder.offer(2, (0..3).filter(|_| is_repeated_first));
-    feeder.run(5.0);
-    feeder.buses[3].config.site.line = feeder.buses[4].config.site.line;
+    for (bus, disk) in backups.into_iter().enumerate() {
+        feeder.buses[bus].disk = if has_backup { disk } else { Default::default() };
+        feeder.restart(bus);
+    }
+    feeder.run(wait_s);
+    if is_repeated_first {
+        feeder.offer(2, 0..3);
+        feeder.run(5.0);
+    }
+    let site = feeder.buses[4].config.site.clone();
+    let own = &mut feeder.buses[3].config.site;
+    (own.line, own.v_min_pu, own.v_max_pu) = (site.line, site.v_min_pu, site.v_max_pu);
     switch(&mut feeder, &[(2, &[1, 3]), (3, &[2, 4])]);
     feeder.run(5.0);
-    feeder.offer(2, 0..3);
-    feeder.run(300.0);
     feeder
 }
 
 #[test]
-#[should_panic(expected = "they have applied that session")]
-fn known_issue_a_wiped_tree_that_is_joined_to_another_fails_a_repeated_forecast() {
-    let failed = a_wiped_tree_is_joined(false).reporters(EventKind::Failed, 2);
-    assert!(failed.iter().all(|&bus| bus > 2), "they have applied that session");
+fn a_wiped_tree_that_is_joined_to_another_does_not_fail_a_repeated_forecast() {
+    for (has_backup, wait_s) in [false, true].into_iter().flat_map(|it| [0.0, 6.0, 70.0].map(|s| (it, s))) {
+        for (restarted, given) in [(None, 0..3), (None, 0..1), (Some(0), 0..3), (Some(1), 2..3)] {
+            let mut feeder = a_wiped_tree_is_joined(has_backup, wait_s, false);
+            restarted.into_iter().for_each(|bus| feeder.restart(bus));
+            feeder.run(2.0);
+            feeder.offer(2, given);
+            feeder.run(300.0);
+            let failed = feeder.reporters(EventKind::Failed, 2);
+            assert!(failed.iter().all(|&bus| bus > 2), "{failed:?}: {has_backup} {wait_s} {restarted:?}");
+            feeder.named_trees = None;
+            assert!(feeder.commits(3));
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "the rewired bus never answers")]
-fn known_issue_the_bus_that_joins_a_wiped_tree_to_another_does_not_report_its_doubt() {
-    let feeder = a_wiped_tree_is_joined(true);
-    assert!(feeder.reporters(EventKind::Failed, 2).iter().all(|&bus| bus > 2));
-    assert!(feeder.reported(2, EventKind::Forecast, 2).is_some());
-    assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some(), "the rewired bus never answers");
+fn the_bus_that_joins_a_wiped_tree_to_another_reports_its_doubt() {
+    for (has_backup, wait_s) in [(false, 1.0), (false, 70.0), (true, 1.0), (true, 70.0)] {
+        let mut feeder = a_wiped_tree_is_joined(has_backup, wait_s, true);
+        feeder.offer(2, 0..3);
+        feeder.run(300.0);
+        assert!(feeder.reporters(EventKind::Failed, 2).iter().all(|&bus| bus > 2));
+        assert!(feeder.reported(2, EventKind::Forecast, 2).is_some());
+        assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some(), "no answer: {has_backup} {wait_s}");
+    }
+}
+
+/// Neither tree has committed before. The other one fails session 2, and its bus 5 is then moved to the wiped one.
+#[test]
+fn a_moved_bus_does_not_pass_a_saved_failure_off_as_its_new_trees() {
+    let mut feeder = two_trees_without_a_commit();
+    feeder.run(70.0);
+    let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+    feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+    feeder.offer(2, 0..5);
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2]);
+    (0..3).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(5.0);
+    switch(&mut feeder, &[(4, &[3]), (5, &[2]), (2, &[1, 5])]);
+    feeder.run(5.0);
+    feeder.offer(2, 0..3);
+    feeder.run(130.0);
+    assert_eq!(feeder.reporters(EventKind::Failed, 2), [3, 4, 5]);
+}
+
+#[test]
+#[should_panic(expected = "they have applied that session")]
+fn known_issue_a_wiped_tree_that_is_joined_and_parted_again_fails_a_repeated_forecast() {
+    let mut feeder = a_wiped_tree_is_joined(false, 0.0, false);
+    feeder.buses[3].config.site.line = None;
+    switch(&mut feeder, &[(2, &[1]), (3, &[4])]);
+    feeder.run(5.0);
+    feeder.offer(2, 0..3);
+    feeder.run(130.0);
+    assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "they have applied that session");
 }
 
 /// Having committed session 2 since its boot, bus 0 believes that its tree had not got to session 3 before.
