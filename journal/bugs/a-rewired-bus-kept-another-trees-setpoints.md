@@ -44,8 +44,8 @@ And once a change from after the commit has been taken back, as by a standby tha
 
 **Tests.** `so_does_a_branch_that_comes_back_because_every_bundle_is_restored` and `old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks`.
 
-**What is left.** In one run a tree commits a session more than the other, loses every disk that has it, and is joined to the other by old bundles. In another it commits no more, and then promise 3 wants its setpoints kept.
-Disks, bundles and messages are the same. The test is `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk`. No end releases, so the procedure keeps the real switch open.
+**What was left.** In one run a tree commits a session more than the other, loses every disk that has it, and is joined to the other by old bundles. In another it commits no more, and then promise 3 wants its setpoints kept.
+Disks, bundles and messages are the same. [The last section](#when-in-doubt-release) gives up the setpoints where it can.
 
 ## Old bundles that come with a later change
 
@@ -59,7 +59,27 @@ Without that last condition, four buses released needlessly in `old_disks_apply_
 
 **Cost.** More buses than the two ends may release. In 500 random histories with such a restore, 32 that had been safe had other setpoints in force, and those that joined two sessions fell from 15 to 8. In 500 without old bundles nothing differed.
 
-**What is left.** In six of the eight, one tree's commit was on no disk of the joined tree, as above. In the other two, a second restore made the switch again, under a revision below that of a commit made meanwhile (`known_issue_bundles_that_are_put_back_twice_join_two_sessions`).
+**What was left.** In six of the eight, one tree's commit was on no disk of the joined tree, as above. In the other two, a second restore made the switch again, under a revision below that of a commit made meanwhile.
 
 If both ends have lost their disks and the two commits differ in revision, they look like those of one tree before and after a change that took a bus from it, one of them from an old disk.
 There promise 3 wants the setpoints kept, and only the fingerprints differ, which show no bus who voted. The test is `known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_disks`.
+
+## When in doubt, release
+
+**Put back twice.** The second restore made a tree whole again with the very revision of its commit. To a restarted bus that looked like a neighbour whose host has missed being cut off, where promise 3 wants the setpoints kept.
+The difference lies in the past. So a bus now saves that it has seen its tree with other buses since its commit, and says so in its replies.
+A restarted bus releases if it sees the buses of such a commit again, hears of a newer one of other buses, and no change in its tree is later than both.
+
+**One commit on no disk.** A bus whose bundle is older than its commit kept its setpoints if no neighbour had another session. But one without a disk takes the commit on this bus's word.
+A vote now names all the bus's neighbours, and one that the old bundle has brought back must have its own vote in its commit. Otherwise the bus releases.
+
+**What was not done.** A node could refuse a bundle below the revision on its disk, or always release for one. But that is also what a standby has that has missed a change, and its buses would then lose their setpoints.
+Nor would it help where both ends have lost their disks, as in most of what is left.
+
+**Cost.** A field each in the vote and the commit record, two in the recovery reply, and one save at each bus of a tree whose buses change. Some buses release that need not have.
+Of 8,000 random histories with old bundles and many lost disks, 26 joined two sessions, and 10 of those still do. Among the first 1,000, 102 that had been safe had other setpoints in force. In 1,000 without old bundles nothing differed.
+
+**Tests.** `bundles_that_are_put_back_twice_join_no_sessions` and `old_bundles_join_no_sessions_although_one_is_on_no_disk_...`.
+
+**What is left.** The case above of two lost disks and two changes, and `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs`. The replies name only two commits, so a third can hide one that matters.
+No end releases, so the procedure keeps the real switch open.

@@ -53,6 +53,8 @@ pub struct RecoveryReply {
     pub rival_commit: NamedCommit,
     /// And the newest that [is the sender's own](NamedCommit::is_own). Moved buses can bring any number of newer ones.
     pub own_commit: NamedCommit,
+    /// Whether the sender has its own vote in the commit that it has, and not just a neighbour's word for that.
+    pub has_chosen_vote: bool,
     /// The newest commit again, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
 }
@@ -68,6 +70,8 @@ pub struct NamedCommit {
     pub revision: u64,
     /// Whether the bus that tells of it is known to have voted in it.
     pub is_own: bool,
+    /// Whether a bus that has no newer commit has been among other buses since.
+    pub is_parted: bool,
 }
 
 impl NamedCommit {

@@ -48,6 +48,8 @@ pub struct Vote<S, V> {
     pub slot: u16,
     /// The outer neighbours' votes that it stands on, in the order of their bus numbers.
     pub used: Vec<(BusId, VoteRef)>,
+    /// The next bus inward, which is the only other neighbour. The centre has none.
+    pub inward: Option<BusId>,
     /// What the devices are to do if it is committed.
     pub setpoints: V,
     /// Whether it is the centre's vote, and so a decision to commit.
@@ -58,6 +60,11 @@ pub struct Vote<S, V> {
 }
 
 impl<S, V> Vote<S, V> {
+    /// Whether `bus` was a neighbour at the time.
+    pub(crate) fn was_next_to(&self, bus: BusId) -> bool {
+        self.inward == Some(bus) || self.vote_of(bus).is_some()
+    }
+
     /// The vote of `neighbour` that this one stands on.
     pub(crate) fn vote_of(&self, neighbour: BusId) -> Option<VoteRef> {
         let place = self.used.binary_search_by_key(&neighbour, |&(bus, _)| bus).ok()?;
@@ -224,7 +231,7 @@ impl<S: Clone, V> Votes<S, V> {
         now: Instant,
         session: SessionId,
         tree: Fingerprint,
-        mut used: Vec<(BusId, VoteRef)>,
+        (mut used, inward): (Vec<(BusId, VoteRef)>, Option<BusId>),
         setpoints: V,
         summary: Option<S>,
     ) -> Vote<S, V> {
@@ -235,7 +242,7 @@ impl<S: Clone, V> Votes<S, V> {
         let slot = self.next_slot(session);
         assert!((1..SLOTS).contains(&slot), "a vote has a slot, and it is not that of the commit record");
         let is_decision = summary.is_none();
-        Vote { session, tree, footing: self.footing, id, slot, used, setpoints, is_decision, summary }
+        Vote { session, tree, footing: self.footing, id, slot, used, inward, setpoints, is_decision, summary }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {

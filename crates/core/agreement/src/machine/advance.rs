@@ -238,7 +238,8 @@ impl<P: Payload> Agreement<P> {
             }
             Assessment::NotReady => return self.votes.abstain(now),
         };
-        let vote = self.votes.draft(now, self.session, self.view, used, setpoints, summary);
+        let inward = towards.map(|port| self.peers[port].bus);
+        let vote = self.votes.draft(now, self.session, self.view, (used, inward), setpoints, summary);
         self.save(Record::Vote(vote), out);
     }
 

@@ -8,6 +8,7 @@
 //! A bus applies only once no neighbour still awaits its release. If it then lost its disk, it would have to give that again.
 
 use super::Agreement;
+use crate::peer::Peer;
 use crate::{Commit, NamedCommit, Output, Payload};
 use feederwide_model::{Fingerprint, SessionId};
 
@@ -27,6 +28,7 @@ impl<P: Payload> Agreement<P> {
             }
             return;
         };
+        self.note_parting(commit);
         let has_voted_in = |&tree: &Fingerprint| {
             self.commit_record.chosen.iter().chain(self.votes.latest()).any(|vote| vote.tree == tree)
         };
@@ -50,10 +52,22 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    /// Old bundles can make the tree of the newest `commit` whole again, and nothing else would show that buses have been away.
+    fn note_parting(&mut self, commit: Commit) {
+        if self.commit_record.tree.is_some_and(|tree| tree.has_buses_of(self.view)) {
+            // A commit of all these buses leaves none with an older session.
+            if commit.session >= self.foretold.session {
+                (self.foretold.is_parted, self.rival.is_parted) = (false, false);
+            }
+        } else if self.commit_record.parted < commit.session {
+            (self.commit_record.parted, self.commit_record_unsaved) = (commit.session, true);
+        }
+    }
+
     /// Setpoints that were proved for another site must go, whatever was released before.
     fn may_be_rewired(&self) -> bool {
         let committed = self.outcomes.committed();
-        let has_voted_in = |NamedCommit { session, tree, revision, is_own }| {
+        let has_voted_in = |NamedCommit { session, tree, revision, is_own, .. }| {
             // A bundle that is no newer than the disk may be an old one, whose lines prove nothing.
             let has_voted =
                 tree.has_buses_of(self.view) || (is_own && self.commit_record.is_before(self.revision));
@@ -66,8 +80,13 @@ impl<P: Payload> Agreement<P> {
             return false;
         }
         // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
+        // A neighbour that it has brought back must show that it holds the same one, since its disk may have been lost.
+        let may_differ = |peer: &Peer<P>| {
+            let is_back = self.commit_record.chosen.as_ref().is_some_and(|vote| !vote.was_next_to(peer.bus));
+            ![SessionId(0), committed].contains(&peer.committed) || (is_back && !peer.has_chosen_vote)
+        };
         let is_outdated = self.outcomes.commit.is_some_and(|commit| self.revision < commit.revision)
-            && self.peers.iter().all(|peer| [SessionId(0), committed].contains(&peer.committed));
+            && !self.peers.iter().any(may_differ);
         let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
         self.commit_record.is_before(self.revision) || (has_other_footing && !is_outdated)
     }
@@ -81,7 +100,11 @@ impl<P: Payload> Agreement<P> {
         // Or lines that no change has made lead to voters of two trees that existed side by side.
         let is_in_both =
             newest.is_own && rival.is_own && newest.revision == rival.revision && older < highest;
-        rival.session != newest.session && (older > highest || is_undone || is_in_both)
+        // Or a bus that still has the older commit has been away, and no change is late enough to have brought it back.
+        let is_back = rival.is_parted
+            && rival.tree.has_buses_of(self.view)
+            && highest <= rival.revision.max(newest.revision);
+        rival.session != newest.session && (older > highest || is_undone || is_in_both || is_back)
     }
 
     /// Whether the answers tell of a newer commit than this bus has, of whatever tree, or of a bundle that has been put back

@@ -167,6 +167,7 @@ impl<P: Payload> Agreement<P> {
             peer.side_released = peer.side_released.max((message.outcomes.committed(), tree));
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
+        self.peers[port].has_chosen_vote = reply.has_chosen_vote;
         self.switch.recall(reply);
         let [newest, rival] = [reply.newest_commit, reply.rival_commit].map(|it| it.passed_to(self.revision));
         (self.foretold, self.rival) =

@@ -161,6 +161,7 @@ impl<P: Payload> Agreement<P> {
             newest_commit,
             rival_commit,
             own_commit: self.voted_in.or_newer_own(self.named_commit()),
+            has_chosen_vote: self.commit_record.chosen.is_some(),
             peak: self.peak,
             joined,
             ..reply
@@ -175,7 +176,14 @@ impl<P: Payload> Agreement<P> {
     /// The commit that this bus has.
     fn named_commit(&self) -> NamedCommit {
         let is_own = self.commit_record.chosen.is_some();
-        let name = |(Commit { session, revision, .. }, tree)| NamedCommit { session, tree, revision, is_own };
+        let is_parted = self.commit_record.parted == self.outcomes.committed();
+        let name = |(Commit { session, revision, .. }, tree)| NamedCommit {
+            session,
+            tree,
+            revision,
+            is_own,
+            is_parted,
+        };
         self.outcomes.commit.zip(self.commit_record.tree).map(name).unwrap_or_default()
     }
 

@@ -365,9 +365,17 @@ fn held_after_old_bundles_join_two_sessions(
 }
 
 #[test]
+fn old_bundles_join_no_sessions_although_one_is_on_no_disk_if_the_other_end_has_its_disk() {
+    let kinds = ["old", "empty"];
+    for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other, "sound", "sound"])) {
+        assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false, true), &disks);
+    }
+}
+
+#[test]
 #[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk() {
-    let disks = ["empty", "empty", "sound", "sound"];
+fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs() {
+    let disks = ["empty", "empty", "empty", "sound"];
     assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false, true), &disks);
 }
 
@@ -396,9 +404,8 @@ fn known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_d
 }
 
 /// The move of buses 2 and 3 is undone by old bundles that come with a later change, and then made again by those from between.
-#[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_bundles_that_are_put_back_twice_join_two_sessions() {
+/// Bus 2 then gets an old disk. Bus 4 may restart too, or bus 5 lose its disk.
+fn held_after_two_restores(restarts: bool, is_wiped: bool) -> [Option<u32>; 2] {
     let mut feeder = split_before(4);
     assert!(feeder.commits(1));
     let bundles = |feeder: &Feeder| [1, 2, 5].map(|bus| (bus, feeder.buses[bus].config.clone()));
@@ -416,13 +423,28 @@ fn known_issue_bundles_that_are_put_back_twice_join_two_sessions() {
     feeder.run(70.0);
     assert_eq!(feeder.reporters(EventKind::Apply, 3), [0, 1, 2, 3]);
     feeder.buses[2].disk = disk;
+    if restarts {
+        feeder.restart(4);
+    }
+    if is_wiped {
+        feeder.buses[5].disk.clear();
+    }
     for (bus, config) in moved {
         feeder.buses[bus].config = config;
         feeder.restart(bus);
     }
     feeder.run(70.0);
     let held = [5, 2].map(|bus| feeder.buses[bus].following.map(|session| session.0));
-    assert_one_session(&held, &["sound", "old"]);
+    assert!(feeder.commits(4));
+    held
+}
+
+#[test]
+fn bundles_that_are_put_back_twice_join_no_sessions() {
+    for (restarts, is_wiped) in [(false, false), (true, false), (false, true), (true, true)] {
+        let disks = [if is_wiped { "empty" } else { "sound" }, "old"];
+        assert_one_session(&held_after_two_restores(restarts, is_wiped), &disks);
+    }
 }
 
 #[test]
