@@ -65,6 +65,19 @@ Bus 4 asked only whether it had voted in the newest commit that the replies name
 
 **Tests.** `switching::a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one` and `..._moved_buses_tell_of_two_newer_ones`. Both fail at 8ed1b816 too.
 
+## A leaf caught up before its neighbour had the commit
+
+Found by the audit, in `gale 551952 tca` (finding 40). Bus 16 had been rewired, and its leaf 17 had not. Their host came back with a disk from before that change, and 17 released the committed session.
+
+**Cause.** Bus 16 takes the new tree's commit only once it has caught up, but can answer 17 before that. So 17 caught up with only the old commit. It then took the newer one for news that no former incarnation had heard, and released for it.
+Its side's release was withheld, as it must be behind a rewired bus.
+
+**Fix.** A commit that the answers name counts as heard before the restart, too. The bus then releases for it only if it or a neighbour can apply it.
+
+**Cost.** None that was measured.
+
+**Test.** `switching::a_leaf_that_learns_of_the_commit_only_after_it_has_caught_up_does_not_release_for_it` in the controller.
+
 ## What is left
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.

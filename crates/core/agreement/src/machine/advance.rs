@@ -90,7 +90,8 @@ impl<P: Payload> Agreement<P> {
             self.switch.release(None, out);
         }
         let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
-        self.switch.doubt(foreign.fold(self.outcomes.committed(), SessionId::max));
+        // A neighbour with an old disk can name a commit before it has taken that itself.
+        self.switch.doubt(foreign.fold(self.outcomes.committed().max(self.foretold.session), SessionId::max));
         // The former incarnation may have ended between saving its last vote and putting it on record.
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();

@@ -73,6 +73,40 @@ fn a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk() {
     assert!(feeder.reported(4, EventKind::Release, 2).is_none());
 }
 
+/// Bus 4 is rewired, and its leaf is not. They share a host, whose backup is from before that. Bus 4 answers before it has caught up.
+#[test]
+fn a_leaf_that_learns_of_the_commit_only_after_it_has_caught_up_does_not_release_for_it() {
+    for ticks in 0..4 {
+        let mut feeder = Feeder::after(0);
+        let name_tree = |feeder: &mut Feeder| {
+            feeder.run(1.0);
+            feeder.named_trees = feeder.status(0).tree.map(|tree| vec![tree]);
+        };
+        for (bus, other) in [(4, 5), (5, 4)] {
+            feeder.buses[bus].config.same_shard = vec![BusId(other)];
+            feeder.restart(bus);
+        }
+        name_tree(&mut feeder);
+        assert!(feeder.commits(1));
+        let disks = [4, 5].map(|bus| (bus, feeder.buses[bus].disk.clone()));
+        switch(&mut feeder, &REWIRED);
+        feeder.run(70.0);
+        name_tree(&mut feeder);
+        assert!(feeder.commits(2));
+        for (bus, disk) in disks {
+            feeder.buses[bus].disk = disk;
+            feeder.restart(bus);
+        }
+        feeder.run(ticks as f64 * feeder.tick.as_secs_f64());
+        feeder.buses[5].muted = true;
+        feeder.run(2.0);
+        feeder.buses[5].muted = false;
+        feeder.run(70.0);
+        assert_eq!([4, 5].map(|bus| feeder.buses[bus].following), [Some(Session(2)); 2], "{ticks}");
+        assert!(feeder.commits(3));
+    }
+}
+
 #[test]
 fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_current() {
     for current in 0..BUSES {
