@@ -7,7 +7,7 @@ use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys};
-use feederwide_model::{Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
+use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +81,7 @@ pub struct Failover {
     secret: Key,
     rate_bit_s: Option<u64>,
     pub(crate) has_working_disk: bool,
+    device_timing_s: [u16; 2],
     wall_clock: WallClock,
     booted_at: Instant,
     /// The wall clock then, in milliseconds.
@@ -107,6 +108,7 @@ impl Failover {
             secret: Key(seed),
             rate_bit_s: None,
             has_working_disk: true,
+            device_timing_s: [0; 2],
             wall_clock: WallClock::default(),
             booted_at: now,
             boot_epoch: clock_epoch,
@@ -181,6 +183,32 @@ impl Failover {
     /// Since when every other host that can run a shard has been heard without a break, or `now` if one is silent.
     pub fn all_heard_since(&self, shard: HostId, now: Instant) -> Instant {
         self.other_candidates(shard).map(|peer| peer.up_since(now).unwrap_or(now)).max().unwrap_or_default()
+    }
+
+    /// The longest timings that the other hosts which can run a shard have last told of.
+    pub fn others_device_timing(&self, shard: HostId) -> DeviceTiming {
+        let timings = self.other_candidates(shard).map(|peer| {
+            let [revert, write_delay] = peer.state.device_timing_s.map(|s| Duration::from_secs(s.into()));
+            DeviceTiming { revert, write_delay }
+        });
+        timings.fold(DeviceTiming::NONE, DeviceTiming::max)
+    }
+
+    /// The other candidates whose revert timer or write delay is longer than this host's, with both in seconds.
+    pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
+        let is_longer = |theirs: [u16; 2]| theirs.iter().zip(&self.device_timing_s).any(|(a, b)| a > b);
+        let told = self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s));
+        told.filter(move |&(host, theirs)| {
+            is_longer(theirs)
+                && self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
+        })
+    }
+
+    /// Takes one of those from a former process, until that host is heard.
+    pub fn recall_device_timing(&mut self, host: HostId, timing_s: [u16; 2]) {
+        if let Some(Peer { state, .. }) = self.peers.iter_mut().find(|peer| peer.host == host) {
+            state.device_timing_s = [0, 1].map(|at| state.device_timing_s[at].max(timing_s[at]));
+        }
     }
 
     /// The host that holds a shard's lease, as far as this one can tell.
@@ -336,6 +364,11 @@ impl Failover {
         self.has_working_disk = has_working_disk;
     }
 
+    /// Gives the timings of this host's devices, which a successor must wait out.
+    pub fn set_device_timing(&mut self, DeviceTiming { revert, write_delay }: DeviceTiming) {
+        self.device_timing_s = [revert, write_delay].map(|span| span.as_secs_f64().ceil() as u16);
+    }
+
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Instant {
         self.notice_stall(now);
@@ -432,6 +465,7 @@ impl Failover {
             state: HostState {
                 is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
                 has_working_disk: self.has_working_disk,
+                device_timing_s: self.device_timing_s,
                 revisions: run_by_both.clone().map(|seat| (seat.home(), seat.revision)).collect(),
             },
             wall: self.wall_clock.own(now),

@@ -38,6 +38,8 @@ pub(crate) struct HostState {
     /// Whether it has run for long enough to grant and claim leases.
     pub is_ready: bool,
     pub has_working_disk: bool,
+    /// The revert timer that it gives to devices, and its write delay.
+    pub device_timing_s: [u16; 2],
     /// In its bundle, of each shard that the receiver can run too.
     pub revisions: BTreeMap<HostId, u64>,
 }

@@ -127,6 +127,7 @@ impl<T: Tap> Host<T> {
             self.failover = Failover::boot(self.number, self.entropy.draw(), clock_epoch(now), now.instant);
         }
         self.failover.configure(&failover, now.instant);
+        self.failover.set_device_timing(settings.devices.unwrap_or(DeviceTiming::NONE));
         // The buses' places have changed.
         let numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
         let has_other_buses = std::mem::replace(&mut self.bus_numbers, numbers) != self.bus_numbers;

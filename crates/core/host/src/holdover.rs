@@ -54,7 +54,11 @@ impl Shard {
             },
             (None, Some(gained)) if self.guard == Guard::Standbys => {
                 let heard_by = failover.all_deferred_at(self.home, now).unwrap_or(Instant::NEVER);
-                Terms { formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER), ..terms }
+                Terms {
+                    formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER),
+                    others_timing: failover.others_device_timing(self.home),
+                    ..terms
+                }
             }
             (None, _) => terms,
         }

@@ -4,10 +4,10 @@ use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
 use crate::parting::Partings;
-use crate::refills;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
+use crate::{refills, timers};
 use feederwide_controller::{
     Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee,
     version_of,
@@ -39,6 +39,8 @@ pub struct Host<T = ()> {
     pub(crate) newly_followed: BTreeSet<BusId>,
     /// The last record of refills that this process has written, and the bus that has it.
     pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
+    /// Likewise of other hosts' timers.
+    pub(crate) saved_timers: Option<(BusId, Vec<u8>)>,
     pub(crate) schedule: Schedule,
     /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
@@ -82,7 +84,8 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let refills = refills::take_saved(&mut saved);
+        let [refills, timers] = [refills::SLOT, timers::SLOT]
+            .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -97,6 +100,7 @@ impl<T: Tap> Host<T> {
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
             saved_refills: None,
+            saved_timers: None,
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
@@ -111,6 +115,7 @@ impl<T: Tap> Host<T> {
         };
         host.reload(config, now, out);
         host.recall_refills(&refills);
+        host.recall_timers(&timers);
         host
     }
 

@@ -41,6 +41,7 @@ mod review;
 mod schedule;
 mod shard;
 mod status;
+mod timers;
 
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use host::Host;

@@ -5,22 +5,16 @@
 use crate::{Host, Output, Record, Tap};
 use feederwide_controller::{Followed, Slot};
 use feederwide_failover::Refill;
-use feederwide_model::{BusId, HostId, Instant};
-use std::collections::BTreeMap;
+use feederwide_model::{HostId, Instant};
 
 /// Among the records of the host's first bus.
-const SLOT: Slot = Slot(Followed::SLOT.0 + 1);
+pub(crate) const SLOT: Slot = Slot(Followed::SLOT.0 + 1);
 
 /// It covers all of the refill, since bundles from a backup can use a number again.
 fn hash(home: HostId, Refill { number, newcomers, former_seats }: &Refill) -> [u8; blake3::OUT_LEN] {
     let words =
         [home.0, *number, *former_seats as u32].into_iter().chain(newcomers.iter().map(|host| host.0));
     blake3::derive_key("feederwide 5 refill", &Vec::from_iter(words.flat_map(u32::to_le_bytes)))
-}
-
-/// Takes such records out of what a disk holds.
-pub(crate) fn take_saved(saved: &mut BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Vec<Record> {
-    saved.values_mut().filter_map(|records| records.remove(&SLOT)).collect()
 }
 
 impl<T: Tap> Host<T> {

@@ -27,11 +27,19 @@ impl Default for DeviceTiming {
 }
 
 impl DeviceTiming {
+    /// Of a host that drives no devices.
+    pub const NONE: Self = Self { revert: Duration::ZERO, write_delay: Duration::ZERO };
+
     /// The time that a device has for accepting a connection, and for answering each request.
     pub const ANSWER_TIME: Duration = Duration::from_secs(2);
 
     /// The wait after a visit that failed.
     pub const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+    /// The longer of each.
+    pub fn max(self, other: Self) -> Self {
+        Self { revert: self.revert.max(other.revert), write_delay: self.write_delay.max(other.write_delay) }
+    }
 
     /// The wait after a visit that went well.
     pub fn renewal_interval(self) -> Duration {

@@ -59,7 +59,8 @@ impl Lapse {
         let was_idle = std::mem::replace(&mut self.was_idle, !is_in_force);
         let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
         if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
-            self.expect_write(terms.formers_renew_until.min(now + DeviceTiming::ANSWER_TIME));
+            let sent_by = terms.formers_renew_until.min(now + DeviceTiming::ANSWER_TIME);
+            self.unsettled_until = self.unsettled_until.max(sent_by + self.longest(terms).write_delay);
             self.note_timer_started(now);
         }
         self.has_shut_formers_out |= is_marked;
@@ -125,13 +126,19 @@ impl Lapse {
 
     fn formers_started_timer_by(&self, terms: Terms) -> Option<Instant> {
         let renewed_by =
-            (!self.has_shut_formers_out).then(|| terms.formers_renew_until + self.timing.write_delay);
+            (!self.has_shut_formers_out).then(|| terms.formers_renew_until + self.longest(terms).write_delay);
         terms.formers_settled_at(self.timing).map(|settled_at| settled_at.max(renewed_by.unwrap_or_default()))
     }
 
     fn is_timer_out(&self, at: Instant, terms: Terms) -> bool {
         let Some(ours) = self.timer_started_by else { return true };
         let started_by = self.formers_started_timer_by(terms).map(|formers| formers.max(ours));
-        started_by.is_some_and(|started_by| started_by + self.timing.longest_hold() + UNNOTICED_JUMP <= at)
+        let hold = self.longest(terms).longest_hold();
+        started_by.is_some_and(|started_by| started_by + hold + UNNOTICED_JUMP <= at)
+    }
+
+    /// Whoever wrote last has chosen the length of the timer.
+    fn longest(&self, terms: Terms) -> DeviceTiming {
+        self.timing.max(terms.others_timing)
     }
 }

@@ -33,6 +33,8 @@ pub struct Terms {
     pub formers_renew_until: Instant,
     /// Whether this incarnation is such a former holder.
     pub is_holdover: bool,
+    /// The longest timings of the other hosts that can hold the lease. A device may still have such a timer.
+    pub others_timing: DeviceTiming,
 }
 
 const PAST: Instant = Instant::from_micros(0);
@@ -50,11 +52,12 @@ impl Terms {
         all_heard_since: PAST,
         formers_renew_until: PAST,
         is_holdover: false,
+        others_timing: DeviceTiming::NONE,
     };
 
     /// From when no write of a former incarnation can still land, once that is known.
     pub(crate) fn formers_settled_at(self, timing: DeviceTiming) -> Option<Instant> {
-        self.former_until.map(|until| until + timing.write_delay)
+        self.former_until.map(|until| until + timing.max(self.others_timing).write_delay)
     }
 }
 

@@ -530,6 +530,62 @@ fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
     }
 }
 
+/// The middle machine alone has this revert time.
+fn with_one_long_timer(revert_s: u64) -> Fleet {
+    let mut fleet = with_a_lonely_site(30);
+    let mut config = fleet.config(2, true);
+    config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
+    fleet.reload(2, config);
+    fleet.run_for(20);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..5), [Some(3)]);
+    fleet
+}
+
+/// The home is heard throughout, and hands over since its bundle is behind. Every step of the fleet checks the second promise.
+#[test]
+fn a_standby_waits_out_the_longer_timer_of_a_home_that_hands_over() {
+    let mut fleet = with_one_long_timer(120);
+    for machine in [0, 1, 3, 4] {
+        let mut config = fleet.config(machine, true);
+        config.failover.revisions.insert(HostId(2), 2);
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(30);
+    fleet.run_session(4);
+    fleet.run_for(70);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(4)], vec![None]));
+}
+
+fn commit_after_a_home_with_a_long_timer_dies(fault: impl Fn(&mut Fleet, usize)) {
+    let mut fleet = with_one_long_timer(900);
+    fleet.kill(2);
+    [0, 1, 3, 4].into_iter().for_each(|machine| fault(&mut fleet, machine));
+    fleet.run_for(560);
+    fleet.run_session(4);
+    fleet.run_for(900);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(4)], vec![None]));
+}
+
+#[test]
+fn and_that_of_a_home_that_has_died() {
+    commit_after_a_home_with_a_long_timer_dies(|_, _| {});
+}
+
+#[test]
+fn even_if_the_standby_restarts() {
+    commit_after_a_home_with_a_long_timer_dies(Fleet::start);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_home() {
+    commit_after_a_home_with_a_long_timer_dies(|fleet, machine| {
+        fleet.machines[machine].disk.clear();
+        fleet.start(machine);
+    });
+}
+
 #[test]
 fn a_device_that_was_left_out_already_holds_up_no_session_after_a_takeover() {
     let mut fleet = with_standbys();
