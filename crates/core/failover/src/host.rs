@@ -216,12 +216,12 @@ impl Failover {
         self.seat(shard)?.member.holder(now)
     }
 
-    /// When another host was last heard to hold a shard's lease, or to be about to.
+    /// When another host was last heard to hold a shard's lease, and to have had time to mark its devices.
     pub fn rival_heard_at(&self, shard: HostId) -> Option<Instant> {
         self.seat(shard)?.rival_at
     }
 
-    /// Since when every other host that can run a shard is known to have heard of this one's lease, if they all are.
+    /// Since when every other host that can run a shard is known to have left its devices to this one, if they all are.
     pub fn all_deferred_at(&self, shard: HostId, now: Instant) -> Option<Instant> {
         self.seat(shard)?.all_deferred_at(self.own.host, now)
     }
@@ -316,6 +316,11 @@ impl Failover {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
             running.is_settled = is_settled;
         }
+    }
+
+    /// Says whether this host may still be renewing setpoints in each shard's devices, with or without the lease.
+    pub fn set_keeps_devices(&mut self, keeps_devices: impl Fn(HostId) -> bool) {
+        self.seats.iter_mut().for_each(|seat| seat.keeps_devices = keeps_devices(seat.home()));
     }
 
     /// Asks the members of a shard's group for a renewal now, and not with the next heartbeat.
@@ -472,6 +477,12 @@ impl Failover {
             claims: shared().filter_map(|seat| Some((seat.home(), seat.member.claim(now)?))).collect(),
             grants: shared()
                 .filter_map(|seat| Some((seat.home(), seat.member.grant_for(process?)?)))
+                .collect(),
+            kept: shared()
+                .filter(|seat| {
+                    seat.keeps_devices && process.and_then(|it| seat.member.grant_for(it)).is_some()
+                })
+                .map(Seat::home)
                 .collect(),
             unclaimable: run_by_both
                 .filter(|seat| !seat.member.hears_quorum(is_up))

@@ -1,6 +1,6 @@
 //! One host's seat in the group of one shard: its part in the lease, and the copies that it sends or keeps.
 
-use crate::lease::{Member, Process, Stage};
+use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
 use crate::replication::{Inbox, Version};
 use crate::wire::{Fitness, Message};
@@ -14,6 +14,9 @@ use std::time::Duration;
 /// leaves time for a new bundle to reach the holder too.
 const HANDOVER_AFTER: Duration = Duration::from_secs(10);
 
+/// A claim that lasts this long has been renewed by a majority. A shorter one may never win, or end before a device is marked.
+const RIVAL_LASTS: Duration = LeaseTiming::STANDARD.grant;
+
 /// An epoch that a grant makes this host choose must be credible to members whose clocks are behind, too.
 const CLOCKS_DIFFER_MS: u64 = 10_000;
 
@@ -26,9 +29,12 @@ pub(crate) struct Seat {
     revised_at: Instant,
     /// The stage of the claim at the last poll.
     told: Option<Stage>,
-    /// When another candidate was last heard to hold the lease, or to be about to.
+    /// The last claim of another candidate that was heard in its second round, and when it first was.
+    rival: Option<((Process, u32), Instant)>,
+    /// When one was last heard that had lasted for [`RIVAL_LASTS`].
     pub rival_at: Option<Instant>,
-    /// The number of the last claim whose second round each member has granted, and when it first did.
+    pub keeps_devices: bool,
+    /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
     /// When each other candidate last said that it could not gain the lease.
     unable_at: BTreeMap<HostId, Instant>,
@@ -52,7 +58,9 @@ impl Seat {
             revision,
             revised_at: now,
             told: None,
+            rival: None,
             rival_at: None,
+            keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
         }
@@ -83,7 +91,7 @@ impl Seat {
         self.member.lease(now).filter(|lease| lease.epoch == started_under)
     }
 
-    /// When the last of the other candidates was found to know of the present claim's second round, if all do.
+    /// When the last of the other candidates was found to have left the devices to the present claim, if all have.
     pub fn all_deferred_at(&self, own: HostId, now: Instant) -> Option<Instant> {
         let number = self.member.claim(now)?.number;
         let mut others = self.member.group().candidates().filter(|&host| host != own);
@@ -120,7 +128,11 @@ impl Seat {
                 Stage::Asking | Stage::Chosen(_) => matches!(arrival, Arrival::Newest | Arrival::First),
             };
             if counts && matches!(claim.stage, Stage::Chosen(_)) && self.has_candidate(from.host) {
-                self.rival_at = Some(now);
+                self.rival.take_if(|(known, _)| *known != (from, claim.number));
+                let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
+                if now >= since + RIVAL_LASTS {
+                    self.rival_at = Some(now);
+                }
             }
             if counts && self.member.on_claim(from, claim, message.stamp.at, now) {
                 peer.hurry(now);
@@ -133,7 +145,7 @@ impl Seat {
             message.news.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale)
         {
             let is_news = self.deferring.get(&from.host).is_none_or(|&(number, _)| number < grant.number);
-            if grant.highest.is_none() && is_news {
+            if grant.highest.is_none() && is_news && !message.news.kept.contains(&home) {
                 self.deferring.insert(from.host, (grant.number, now));
             }
             if grant.highest <= Some(Epoch(credible.0 - CLOCKS_DIFFER_MS)) {

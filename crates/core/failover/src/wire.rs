@@ -28,6 +28,8 @@ pub(crate) struct LeaseNews {
     pub claims: Vec<(HostId, Claim)>,
     /// For the process that the message echoes.
     pub grants: Vec<(HostId, Grant)>,
+    /// Those of the granted shards whose devices the sender has not left yet.
+    pub kept: Vec<HostId>,
     /// The shards that both can run, and of whose groups the sender hears too few members to gain the lease.
     pub unclaimable: Vec<HostId>,
 }

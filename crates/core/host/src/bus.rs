@@ -37,6 +37,8 @@ pub(crate) struct Bus {
     pub running: Option<Running>,
     /// A bus without devices has none, and nor has a host that only advises.
     pub supervising: Option<Supervising>,
+    /// The supervisor that has held over until this host regained the lease, until the next one starts.
+    pub held_over: Option<Supervisor>,
     /// Whether the supervisor that a reload has just stopped had shut out all former holders.
     pub was_sole_holder: bool,
     /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
@@ -77,6 +79,7 @@ impl Bus {
             shard: 0,
             piece: 0,
             supervising: None,
+            held_over: None,
             was_sole_holder: false,
             former_caps: Vec::new(),
             former_timing: None,
@@ -93,7 +96,7 @@ impl Bus {
     /// Drops its controller and its supervisor, which leaves the devices as they are.
     pub fn stop(&mut self) {
         self.stop_controller();
-        (self.supervising, self.was_sole_holder) = (None, false);
+        (self.supervising, self.held_over, self.was_sole_holder) = (None, None, false);
         self.former_caps.clear();
     }
 
@@ -117,6 +120,7 @@ impl Bus {
         let former_timing = self.former_timing.filter(|_| site.equipment().next().is_none());
         if let Some(timing) = settings.devices.or(former_timing).filter(|_| is_needed) {
             let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
+            self.held_over.take().into_iter().for_each(|earlier| supervisor.follow(earlier, now));
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }

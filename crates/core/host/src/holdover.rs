@@ -2,8 +2,8 @@
 //!
 //! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
 //! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
-//! mark. A successor ends that by being heard, or by marking the device. One that can do neither must wait it out before
-//! it takes the device to be at its fallback, and so it has an end.
+//! mark. A successor ends that by being heard for some seconds, or by marking the device. One that has neither been told
+//! of the end nor marked it must wait it out before it takes the device to be at its fallback, and so it has an end.
 
 use crate::bus::Bus;
 use crate::shard::{Guard, Shard};
@@ -70,11 +70,17 @@ impl<T: Tap> Host<T> {
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
         let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
-        let has_successor =
-            shard.epoch().is_some() || self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
-        let is_over = has_successor || confirmed_at + HOLDOVER <= now || !is_renewing;
+        let has_rival = self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
+        let has_successor = has_rival || shard.epoch().is_some();
+        let must_leave = has_rival || confirmed_at + HOLDOVER <= now;
+        let is_over = has_successor || must_leave || !is_renewing;
         if is_over && is_renewing {
-            shard.places.iter().for_each(|&place| self.buses[place].stop());
+            for &place in &shard.places {
+                let bus = &mut self.buses[place];
+                let supervising = bus.supervising.take().filter(|_| !must_leave);
+                bus.stop();
+                bus.held_over = supervising.map(|own| own.supervisor);
+            }
             out.push(Output::LeftDevices(shard.home));
         }
         shard.holdover = (!has_successor).then_some(Holdover { confirmed_at, is_renewing: !is_over });

@@ -72,6 +72,8 @@ impl<T: Tap> Host<T> {
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
+        let kept = self.shards.iter().filter(|shard| shard.epoch().is_some() || shard.is_holding_over());
+        self.failover.set_keeps_devices(|home| kept.clone().any(|shard| shard.home == home));
         let is_check_due = self.handback_check_due <= now;
         if is_check_due {
             self.handback_check_due = now + CHECK_INTERVAL;
@@ -105,7 +107,7 @@ impl<T: Tap> Host<T> {
                 self.buses[place].stop_controller();
                 self.schedule.mark(Task::Supervisor(place));
             }
-        } else if has_stopped || started.is_some() {
+        } else if has_stopped || (started.is_some() && !shard.is_holding_over()) {
             shard.places.iter().for_each(|&place| self.buses[place].stop());
             out.extend(has_stopped.then_some(Output::LeftDevices(shard.home)));
         }

@@ -84,6 +84,8 @@ pub(crate) struct DeviceVisits {
     /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
     timer_s: i32,
     mark_s: Option<i32>,
+    /// The mark that this process gave it under its last lease.
+    earlier_mark_s: Option<i32>,
     /// Whether the mark that follows ours has been found in its place, and ours not since.
     is_marked_over: bool,
     renewals: Renewals,
@@ -124,6 +126,7 @@ impl DeviceVisits {
             lapse: Lapse::new(timing, now),
             timer_s: 0,
             mark_s: None,
+            earlier_mark_s: None,
             is_marked_over: false,
             renewals: Renewals::default(),
             own_until: now,
@@ -140,6 +143,19 @@ impl DeviceVisits {
             shed_written: None,
             reporter: Reporter::new(position, device.id, now),
             polled_at: now,
+        }
+    }
+
+    /// Takes from a holdover of this process what the next one needs, should that begin before the device is marked again.
+    pub fn follow(&mut self, earlier: Self, now: Instant) {
+        let (span, is_writing) = (
+            earlier.timer().longest_hold() + earlier.timing.write_delay,
+            matches!(earlier.stage, Stage::Asking { change: Some(_), .. }),
+        );
+        (self.earlier_mark_s, self.own_until) = (Some(earlier.timer_s), earlier.own_until);
+        self.renewals = earlier.renewals;
+        if is_writing {
+            self.renewals.count_cut_off(span, now);
         }
     }
 
@@ -321,8 +337,8 @@ impl DeviceVisits {
         let is_marked = self.mark_s == Some(timer_s);
         self.lapse.note_found(is_marked, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
-        let is_own =
-            is_marked && self.follows(reading) && (!turn.terms.is_holdover || turn.now < self.own_until);
+        let is_unbroken = turn.now < self.own_until && (is_marked || self.earlier_mark_s == Some(timer_s));
+        let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {

@@ -44,6 +44,11 @@ impl Renewals {
         self.unconfirmed.extend((terms.renew_until < Instant::NEVER).then_some((now, span)));
     }
 
+    /// Likewise for a write whose answer will never come.
+    pub fn count_cut_off(&mut self, span: Duration, now: Instant) {
+        self.unconfirmed.push((now, span));
+    }
+
     /// Whether a renewal that comes within `span` of the last is surely one that a successor waits for.
     pub fn allow(&self, span: Duration, terms: Terms) -> bool {
         let spans = self.unconfirmed.iter().filter(|&&(at, _)| at >= terms.confirmed_at);

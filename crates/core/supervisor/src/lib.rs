@@ -91,6 +91,12 @@ impl Supervisor {
         }
     }
 
+    /// Follows one for the same devices, which has held over until this process regained the lease. Its marks are still
+    /// this host's own. All else may have changed under another holder.
+    pub fn follow(&mut self, earlier: Self, now: Instant) {
+        self.devices.iter_mut().zip(earlier.devices).for_each(|(own, earlier)| own.follow(earlier, now));
+    }
+
     /// Confirms no order until the timers have run out of the devices that a former incarnation had, and this one lacks.
     /// Other holders may go on renewing those, unless that one [`has_shut_formers_out`](Self::has_shut_formers_out).
     pub fn wait_for_removed(&mut self, has_shut_formers_out: bool, timing: DeviceTiming, now: Instant) {

@@ -586,6 +586,74 @@ fn known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_
     });
 }
 
+/// Runs until some machine has started the controller of the middle bus.
+fn await_middle_bus(fleet: &mut Fleet) {
+    let end = fleet.now + Duration::from_secs(30);
+    while (0..5).flat_map(|machine| fleet.statuses(machine)).all(|status| status.bus != BusId(2)) {
+        assert!(fleet.now < end, "nobody runs the bus");
+        fleet.step();
+    }
+}
+
+#[test]
+fn a_lease_that_is_regained_for_a_moment_does_not_end_a_holdover() {
+    let mut fleet = with_standbys();
+    for steps in [0, 0, 2, 10, 50] {
+        cut_all(&mut fleet, true);
+        fleet.run_for(70);
+        assert_eq!(fleet.held(0..5), [Some(1)], "before a contact of {steps} steps");
+        cut_all(&mut fleet, false);
+        await_middle_bus(&mut fleet);
+        (0..steps).for_each(|_| fleet.step());
+    }
+    cut_all(&mut fleet, true);
+    fleet.run_for(355);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+}
+
+/// A standby has the lease, but has not marked the device. The home is about to hear it.
+fn with_an_unheard_successor() -> Fleet {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(15);
+    fleet.machines[2].is_cut = false;
+    fleet
+}
+
+#[test]
+fn nor_does_a_rival_that_is_heard_for_a_moment() {
+    let mut fleet = with_an_unheard_successor();
+    fleet.run_for(3);
+    cut_all(&mut fleet, true);
+    fleet.run_for(300);
+    assert_eq!(fleet.held(0..5), [Some(2)]);
+}
+
+/// Every step of the fleet checks the second promise.
+#[test]
+fn a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end() {
+    for seconds in [1, 3, 6, 7, 9] {
+        let mut fleet = with_an_unheard_successor();
+        fleet.publish(3, fleet.wall());
+        fleet.run_for(seconds);
+        fleet.machines[2].is_cut = true;
+        fleet.run_for(100);
+        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
+        assert!(seconds < 9 || held == (vec![Some(3)], vec![None]), "{held:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_split_just_after_a_takeover_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    fleet.kill(2);
+    await_middle_bus(&mut fleet);
+    cut_all(&mut fleet, true);
+    fleet.run_for(60);
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
 #[test]
 fn a_device_that_was_left_out_already_holds_up_no_session_after_a_takeover() {
     let mut fleet = with_standbys();
