@@ -81,5 +81,6 @@ Of 8,000 random histories with old bundles and many lost disks, 26 joined two se
 
 **Tests.** `bundles_that_are_put_back_twice_join_no_sessions` and `old_bundles_join_no_sessions_although_one_is_on_no_disk_...`.
 
-**What is left.** The case above of two lost disks and two changes, and `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs`. The replies name only two commits, so a third can hide one that matters.
+**What is left.** The case above of two lost disks and two changes, and `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs`. The replies name only two commits, so a third can hide one that matters:
+`known_issue_a_third_commit_hides_that_old_bundles_join_two_sessions`. The test before it is the same without the third commit, and passes.
 No end releases, so the procedure keeps the real switch open.

@@ -26,4 +26,7 @@ A bus with such a way, which is still joining at the deadline, waits for its tre
 **Tests.** In the controller's `switching`: `a_wiped_tree_that_is_joined_to_another_...`, `the_bus_that_joins_a_wiped_tree_...` and `a_moved_bus_does_not_pass_a_saved_failure_off_...`.
 
 **Left.** In all seven the trees were parted again before the repeat, so that the forecast fits the tree once more: `known_issue_a_wiped_tree_that_is_joined_and_parted_again_...`.
-A line that old bundles bring back is not newer than any commit, and so is not noticed.
+A line that old bundles bring back is not newer than any commit, and so is not noticed: `known_issue_a_wiped_tree_that_old_bundles_join_...`.
+
+A bus can also still log the forecast and no answer. A second search, with other variants, found that in 7 of 20,000. In each the forecast was repeated, and the trees were joined and then parted again.
+The bus had restarted since it logged the forecast, and its status showed `in_doubt`. No further fix was tried. The test is `known_issue_the_bus_that_joins_a_wiped_tree_and_parts_it_again_logs_no_answer`.

@@ -20,3 +20,9 @@ It now adds those that were replaced during an outage of that bus. The test is `
 In seed 89013526, `torn-until-replaced`, bus 7 had had the forecast, and lost it with its disk before the misdated one replaced it. That now counts too, from the kill on, and only before a misdated forecast.
 
 **A takeover did not end an outage.** The simulator counted a bus as down for ever after one, so a session that no bus reported could pass as withheld. A reading of that check found it. The test is `no_forecast_is_withheld_from_a_bus_that_has_been_taken_over`.
+
+**Doubt without a vote, after a change and a mistyped number: 91100074, `mistyped-after-a-change`.** This is open. A switch is closed while buses 0 and 2 are down. Bus 0 comes back with an empty disk 3.6 s after the issue of session 3, whose number is mistyped at bus 2.
+It logs that forecast at once, and `in_doubt` at the deadline, while the others report `failed`. The forecast is for the right buses, and the next session commits.
+That showed in 14 of 16 timings. It showed in none of 20 if bus 0 kept its disk, bus 2 stayed up, both were back before the issue, or the switch was closed before they went down, and in none of 16 without that mistyped number.
+The likely cause, from the code alone: bus 1 still has bus 2's view from before the change, so bus 0 glimpses a tree of other buses, and puts the forecast on record. It then owes an answer, and cannot rule out a vote. No fix was tried, since doubt is the safe answer.
+The test is `known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_change`.

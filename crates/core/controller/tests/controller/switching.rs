@@ -437,6 +437,49 @@ fn known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_d
     assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true, true), &disks);
 }
 
+/// Two changes cut the chain into three trees. Buses 1 and 2 commit session 2, those behind them session 3, and bus 0 may commit
+/// session 4. The old bundles come with a later change of bus 5, and both ends of the line from 2 to 3 lose their disks.
+fn assert_one_session_after_three_trees_are_joined(has_third_commit: bool) {
+    let mut feeder = Feeder::after(1);
+    let old = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.clone()));
+    for changes in [[(0, &[][..]), (1, &[2])], [(2, &[1]), (3, &[4])]] {
+        let source = &mut feeder.buses[changes[1].0].config.site;
+        (source.line, source.v_min_pu, source.v_max_pu) = (None, 1.0, 1.0);
+        let revision = changes[1].0 as u64;
+        for change @ (bus, _) in changes {
+            rewire(&mut feeder, change);
+            feeder.buses[bus].config.revision = revision;
+            feeder.restart(bus);
+        }
+        feeder.run(5.0);
+    }
+    for (session, tree) in [(2, 1..3), (3, 3..6)].into_iter().chain(has_third_commit.then_some((4, 0..1))) {
+        feeder.offer(session, tree.clone());
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Apply, session), Vec::from_iter(tree));
+    }
+    feeder.buses.iter_mut().zip(old).for_each(|(bus, config)| bus.config = config);
+    feeder.buses[5].config.site.devices[0].s_max_mva *= 2.0;
+    feeder.buses[5].config.revision = 4;
+    [2, 3].into_iter().for_each(|bus| feeder.buses[bus].disk.clear());
+    [0, 1, 2, 3, 5].into_iter().for_each(|bus| feeder.restart(bus));
+    feeder.run(70.0);
+    let held = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
+    assert!(feeder.commits(5));
+    assert_one_session(&held, &["sound", "sound", "empty", "empty", "sound", "sound"]);
+}
+
+#[test]
+fn old_bundles_that_join_three_trees_join_no_sessions_if_only_two_have_committed() {
+    assert_one_session_after_three_trees_are_joined(false);
+}
+
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_a_third_commit_hides_that_old_bundles_join_two_sessions() {
+    assert_one_session_after_three_trees_are_joined(true);
+}
+
 /// The move of buses 2 and 3 is undone by old bundles that come with a later change, and then made again by those from between.
 /// Bus 2 then gets an old disk. Bus 4 may restart too, or bus 5 lose its disk.
 fn held_after_two_restores(restarts: bool, is_wiped: bool) -> [Option<u32>; 2] {
@@ -861,9 +904,8 @@ fn a_restored_centre_fails_no_commit_that_a_timekeeper_beyond_a_relay_has_forgot
     }
 }
 
-/// Buses 0 to 2 apply session 2, and lose their disks or get old ones. Then the other tree, which has not had that forecast,
-/// is joined to them. The forecast may be repeated before that.
-fn a_wiped_tree_is_joined(has_backup: bool, wait_s: f64, is_repeated_first: bool) -> Feeder {
+/// Buses 0 to 2 apply session 2, which the other tree has not had, and lose their disks or get old ones.
+fn a_tree_is_wiped(has_backup: bool) -> Feeder {
     let mut feeder = two_trees();
     feeder.run(70.0);
     feeder.named_trees = Some(vec![feeder.status(2).tree.unwrap()]);
@@ -876,6 +918,12 @@ fn a_wiped_tree_is_joined(has_backup: bool, wait_s: f64, is_repeated_first: bool
         feeder.buses[bus].disk = if has_backup { disk } else { Default::default() };
         feeder.restart(bus);
     }
+    feeder
+}
+
+/// Then the other tree is joined to them. The forecast may be repeated before that.
+fn a_wiped_tree_is_joined(has_backup: bool, wait_s: f64, is_repeated_first: bool) -> Feeder {
+    let mut feeder = a_tree_is_wiped(has_backup);
     feeder.run(wait_s);
     if is_repeated_first {
         feeder.offer(2, 0..3);
@@ -947,6 +995,44 @@ fn known_issue_a_wiped_tree_that_is_joined_and_parted_again_fails_a_repeated_for
     feeder.offer(2, 0..3);
     feeder.run(130.0);
     assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "they have applied that session");
+}
+
+/// The trees were one before the commit, and the bundles from then come back.
+#[test]
+#[should_panic(expected = "they have applied that session")]
+fn known_issue_a_wiped_tree_that_old_bundles_join_to_another_fails_a_repeated_forecast() {
+    let mut feeder = a_tree_is_wiped(true);
+    feeder.run(5.0);
+    let old = Feeder::after(0);
+    for bus in [2, 3] {
+        feeder.buses[bus].config = old.buses[bus].config.clone();
+        feeder.restart(bus);
+    }
+    feeder.run(5.0);
+    feeder.offer(2, 0..3);
+    feeder.run(130.0);
+    let failed = feeder.reporters(EventKind::Failed, 2);
+    assert!(failed.iter().all(|&bus| bus > 2), "they have applied that session");
+}
+
+/// Only bus 0 gets the forecast again, and the other tree is joined to it for a second.
+#[test]
+#[should_panic(expected = "its log has no answer")]
+fn known_issue_the_bus_that_joins_a_wiped_tree_and_parts_it_again_logs_no_answer() {
+    let mut feeder = a_tree_is_wiped(true);
+    feeder.offer(2, [0]);
+    let (source, fed) = (feeder.buses[3].config.site.clone(), feeder.buses[4].config.site.clone());
+    let own = &mut feeder.buses[3].config.site;
+    (own.line, own.v_min_pu, own.v_max_pu) = (fed.line, fed.v_min_pu, fed.v_max_pu);
+    switch(&mut feeder, &[(0, &[1, 3]), (3, &[0, 4])]);
+    feeder.run(1.0);
+    feeder.buses[3].config.site = source;
+    switch(&mut feeder, &[(0, &[1]), (3, &[4])]);
+    feeder.run(300.0);
+    assert!(feeder.reported(0, EventKind::Forecast, 2).is_some());
+    assert_eq!(feeder.status(0).phase, Phase::InDoubt);
+    let answers = [EventKind::Apply, EventKind::Failed, EventKind::InDoubt];
+    assert!(answers.iter().any(|&kind| feeder.reported(0, kind, 2).is_some()), "its log has no answer");
 }
 
 /// Having committed session 2 since its boot, bus 0 believes that its tree had not got to session 3 before.

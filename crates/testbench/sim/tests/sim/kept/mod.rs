@@ -69,6 +69,14 @@ fn known_issue_a_lone_clock_that_leaps_ahead_before_the_first_session_makes_the_
     assert_recovers_often("lone-clock-ahead", 150, Profile::Field, None);
 }
 
+/// A switch is closed while buses 0 and 2 are down. Bus 0 comes back with an empty disk just after the issue of session 3,
+/// whose number is mistyped at bus 2.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_change() {
+    assert_recovers_often("mistyped-after-a-change", 20, Profile::Bursty, None);
+}
+
 /// For cases that only some timings used to show.
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {
