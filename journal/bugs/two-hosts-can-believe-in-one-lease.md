@@ -2,7 +2,7 @@
 
 Who found it was not recorded: the documents of 0.2.0 already had it.
 
-K27 and K29. Both are open, and the second has been narrowed. The model check shows them in `a_home_whose_clock_stands_still` and `a_retired_host_is_left_on_and_a_bundle_goes_back`, which fail once they are mended.
+K27 and K29. Both are open, and the second has been narrowed. The model check shows them in `known_issue_a_home_whose_clock_stands_still` and `known_issue_a_retired_host_is_left_on_and_a_bundle_goes_back`, which fail once they are mended.
 
 **A clock that stands still (K27): no fix is possible.** Stop the holder with its clocks, just after a renewal. To the others that is a death, so a standby must take the lease. Then wake the holder.
 Its memory and clocks are just as they would be without the pause, so until a message comes it does as a true holder would. A clock that is fast by many small jumps is the same, seen from a grantor.

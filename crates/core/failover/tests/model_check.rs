@@ -405,7 +405,7 @@ searches! {
     a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
     two_copies_and_one_witness: { copies: true, ticks: 3, restarts: 1 } breaks [];
     two_copies_and_two_witnesses: { copies: true, witnesses: 2 } breaks [];
-    a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
+    known_issue_a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
     a_seat_is_vacated_and_refilled: { retirement: true } breaks [];
     a_retired_host_is_left_on: { retirement: true, keeps_bundles: true, bug: Some(Bug::RetiredStaysOn) } breaks [];
     epochs_rise_across_a_restart: { ticks: 3, restarts: 1, clocks: true } breaks [];
@@ -416,7 +416,7 @@ searches! {
     two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
-    a_retired_host_is_left_on_and_a_bundle_goes_back: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
+    known_issue_a_retired_host_is_left_on_and_a_bundle_goes_back: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
