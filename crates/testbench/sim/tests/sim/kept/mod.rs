@@ -77,6 +77,13 @@ fn known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_chang
     assert_recovers_often("mistyped-after-a-change", 20, Profile::Bursty, None);
 }
 
+/// Bus 0 restarts before its vote, as do its neighbours, and its tree has other buses during the next session.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_restarted_bus_doubts_a_session_once_its_tree_has_other_buses() {
+    assert_recovers_often("restarted-before-a-change", 70, Profile::Lan, None);
+}
+
 /// For cases that only some timings used to show.
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {
