@@ -9,7 +9,7 @@ use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_node::{Bundle, Endpoint, mqtt};
-use feederwide_provision::{Caps, Division, Host, Settings, provision_broker};
+use feederwide_provision::{Division, Host, Past, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
 use std::collections::BTreeSet;
 use std::fs;
@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, args.solver)?;
     let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
-    let division = division.after(former_caps(args).map_err(bad_input)?);
+    let division = division.after(past(args).map_err(bad_input)?);
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
     if buses == case.sites().len() && !is_here && !args.whole_network {
@@ -131,6 +131,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
     report.extend(describe_earlier_caps(args, &bundles));
+    report.extend(describe_refed_buses(args, &bundles));
     if let Some(address) = &args.broker {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
@@ -140,15 +141,15 @@ pub fn run(args: &Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn former_caps(args: &Args) -> Result<Caps> {
+fn past(args: &Args) -> Result<Past> {
     let usual = Path::new(USUAL_FOLDER);
     match &args.replaces {
-        Some(dir) => Caps::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
+        Some(dir) => Past::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
         None if usual.is_dir() && args.out != usual => {
-            let hint = "the new fleet takes its earlier caps from bundles. Mend that folder, or move it away if it is not replaced";
-            Ok(Caps::read(usual).context(hint)?.unwrap_or_default())
+            let hint = "the new fleet takes its earlier caps and first parents from bundles. Mend that folder, or move it away if it is not replaced";
+            Ok(Past::read(usual).context(hint)?.unwrap_or_default())
         }
-        None => Ok(Caps::default()),
+        None => Ok(Past::default()),
     }
 }
 
@@ -161,6 +162,19 @@ fn describe_earlier_caps(args: &Args, bundles: &[Bundle]) -> Option<String> {
             "Took earlier caps from {dir} for {count} of the devices. If that is another network's, move it away and provision again."
         )
     })
+}
+
+/// Likewise its buses.
+fn describe_refed_buses(args: &Args, bundles: &[Bundle]) -> Option<String> {
+    let refed = bundles.iter().flat_map(|Bundle { part, .. }| {
+        part.sites.iter().map(|site| site.bus).filter(|bus| part.first_parents.contains_key(bus))
+    });
+    let refed = BTreeSet::from_iter(refed);
+    let dir = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER)).display();
+    let (first, count) = (refed.first()?, refed.len());
+    Some(format!(
+        "By {dir}, {count} of the buses had another parent at first, such as bus {first}. Their meters are not read unless they name the present one."
+    ))
 }
 
 /// Says how much of the network an intruder could learn from one machine.

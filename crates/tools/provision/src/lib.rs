@@ -1,10 +1,10 @@
 //! From a case and a list of hosts to one bundle for each host.
 
 mod broker;
-mod caps;
 mod failover;
 mod hosts;
 mod partition;
+mod past;
 mod regroup;
 mod roster;
 mod rotation;
@@ -16,9 +16,9 @@ mod update;
 pub use broker::{
     AccessList, BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
 };
-pub use caps::Caps;
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
+pub use past::Past;
 pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
 pub use update::{Effect, Update};
@@ -76,8 +76,8 @@ pub struct Division<'a> {
     runnable_on: Vec<Vec<usize>>,
     /// By host: the token that a new bundle of it gets.
     new_tokens: Vec<String>,
-    /// Those of the fleet that this one replaces.
-    former_caps: Caps,
+    /// That of the fleet that this one replaces.
+    past: Past,
 }
 
 impl<'a> Division<'a> {
@@ -101,13 +101,13 @@ impl<'a> Division<'a> {
             buses_of,
             groups: Vec::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
-            former_caps: Caps::default(),
+            past: Past::default(),
         })
     }
 
-    /// The same in place of a fleet that has given the devices these caps.
-    pub fn after(self, former_caps: Caps) -> Self {
-        Self { former_caps, ..self }
+    /// The same in place of a fleet with this past.
+    pub fn after(self, past: Past) -> Self {
+        Self { past, ..self }
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.

@@ -3,7 +3,8 @@
 //! A link keeps its key unless it is new or is now fed from its other end. So two buses that disagree about which of
 //! them feeds the other cannot talk.
 
-use crate::{Caps, Division, fresh_key};
+use crate::past::parent_of;
+use crate::{Division, Past, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site, UnixTime};
@@ -59,11 +60,11 @@ impl Division<'_> {
             Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
         let shrunk_at = self.shrunk_at(old);
-        let caps = old.values().fold(self.former_caps.clone(), |caps, share| caps.with(&share.part));
+        let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
-        let (keepers, first_parents) = (self.keepers(), first_parents(old));
+        let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
-            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &caps))).collect();
+            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
@@ -79,8 +80,8 @@ impl Division<'_> {
             let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
             part.first_parents = refed.chain(kept).collect();
             for (&device, bus) in self.case.unsupplied_devices() {
-                if is_kept(bus) && !caps.of(device).is_empty() {
-                    part.earlier_caps.insert(device, caps.of(device).to_vec());
+                if is_kept(bus) && !past.caps_of(device).is_empty() {
+                    part.earlier_caps.insert(device, past.caps_of(device).to_vec());
                 }
             }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
@@ -110,6 +111,24 @@ impl Division<'_> {
         parts.into_iter().map(share).collect()
     }
 
+    /// Those of the `past`, and of new buses without supply. New buses in the place of a line leave its meter on the feed.
+    fn first_parents(&self, past: &Past) -> BTreeMap<BusId, BusId> {
+        let (mut all, known) = (self.case.unsupplied_parents().clone(), &past.first_parents);
+        let parent = |bus: &BusId| parent_of(&self.case.sites()[self.case.network().bus_index(*bus)?]);
+        for (&bus, &first) in known {
+            let mut way = std::iter::successors(parent(&bus), parent);
+            let is_spliced = parent(&bus) != Some(first)
+                && way.find(|other| *other == first || known.contains_key(other)) == Some(first)
+                && !self
+                    .case
+                    .switches()
+                    .iter()
+                    .any(|switch| switch.ends.contains(&bus) && switch.ends.contains(&first));
+            all.insert(bus, parent(&bus).filter(|_| is_spliced).unwrap_or(first));
+        }
+        all
+    }
+
     /// For each bus that is switched out, the host whose bundle keeps its past meanwhile: its own, or else the first.
     fn keepers(&self) -> BTreeMap<BusId, HostId> {
         let hosts = (0..).map(HostId).zip(&self.hosts).filter(|(_, host)| !host.is_retired());
@@ -120,7 +139,7 @@ impl Division<'_> {
         unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
     }
 
-    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, caps: &Caps) -> Part {
+    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, past: &Past) -> Part {
         let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
@@ -129,7 +148,7 @@ impl Division<'_> {
         let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
         let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
         let earlier_caps = buses.iter().flat_map(|&bus| &sites[bus].devices).filter_map(|device| {
-            let others = caps.of(device.id).iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
+            let others = past.caps_of(device.id).iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
             Some((device.id, Vec::from_iter(others.copied()))).filter(|(_, others)| !others.is_empty())
         });
         Part {
@@ -255,17 +274,6 @@ fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u6
     let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions
-}
-
-/// The bus that first fed each bus of the `old` shares. A meter that names no parent is on that line.
-fn first_parents(old: &Shares) -> BTreeMap<BusId, BusId> {
-    let parts = || old.values().map(|share| &share.part);
-    let present = parts().flat_map(|part| &part.sites).filter_map(|site| Some((site.bus, parent_of(site)?)));
-    present.chain(parts().flat_map(|part| part.first_parents.clone())).collect()
-}
-
-fn parent_of(site: &Site) -> Option<BusId> {
-    site.parent_port().map(|port| site.neighbours[port])
 }
 
 /// The keys of a whole fleet. One that it lacks is made when it is first asked for.

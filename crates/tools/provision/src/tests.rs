@@ -139,7 +139,7 @@ impl Chain {
         fs::write(chain.path("case/buses.csv"), buses + &String::from_iter(lines)).unwrap();
         fs::write(chain.path("case/switches.csv"), switches).unwrap();
         chain.set_cap(6);
-        chain.provision("bundles", Caps::default());
+        chain.provision("bundles", Past::default());
         chain
     }
 
@@ -151,10 +151,22 @@ impl Chain {
         Case::read_without_sessions(&self.path("case")).unwrap()
     }
 
-    fn provision(&self, name: &str, caps: Caps) {
+    fn provision(&self, name: &str, past: Past) {
         let (case, hosts) = (self.case(), Host::parse_list("ash\nelm").unwrap());
-        let division = Division::new(&case, hosts).unwrap().after(caps);
+        let division = Division::new(&case, hosts).unwrap().after(past);
         division.provision(&self.path(name), &Settings::default()).unwrap();
+    }
+
+    fn provision_anew(&self) {
+        let past = Past::read(&self.path("bundles")).unwrap().unwrap();
+        fs::remove_dir_all(self.path("bundles")).unwrap();
+        self.provision("bundles", past);
+    }
+
+    /// Brings the bundles into line with the case, and returns the buses that they give a first parent, with that.
+    fn first_parents(&self) -> Vec<(u64, u64)> {
+        let all = self.change().into_iter().flat_map(|part| part.first_parents);
+        Vec::from_iter(BTreeSet::from_iter(all.map(|(bus, parent)| (bus.0, parent.0))))
     }
 
     fn set_cap(&self, cap_kw: u32) {
@@ -209,9 +221,7 @@ fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
         chain.change();
         chain.set_cap(54);
         if is_provisioned {
-            let caps = Caps::read(&chain.path("bundles")).unwrap().unwrap();
-            fs::remove_dir_all(chain.path("bundles")).unwrap();
-            chain.provision("bundles", caps);
+            chain.provision_anew();
         }
         chain.change();
         chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
@@ -224,21 +234,39 @@ fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
 #[test]
 fn a_bundle_tells_which_buses_are_fed_over_another_line_than_at_first() {
     let chain = Chain::new();
-    let first_parents = || {
-        let all = chain.change().into_iter().flat_map(|part| part.first_parents);
-        Vec::from_iter(BTreeSet::from_iter(all.map(|(bus, parent)| (bus.0, parent.0))))
-    };
     chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
     chain.change();
     let buses = fs::read(chain.path("case/buses.csv")).unwrap();
     chain.edit("switches.csv", "9,0,4,false", "9,0,4,true");
     chain.edit("buses.csv", "\n3,2,", "\n3,4,");
     chain.edit("buses.csv", "\n4,3,", "\n4,0,");
-    assert_eq!(first_parents(), [(3, 2), (4, 3)]);
+    assert_eq!(chain.first_parents(), [(3, 2), (4, 3)]);
     chain.edit("switches.csv", "9,0,4,true", "9,0,4,false");
     chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
     fs::write(chain.path("case/buses.csv"), buses).unwrap();
-    assert_eq!(first_parents(), []);
+    assert_eq!(chain.first_parents(), []);
+}
+
+/// A new fleet begins while bus 3 is switched out. It is provisioned anew while bus 4 feeds that.
+#[test]
+fn provisioning_keeps_the_first_parents() {
+    let chain = Chain::new();
+    chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+    fs::remove_dir_all(chain.path("bundles")).unwrap();
+    chain.provision("bundles", Past::default());
+    chain.edit("switches.csv", "9,0,4,false", "9,0,4,true");
+    chain.edit("buses.csv", "\n3,2,", "\n3,4,");
+    chain.edit("buses.csv", "\n4,3,", "\n4,0,");
+    assert_eq!(chain.first_parents(), [(3, 2), (4, 3)]);
+    chain.provision_anew();
+    assert_eq!(chain.first_parents(), [(3, 2), (4, 3)]);
+}
+
+#[test]
+fn a_bus_that_is_put_into_a_line_leaves_its_meter_on_the_feed() {
+    let chain = Chain::new();
+    chain.edit("buses.csv", "\n2,1,", "\n5,1,0.01,0.01,1,0.9,1.1\n2,5,");
+    assert_eq!(chain.first_parents(), []);
 }
 
 /// Makes a change that alters the second site in the `former` bundle of a `host`, and returns its revision.

@@ -30,6 +30,11 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         for (name, error) in feederwide_node::unresolved_peers(&bundle) {
             writeln!(io::stdout(), "warning: {}: the peer {name} does not resolve: {error}", dir.display())?;
         }
+        for bus in bundle.unread_meters() {
+            let problem =
+                "is not read. If it is on the line that feeds the bus now, name that line's `parent`";
+            writeln!(io::stdout(), "warning: {}: the meter of bus {bus} {problem}.", dir.display())?;
+        }
         let sites = &bundle.part.sites;
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;

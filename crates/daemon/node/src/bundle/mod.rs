@@ -248,6 +248,12 @@ impl Bundle {
         Some(self.resolve(&self.config.data_dir.join(file)))
     }
 
+    /// The buses whose meters are not read, since they are fed over other lines.
+    pub fn unread_meters(&self) -> Vec<BusId> {
+        let DevicesConfig::Sunspec(config) = &self.config.devices else { return Vec::new() };
+        config.meters.iter().filter(|meter| !self.part.is_fed_through(meter)).map(|meter| meter.bus).collect()
+    }
+
     /// Its former sites, with only the devices that still have units. Steppers need no release.
     pub(crate) fn former_sites(&self) -> Vec<FormerSite> {
         let mut sites = self.part.former_sites.clone();

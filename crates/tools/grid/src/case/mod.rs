@@ -95,6 +95,7 @@ pub struct Case {
     switches: Vec<Switch>,
     unsupplied: BTreeSet<BusId>,
     unsupplied_devices: BTreeMap<DeviceId, BusId>,
+    unsupplied_parents: BTreeMap<BusId, BusId>,
 }
 
 impl Case {

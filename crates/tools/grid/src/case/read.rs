@@ -56,8 +56,12 @@ impl Case {
         let switches = read_switches(&folder.join(SWITCHES.0), &network)?;
         let unsupplied = unsupplied(&network, &switches);
         let cut_off = network.sites().iter().filter(|site| unsupplied.contains(&site.bus));
-        let unsupplied_devices =
-            cut_off.flat_map(|site| site.devices.iter().map(|device| (device.id, site.bus))).collect();
+        let unsupplied_devices = cut_off
+            .clone()
+            .flat_map(|site| site.devices.iter().map(|device| (device.id, site.bus)))
+            .collect();
+        let unsupplied_parents =
+            cut_off.filter_map(|site| Some((site.bus, site.neighbours[site.parent_port()?]))).collect();
         if !unsupplied.is_empty() {
             let supplied = network.specs().into_iter().filter(|spec| !unsupplied.contains(&spec.bus));
             network = Network::new(supplied.collect()).expect("a bus with supply has a parent with supply");
@@ -66,8 +70,14 @@ impl Case {
             .into_iter()
             .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
             .collect();
-        let case =
-            Self { switches, unsupplied, unsupplied_devices, charges, ..Self::new(network, Vec::new()) };
+        let case = Self {
+            switches,
+            unsupplied,
+            unsupplied_devices,
+            unsupplied_parents,
+            charges,
+            ..Self::new(network, Vec::new())
+        };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 

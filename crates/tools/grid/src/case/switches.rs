@@ -52,6 +52,11 @@ impl Case {
         &self.unsupplied_devices
     }
 
+    /// The parent that `buses.csv` gives each of those buses.
+    pub fn unsupplied_parents(&self) -> &BTreeMap<BusId, BusId> {
+        &self.unsupplied_parents
+    }
+
     pub(super) fn write_switches(&self, folder: &Path) -> io::Result<()> {
         let has_supply = |switch: &&Switch| !switch.ends.iter().any(|end| self.unsupplied.contains(end));
         let rows = self.switches.iter().filter(has_supply).map(|switch| {

@@ -1,0 +1,116 @@
+//! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
+
+use anyhow::{Context, Result};
+use feederwide_model::{BusId, DeviceId, Site};
+use feederwide_node::{Part, SITES_FILE};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+/// The past of some bundles' devices and buses.
+#[derive(Clone, Debug, Default)]
+pub struct Past {
+    /// Each cap that a device has or had, in MW. An inverter that was lost meanwhile may still keep any of them.
+    caps: BTreeMap<DeviceId, Vec<f64>>,
+    /// The bus that first fed each bus. A meter that names no parent is on that line.
+    pub(crate) first_parents: BTreeMap<BusId, BusId>,
+}
+
+/// What every version of a bundle says of those. An upgrade provisions anew from bundles that nothing else reads.
+#[derive(Deserialize)]
+struct AnyPart {
+    sites: Vec<AnySite>,
+    #[serde(default)]
+    earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
+    #[serde(default)]
+    first_parents: BTreeMap<BusId, BusId>,
+}
+
+#[derive(Deserialize)]
+struct AnySite {
+    bus: BusId,
+    line: Option<IgnoredAny>,
+    /// With a line, the first is the parent.
+    neighbours: Vec<BusId>,
+    devices: Vec<AnyDevice>,
+}
+
+#[derive(Deserialize)]
+struct AnyDevice {
+    id: DeviceId,
+    fallback_mw: Option<f64>,
+}
+
+impl Past {
+    /// That of the bundles in `dir`, unless it holds none.
+    pub fn read(dir: &Path) -> Result<Option<Self>> {
+        let mut all = None::<Self>;
+        for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
+            let path = entry?.path().join(SITES_FILE);
+            let part = match fs::read(&path) {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                    continue;
+                }
+                read => read.and_then(|bytes| Ok(serde_json::from_slice::<AnyPart>(&bytes)?)),
+            };
+            let part = part.with_context(|| format!("reading {}", path.display()))?;
+            let devices = part.sites.iter().flat_map(|site| &site.devices);
+            let present = devices.map(|device| (device.id, device.fallback_mw));
+            let past = all.get_or_insert_default();
+            past.note_caps(present, &part.earlier_caps);
+            let fed = part.sites.iter().filter(|site| site.line.is_some());
+            past.note_parents(
+                fed.filter_map(|site| Some((site.bus, *site.neighbours.first()?))),
+                &part.first_parents,
+            );
+        }
+        Ok(all)
+    }
+
+    /// This, and that of a `part`.
+    pub(crate) fn with(mut self, part: &Part) -> Self {
+        let devices = part.sites.iter().flat_map(|site| &site.devices);
+        self.note_caps(devices.map(|device| (device.id, device.fallback_mw)), &part.earlier_caps);
+        let parents = part.sites.iter().filter_map(|site| Some((site.bus, parent_of(site)?)));
+        self.note_parents(parents, &part.first_parents);
+        self
+    }
+
+    pub(crate) fn caps_of(&self, device: DeviceId) -> &[f64] {
+        self.caps.get(&device).map_or(&[], Vec::as_slice)
+    }
+
+    fn note_parents(
+        &mut self,
+        present: impl Iterator<Item = (BusId, BusId)>,
+        first: &BTreeMap<BusId, BusId>,
+    ) {
+        for (bus, parent) in present {
+            self.first_parents.entry(bus).or_insert(parent);
+        }
+        self.first_parents.extend(first);
+    }
+
+    /// The `earlier` ones include those of devices that are switched out, and so are not `present`.
+    fn note_caps(
+        &mut self,
+        present: impl Iterator<Item = (DeviceId, Option<f64>)>,
+        earlier: &BTreeMap<DeviceId, Vec<f64>>,
+    ) {
+        let earlier = earlier.iter().flat_map(|(&device, caps)| caps.iter().map(move |&cap| (device, cap)));
+        for (device, cap_mw) in present.filter_map(|(device, cap_mw)| Some((device, cap_mw?))).chain(earlier)
+        {
+            let caps = self.caps.entry(device).or_default();
+            caps.push(cap_mw);
+            caps.sort_by(f64::total_cmp);
+            caps.dedup();
+        }
+    }
+}
+
+pub(crate) fn parent_of(site: &Site) -> Option<BusId> {
+    site.parent_port().map(|port| site.neighbours[port])
+}
