@@ -71,3 +71,8 @@ A tester of the operator's tools raised a lost inverter's `fallback_kw`, and swi
 **Cost.** Those few numbers in `sites.json`.
 
 **Test.** `a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices` in `provision`.
+
+## Removed and added again
+
+The tester of the fix for switched-out sections read that a lost inverter's caps were also forgotten if one change removed it and another added it again. No bundle had a place for them meanwhile.
+Now one keeps them. In return, another device that is given its number is proved with them too while its own cap is unknown. The test is `a_device_that_is_removed_and_added_again_keeps_its_earlier_caps` in `provision`.

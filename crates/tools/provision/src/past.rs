@@ -83,6 +83,10 @@ impl Past {
         self.caps.get(&device).map_or(&[], Vec::as_slice)
     }
 
+    pub(crate) fn capped(&self) -> impl Iterator<Item = DeviceId> {
+        self.caps.keys().copied()
+    }
+
     fn note_parents(
         &mut self,
         present: impl Iterator<Item = (BusId, BusId)>,

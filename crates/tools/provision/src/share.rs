@@ -7,7 +7,7 @@ use crate::past::parent_of;
 use crate::{Division, Past, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
-use feederwide_model::{BusId, HostId, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -67,6 +67,7 @@ impl Division<'_> {
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
         let mut fleet_keys = FleetKeys::kept_from(old);
+        let removed_caps = self.keepers_of_removed_caps(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
@@ -83,6 +84,9 @@ impl Division<'_> {
                 if is_kept(bus) && !past.caps_of(device).is_empty() {
                     part.earlier_caps.insert(device, past.caps_of(device).to_vec());
                 }
+            }
+            for (&device, _) in removed_caps.iter().filter(|&(_, &keeper)| keeper == host) {
+                part.earlier_caps.insert(device, past.caps_of(device).to_vec());
             }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
             part.unsupplied =
@@ -137,6 +141,28 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied();
         let own = named.filter(|(bus, _)| unsupplied.contains(bus));
         unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
+    }
+
+    /// A device that has left the case can come back, still lost. A host that had its caps keeps them, or else the first.
+    fn keepers_of_removed_caps(
+        &self,
+        old: &Shares,
+        past: &Past,
+        parts: &[(HostId, Part)],
+    ) -> BTreeMap<DeviceId, HostId> {
+        let is_removed = |device: &DeviceId| {
+            self.case.network().device_index(*device).is_none()
+                && !self.case.unsupplied_devices().contains_key(device)
+        };
+        let mut keepers =
+            BTreeMap::from_iter(past.capped().filter(is_removed).map(|device| (device, parts[0].0)));
+        for (host, Share { part, .. }) in parts.iter().filter_map(|(host, _)| old.get_key_value(host)) {
+            let present = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
+            for device in present.chain(part.earlier_caps.keys().copied()) {
+                keepers.entry(device).and_modify(|keeper| *keeper = *host);
+            }
+        }
+        keepers
     }
 
     fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, past: &Past) -> Part {

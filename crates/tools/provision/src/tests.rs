@@ -230,6 +230,21 @@ fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
     }
 }
 
+#[test]
+fn a_device_that_is_removed_and_added_again_keeps_its_earlier_caps() {
+    for is_provisioned in [false, true] {
+        let chain = Chain::new();
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+        chain.change();
+        if is_provisioned {
+            chain.provision_anew();
+        }
+        chain.set_cap(54);
+        let caps = chain.change().into_iter().flat_map(|part| part.earlier_caps);
+        assert_eq!(Vec::from_iter(caps), [(DeviceId(7), vec![0.006])], "{is_provisioned}");
+    }
+}
+
 /// Bus 3 is switched out, comes back fed from bus 4, and is then fed as at first.
 #[test]
 fn a_bundle_tells_which_buses_are_fed_over_another_line_than_at_first() {

@@ -88,7 +88,7 @@ pub struct Part {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
-    /// A device that is switched out has all its values here.
+    /// A device that is switched out or removed has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
     /// For each of its buses that is switched out or is fed from another bus than at first, that first parent.
