@@ -35,5 +35,19 @@ And if the device was its host's last, and the host went back to `advisory` with
 
 **Tests.** `the_bus_next_to_removed_ones_waits_for_their_devices` in `provision`, and `hosts::a_host_that_loses_its_last_device_waits_for_it_...` in the simulator.
 
-**Left.** A host that restarts as `advisory` has no timings, and cannot tell that it ever drove a device: `known_issue_a_host_that_restarts_without_its_driver_...`. Waiting on every such host would hold up the fleets that only advise.
-A retired host that stays on goes on renewing the setpoint, so the procedure has it switched off before the next session.
+## The removed bus's host came late
+
+The tester of that fix dealt with the removed bus's host 50 s after its parent's. The parent then applied a new session while the device held the old one for 21 s.
+Nor did anybody wait if the host that was to do so had no driver, because it had restarted without one, or had never had devices.
+
+**Cause.** The parent waited from its own reload. The other host renewed the setpoint until it reloaded or was switched off, and never released it. And a host without a driver had no timings to wait with.
+
+**Fix.** Buses that are removed with devices count as unsupplied in the bundles. So their host releases the devices as it reloads, and the parent says farewell, also to a retired host. They get no former sites: a release at every later start could hit a device that is in other hands by then.
+A bus without devices waits with the default timings if its host knows no others.
+
+**Cost.** The farewell goes on until the next rotation of keys, and a retired host's address stays in that bundle. In a fleet that only advises, a bus that has lost its last device now waits its 45 s too.
+
+**Tests.** `buses_that_are_removed_with_a_device_are_released_...` in `provision`, and `hosts::a_host_that_restarts_without_its_driver_waits_...` in the simulator.
+
+**Left.** A host that restarts as `advisory` cannot tell that its timer was longer than the default: `known_issue_a_host_that_restarts_without_its_driver_...`. Only its former `node.toml` said so.
+A removed bus's host that hears no farewell, and is switched off or restarted, leaves the devices to their timers. The procedure waits for those.

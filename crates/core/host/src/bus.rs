@@ -116,8 +116,8 @@ impl Bus {
             wall,
         );
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
-        // A host needs no driver once its last device is gone, but must still wait for that one's timer.
-        let former_timing = self.former_timing.filter(|_| site.equipment().next().is_none());
+        // A host needs no driver once its last device is gone, but must still wait for that one's timer, or a removed neighbour's.
+        let former_timing = site.equipment().next().is_none().then(|| self.former_timing.unwrap_or_default());
         if let Some(timing) = settings.devices.or(former_timing).filter(|_| is_needed) {
             let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
             self.held_over.take().into_iter().for_each(|earlier| supervisor.follow(earlier, now));

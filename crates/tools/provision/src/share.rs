@@ -89,12 +89,17 @@ impl Division<'_> {
                 part.earlier_caps.insert(device, past.caps_of(device).to_vec());
             }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
-            part.unsupplied =
-                self.case.unsupplied().iter().filter(|bus| known.contains(bus)).copied().collect();
+            // A removed bus's devices must let go as well, however late its own host hears of the change.
+            let was_unsupplied = |bus| old.get(&host).is_some_and(|old| old.part.unsupplied.contains(&bus));
+            let is_unsupplied = |&bus: &BusId| {
+                self.case.unsupplied().contains(&bus)
+                    || (self.is_removed(bus) && (shrunk_at.contains_key(&bus) || was_unsupplied(bus)))
+            };
+            part.unsupplied = known.into_iter().filter(is_unsupplied).collect();
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(old) = old.get(&host) {
-                part.former_sites = self.former_sites(&old.part, &part.unsupplied);
+                part.former_sites = self.former_sites(&old.part);
                 part.former_links = self.former_links(&old.part, &part.unsupplied);
                 for FormerLink { parent, child, .. } in &part.former_links {
                     if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
@@ -193,9 +198,9 @@ impl Division<'_> {
         }
     }
 
-    /// The sites of an `old` part that are now `unsupplied`, and still have devices.
-    fn former_sites(&self, old: &Part, unsupplied: &BTreeSet<BusId>) -> Vec<FormerSite> {
-        let shard_of = old.shard_of();
+    /// The sites of an `old` part that are now switched out, and still have devices. Those of a removed one may be in other hands.
+    fn former_sites(&self, old: &Part) -> Vec<FormerSite> {
+        let (shard_of, unsupplied) = (old.shard_of(), self.case.unsupplied());
         let former = |site: &Site| Some(FormerSite { site: site.clone(), home: *shard_of.get(&site.bus)? });
         let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
         let mut sites = Vec::from_iter(old.former_sites.iter().cloned().chain(newly));
@@ -223,13 +228,16 @@ impl Division<'_> {
             }
         }
         links.retain(|link| unsupplied.contains(&link.child));
-        let address = |host: HostId| {
-            let entry = self.hosts.get(host.0 as usize).filter(|entry| !entry.is_retired())?;
-            Some((host, entry.address.clone()))
-        };
-        links
-            .iter_mut()
-            .for_each(|link| link.hosts = link.hosts.keys().copied().filter_map(address).collect());
+        // The host of a removed bus may have retired with it, and still be on.
+        let known = old.host_addresses();
+        for FormerLink { child, hosts, .. } in &mut links {
+            let address =
+                |host: HostId| match self.hosts.get(host.0 as usize).filter(|entry| !entry.is_retired()) {
+                    Some(entry) => Some((host, entry.address.clone())),
+                    None => Some((host, known.get(&host).filter(|_| self.is_removed(*child))?.to_string())),
+                };
+            *hosts = hosts.keys().copied().filter_map(address).collect();
+        }
         links
     }
 

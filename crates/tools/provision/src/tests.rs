@@ -208,6 +208,34 @@ fn the_bus_next_to_removed_ones_waits_for_their_devices() {
     }
 }
 
+/// The host of buses 3 and 4 retires with them, or keeps the source.
+#[test]
+fn buses_that_are_removed_with_a_device_are_released_and_told_like_a_section_without_supply() {
+    for (hosts, is_retired) in [([vec![0, 1, 2], vec![3, 4]], true), ([vec![1, 2], vec![0, 3, 4]], false)] {
+        let chain = Chain::new();
+        let (case, mut listed) = (chain.case(), Host::parse_list("ash\nelm").unwrap());
+        for (host, buses) in listed.iter_mut().zip(hosts) {
+            host.buses = buses.into_iter().map(BusId).collect();
+        }
+        let elm = listed[1].address.clone();
+        fs::remove_dir_all(chain.path("bundles")).unwrap();
+        Division::new(&case, listed)
+            .unwrap()
+            .provision(&chain.path("bundles"), &Settings::default())
+            .unwrap();
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+        fs::remove_file(chain.path("case/switches.csv")).unwrap();
+        chain.edit("buses.csv", "3,2,0.01,0.01,1,0.9,1.1\n4,3,0.01,0.01,1,0.9,1.1\n", "");
+        let parts = chain.change();
+        let told =
+            parts[0].former_links.iter().flat_map(|link| link.hosts.values().map(|host| (link.child, host)));
+        assert_eq!(Vec::from_iter(told), [(BusId(3), &elm)]);
+        assert!(is_retired || (parts[1].unsupplied.contains(&BusId(4)) && parts[1].former_sites.is_empty()));
+        let ash = Bundle::read(&chain.path("bundles/ash")).unwrap();
+        assert!(ash.keys.links[&BusId(2)].contains_key(&BusId(3)));
+    }
+}
+
 /// The cap is raised before the section is switched out, or meanwhile. The fleet may be provisioned anew meanwhile too.
 #[test]
 fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {

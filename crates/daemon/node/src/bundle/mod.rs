@@ -72,7 +72,7 @@ pub struct Part {
     pub revisions: BTreeMap<BusId, u64>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
-    /// The buses that were among those or its own until they were switched out.
+    /// The buses that were among those or its own until they were switched out, or removed with devices.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unsupplied: BTreeSet<BusId>,
     /// Those that it could run, and that have devices to release.
@@ -366,7 +366,7 @@ impl Part {
     }
 
     /// The `host:port` of each other host that it knows of.
-    pub(crate) fn host_addresses(&self) -> BTreeMap<HostId, &str> {
+    pub fn host_addresses(&self) -> BTreeMap<HostId, &str> {
         let former = self.former_links.iter().flat_map(|link| &link.hosts);
         let former = former.map(|(&host, address)| (host, address.as_str()));
         let Some(plan) = &self.failover else { return former.collect() };

@@ -862,17 +862,28 @@ fn a_removal_that_was_dated_by_a_wrong_clock_is_waited_out_and_then_forgotten() 
 
 #[test]
 fn a_host_that_loses_its_last_device_waits_for_it_although_it_only_advises_from_then_on() {
-    remove_a_battery_and_its_driver(false);
+    remove_a_battery_and_its_driver(false, 30);
+}
+
+#[test]
+fn a_host_that_restarts_without_its_driver_waits_for_its_last_device() {
+    remove_a_battery_and_its_driver(true, 30);
 }
 
 #[test]
 #[should_panic(expected = "hold different sessions")]
-fn known_issue_a_host_that_restarts_without_its_driver_does_not_wait_for_its_last_device() {
-    remove_a_battery_and_its_driver(true);
+fn known_issue_a_host_that_restarts_without_its_driver_does_not_wait_for_a_long_timer() {
+    remove_a_battery_and_its_driver(true, 120);
 }
 
-fn remove_a_battery_and_its_driver(restarts: bool) {
+fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], false);
+    let timing = fleet.machines[1].config.settings.devices.as_mut().unwrap();
+    if timing.revert.as_secs() != revert_s {
+        timing.revert = Duration::from_secs(revert_s);
+        fleet.start(1);
+        fleet.run_for(25);
+    }
     fleet.run_session(1);
     fleet.case = chains_without(&[4], Some(2));
     fleet.shrunk_at.insert(BusId(2), fleet.wall());
