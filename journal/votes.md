@@ -166,5 +166,5 @@ The centre acts only when a neighbour repeats its decision. That delays the cent
 
 The centre gives up at 60 s less the lead, and at once if a newer session begins. Reporting `failed` right then looked
 natural. But if the few buses that had heard lost their disks, a new centre could still commit the session in time.
-After the deadline nobody can. So the report waits, and the status [shows a failure](bugs/the-status-showed-a-failure-that-became-a-commit.md) only once no centre can decide. As a result
+After the deadline nobody can. So the report waits, and [so does the status](bugs/the-status-showed-a-failure-that-became-a-commit.md). As a result
 the centre need not save an abort at all.

@@ -24,7 +24,7 @@ const DEVIATIONS: u64 = 4;
 const ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// A short path has seen too few stalls for its deviation to show them. It also has time to spare.
-pub(crate) const LEAST_LEAD: Duration = Duration::from_secs(10);
+const LEAST_LEAD: Duration = Duration::from_secs(10);
 const _: () =
     assert!(LEAST_LEAD.as_secs() <= DEADLINE.as_secs() / 2, "the centre waits for half the deadline");
 

@@ -1,7 +1,6 @@
 //! What a bus shows its operator.
 
 use super::Agreement;
-use crate::timing::LEAST_LEAD;
 use crate::{Commit, Failure, Payload, Phase, Reason, Status};
 use feederwide_model::{BusId, Instant, SessionId};
 
@@ -46,8 +45,7 @@ impl<P: Payload> Agreement<P> {
     pub fn is_between_sessions(&self, now: Instant) -> bool {
         match self.phase(now) {
             Phase::Applied => self.switch.confirmed() == self.session,
-            Phase::Failed => !self.open_sessions.is_in_time(self.session, now),
-            phase => matches!(phase, Phase::Idle | Phase::LocalControl),
+            phase => matches!(phase, Phase::Idle | Phase::LocalControl | Phase::Failed),
         }
     }
 
@@ -78,7 +76,7 @@ impl<P: Payload> Agreement<P> {
     fn phase(&self, now: Instant) -> Phase {
         let session = self.session;
         // A centre that has given up early can restart, find the links faster, and commit after all.
-        let is_withheld = self.open_sessions.is_in_time(session, now + LEAST_LEAD)
+        let is_withheld = self.open_sessions.is_in_time(session, now)
             || (self.sole.is_some() && self.open_sessions.contains(session))
             || self.open_sessions.may_be_committed_elsewhere(session);
         if !self.is_caught_up() {

@@ -132,7 +132,7 @@ fn a_stale_forecast_fails_at_once_unless_it_is_older_than_the_whole_tree() {
     }
 }
 
-/// Its successor could still commit until ten seconds before the deadline.
+/// Its successor could still commit until the deadline, if the forecast came ten seconds before its time of issue.
 #[test]
 fn a_centre_that_gives_up_early_shows_no_failure_while_a_commit_is_possible() {
     let mut tree = Tree::new(&Vec::from_iter(0..40), Duration::from_secs(1));
@@ -140,7 +140,9 @@ fn a_centre_that_gives_up_early_shows_no_failure_while_a_commit_is_possible() {
     tree.run_session(1, 49.0);
     assert!(tree.agreement(20).is_session_over(), "the centre has given up");
     assert!((0..=40).all(|bus| tree.status(bus).phase != Phase::Failed));
-    tree.run_until(51.0);
+    tree.run_until(59.0);
+    assert!((0..=40).all(|bus| tree.status(bus).phase != Phase::Failed));
+    tree.run_until(61.0);
     assert!((0..=40).all(|bus| tree.status(bus).phase == Phase::Failed));
 }
 
