@@ -222,9 +222,10 @@ fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
     let mut feeder = Feeder::after(1);
     feeder.offer_to_all_but(2, 5);
     feeder.run(55.0);
-    assert_eq!(feeder.status(0).phase, Phase::Failed);
+    assert_ne!(feeder.status(0).phase, Phase::Failed, "it knows by now, but waits for the deadline");
     assert!(!feeder.buses[0].controller.is_settled(feeder.now));
     feeder.run(6.0);
+    assert_eq!(feeder.status(0).phase, Phase::Failed);
     assert!(
         feeder.reported(0, EventKind::Failed, 2).is_some()
             && feeder.buses[0].controller.is_settled(feeder.now)
