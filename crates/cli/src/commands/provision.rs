@@ -146,7 +146,7 @@ fn past(args: &Args) -> Result<Past> {
     match &args.replaces {
         Some(dir) => Past::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
         None if usual.is_dir() && args.out != usual => {
-            let hint = "the new fleet takes its earlier caps and first parents from bundles. Mend that folder, or move it away if it is not replaced";
+            let hint = "the new fleet takes its earlier caps from bundles, and its meters' lines. Mend that folder, or move it away if it is not replaced";
             Ok(Past::read(usual).context(hint)?.unwrap_or_default())
         }
         None => Ok(Past::default()),
