@@ -18,3 +18,20 @@ Trusting the zeros would keep the second at 0 for good, so they count only once 
 Any inverter that tripped and came back out of reach would then be proved at nothing for good, so that was not tried.
 
 **Tests.** `a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing`, `known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on` and `known_issue_a_tripped_inverter_that_may_not...`.
+
+## Found by the tester of that fix
+
+**A healthy device was held at 0 for good,** which the fix had caused. It showed `InvSt` RUNNING, and 0 for a `ConnSt` that it lacks, and either point vouched for a zero in the other. Now each vouches only for itself
+(`one_point_of_state_does_not_vouch_for_a_zero_in_the_other`). The cost is that a solar inverter that has shown RUNNING and DISCONNECTED since its controller started is counted on, as in the known issue. A battery or load like that is treated as on standby.
+
+**A trip after the commit showed nothing,** with the feeder at 0.899 pu, since only the next problem read the narrowed limits. [Holding each setpoint against them](the-proof-ignored-the-limits-that-a-device-publishes.md) had mended that
+meanwhile. The problem now says that the device may be out of service (`a_trip_under_a_setpoint_is_a_problem_to_the_supervisor`).
+
+**A battery that went from RUNNING to OFF, and has no `ConnSt`, was counted on,** at 1.080 pu. Only a disconnection was looked for. Now OFF is out of service, also in models 101 to 103. A solar inverter may show it at night, so that one is taken to be asleep
+(`a_battery_that_is_switched_off_is_counted_on_for_nothing`).
+
+**A battery on standby that did not wake stayed `following`.** Now its limits are 0 once it has rested for 5 s under a setpoint of over 4% of its rating, which voids the proof
+(`a_battery_that_does_not_wake_is_counted_on_for_nothing_while_it_is_told_to`). Told 0, it looks like a healthy one at rest, and keeping it out would keep that one out for good. So every other session may count on it again, and be void
+(`known_issue_a_battery_that_is_stuck_on_standby...`). It takes two visits to tell: on real daemons the proof was not yet void 7 s after the commit, and was after 25 s. One that is slow to wake voids the proof until it has.
+
+**`St` of models 101 to 103 was not read beside a model 701** that does not implement `InvSt`. Now it is, at the cost of one more request in each visit to a device that has both (`the_older_state_counts_if_model_701_lacks_its_own`).

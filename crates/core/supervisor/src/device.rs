@@ -34,7 +34,7 @@ const MOST_CUTS: u8 = 3;
 const CUT: &str = "its writes keep being cut short, as when it answers too slowly";
 const CHANGED: &str =
     "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
-const DERATED: &str = "it now publishes a limit that the setpoint is beyond";
+const DERATED: &str = "it is out of service, or now publishes a limit that the setpoint is beyond";
 const NO_LEASE: &str =
     "this node may not change it, since no other node confirms that it has not been replaced";
 

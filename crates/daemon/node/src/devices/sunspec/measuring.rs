@@ -94,7 +94,7 @@ impl Sensors {
         let nominal = rated.or(Quantity::of(m121, Model121::V_REF, Model121::V_REF_SF));
         let [volts, nominal] = [volts, nominal].map(|quantity| quantity.map(Quantity::unsigned));
         let (inverter, connection) = (Quantity::state(new, New::INV_ST), Quantity::state(new, New::CONN_ST));
-        let older = Quantity::state(old, Old::ST).filter(|_| inverter.is_none());
+        let older = Quantity::state(old, Old::ST);
         Self([watts, vars, volts, nominal, inverter, connection, older])
     }
 

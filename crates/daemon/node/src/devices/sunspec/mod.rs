@@ -242,8 +242,7 @@ impl Visits {
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
         let mut reading = controls.read(connection).await?;
-        reading.resolution.capability =
-            self.service.confine(&self.target.device, reading.resolution.capability);
+        self.service.confine(&self.target.device, &mut reading, self.began.instant);
         Ok(Reading { terminals, reading_time: *reading_time, drops_idle: self.route.drops_idle(), ..reading })
     }
 }

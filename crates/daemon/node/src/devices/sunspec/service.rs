@@ -2,13 +2,18 @@
 //!
 //! It is not left out, since it would then be proved at its fallback. It is told 0, which is true whether or not it comes back.
 
-use feederwide_model::{Capability, Device, DeviceKind, Terminals};
+use feederwide_model::{Device, DeviceKind, Instant, Terminals};
+use feederwide_supervisor::{Reading, Values};
+use std::time::Duration;
 use sunspec::EnumValue;
 use sunspec::models::model101::St;
 use sunspec::models::model701::{ConnSt, InvSt};
 
 /// A device that measures more than this share of its rating is in service, whatever it says.
 const IDLE_SHARE: f64 = 0.02;
+/// One that rests, and is told more than this share, should be in service within this time.
+const WAKING_SHARE: f64 = 2.0 * IDLE_SHARE;
+const WAKING_TIME: Duration = Duration::from_secs(5);
 
 /// Each point is absent unless the device implements it.
 #[derive(Clone, Copy)]
@@ -17,7 +22,7 @@ pub(super) struct State {
     pub inverter: Option<u16>,
     /// Its `ConnSt`.
     pub connection: Option<u16>,
-    /// `St` of models 101 to 103.
+    /// `St` of models 101 to 103, which counts only without an `InvSt`.
     pub older: Option<u16>,
 }
 
@@ -27,48 +32,74 @@ enum Mode {
     Working,
     /// An inverter that waits for the sun. A limit of 0 might keep it from waking, so only its reactive power is not counted on.
     Asleep,
-    /// It has a fault, or is disconnected.
+    /// A battery or a load that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
+    Resting,
+    /// It has a fault, or is off or disconnected.
     Out,
 }
 
 #[derive(Default)]
 pub(super) struct Service {
     mode: Mode,
-    /// Zeros mean "off" and "disconnected". But some makes give them for points that they lack, and would never be used.
-    has_shown_state: bool,
+    /// Zeros mean "off" and "disconnected". But some makes give them for any point that they lack, and would never be used.
+    has_shown_inverter: bool,
+    has_shown_connection: bool,
+    /// Since when it has rested under a setpoint that should wake it.
+    roused_at: Option<Instant>,
 }
 
 impl Service {
     pub fn note(&mut self, device: &Device, state: State, terminals: Option<Terminals>) {
-        self.has_shown_state |= state.inverter > Some(0) || state.connection > Some(0);
-        let is_disconnected =
-            self.has_shown_state && state.connection.map(ConnSt::from_repr) == Some(ConnSt::Disconnected);
+        self.has_shown_inverter |= state.inverter > Some(0);
+        self.has_shown_connection |= state.connection > Some(0);
+        let inverter = state.inverter.filter(|_| self.has_shown_inverter).map(InvSt::from_repr);
+        let older = state.older.filter(|_| inverter.is_none()).map(St::from_repr);
+        let may_be_disconnected = state.connection.map(ConnSt::from_repr) == Some(ConnSt::Disconnected);
+        let is_disconnected = may_be_disconnected && self.has_shown_connection;
         let is_busy =
             terminals.is_some_and(|at| at.power.p.hypot(at.power.q) > IDLE_SHARE * device.s_max_mva);
-        let asleep = if device.kind == DeviceKind::Solar { Mode::Asleep } else { Mode::Working };
-        let mode = match (state.inverter.map(InvSt::from_repr), state.older.map(St::from_repr)) {
+        let is_solar = device.kind == DeviceKind::Solar;
+        let is_waiting = matches!(inverter, Some(InvSt::Sleeping | InvSt::Starting | InvSt::Standby))
+            || matches!(older, Some(St::Sleeping | St::Starting | St::Standby));
+        let mode = match (inverter, older) {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
-            (_, Some(St::Off | St::Sleeping)) => asleep,
-            _ if !is_disconnected => Mode::Working,
-            // A battery that is told 0 may rest like this until it is told more.
-            (Some(InvSt::Sleeping | InvSt::Starting | InvSt::Standby), _) => asleep,
-            _ => Mode::Out,
+            (_, Some(St::Off | St::Sleeping)) if is_solar => Mode::Asleep,
+            _ if is_waiting && !is_solar => Mode::Resting,
+            _ if is_waiting && may_be_disconnected => Mode::Asleep,
+            _ if is_disconnected => Mode::Out,
+            (Some(InvSt::Off), _) if is_solar => Mode::Asleep,
+            (Some(InvSt::Off), _) | (_, Some(St::Off)) => Mode::Out,
+            (Some(_), _) if may_be_disconnected && !is_solar && terminals.is_some() => Mode::Resting,
+            _ => Mode::Working,
         };
         if std::mem::replace(&mut self.mode, mode) != mode && mode == Mode::Out {
             tracing::warn!(
                 device = device.id.0,
-                "a device has a fault or is disconnected, and is told 0 until it is back"
+                "a device has a fault, or is off or disconnected, and no new session counts on it until it is back"
             );
         }
     }
 
-    /// What is left of the limits that the device publishes.
-    pub fn confine(&self, device: &Device, able: Capability) -> Capability {
-        match self.mode {
-            Mode::Out => Capability { p_min: 0.0, p_max: 0.0, q_min: 0.0, q_max: 0.0, ..able },
-            Mode::Asleep if device.q_per_p.is_none() => Capability { q_min: 0.0, q_max: 0.0, ..able },
-            _ => able,
+    /// Narrows the limits that the device publishes to what is left of them.
+    pub fn confine(&mut self, device: &Device, reading: &mut Reading, now: Instant) {
+        let is_roused = self.mode == Mode::Resting
+            && reading.contents.is_in_force
+            && least_power(reading.contents.values) > WAKING_SHARE * device.s_max_mva;
+        self.roused_at = is_roused.then(|| self.roused_at.unwrap_or(now));
+        let is_out = self.mode == Mode::Out || self.roused_at.is_some_and(|at| at + WAKING_TIME <= now);
+        let able = &mut reading.resolution.capability;
+        if is_out {
+            (able.p_min, able.p_max) = (0.0, 0.0);
+        }
+        if is_out || (self.mode == Mode::Asleep && device.q_per_p.is_none()) {
+            (able.q_min, able.q_max) = (0.0, 0.0);
         }
     }
+}
+
+/// The least apparent power that a setpoint asks for at any voltage.
+fn least_power(Values { p, curve }: Values) -> f64 {
+    let [first, .., last] = curve.map_or([0.0; 4], |curve| curve.0.map(|corner| corner.q));
+    p.hypot(0.0_f64.max(first.min(last)).min(first.max(last)))
 }

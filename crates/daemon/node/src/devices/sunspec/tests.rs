@@ -700,16 +700,39 @@ async fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_r
     }
 }
 
-/// Whether a device is counted on for real and for reactive power, after it has shown each `InvSt`, `ConnSt` and `W` in turn.
-async fn is_counted_on(device: Device, states: &[[u16; 3]]) -> [bool; 2] {
-    use sunspec::models::model701::Model701;
-    let mut rig = Rig::new().await;
+impl Rig {
+    /// With models 701 and 103. Returns where `InvSt`, `ConnSt`, `W` and the older `St` are.
+    async fn with_states() -> (Self, [usize; 4]) {
+        use sunspec::models::{model103::Model103, model701::Model701};
+        let rig = Rig::new().await;
+        let end = rig.served().words.len() - 2;
+        rig.served().words.splice(end..end, [&[701, 153][..], &[0; 153], &[103, 50], &[0; 50]].concat());
+        let (new, old) = (end + 2, end + 2 + 153 + 2);
+        (
+            rig,
+            [
+                at(new, Model701::INV_ST),
+                at(new, Model701::CONN_ST),
+                at(new, Model701::W),
+                at(old, Model103::ST),
+            ],
+        )
+    }
+
+    fn set(&self, points: [usize; 4], values: &[u16]) {
+        std::iter::zip(points, values).for_each(|(point, &value)| self.served().words[point] = value);
+    }
+}
+
+const BATTERY: Device = Device { kind: DeviceKind::Battery, ..DEVICE };
+const ABSENT: u16 = 0xffff;
+
+/// Whether a device is counted on for real and for reactive power, after it has shown each of these in turn, as in [`Rig::with_states`].
+async fn is_counted_on<const N: usize>(device: Device, states: &[[u16; N]]) -> [bool; 2] {
+    let (mut rig, points) = Rig::with_states().await;
     let mut unit = rig.unit(device, 1);
-    let end = rig.served().words.len() - 2;
-    rig.served().words.splice(end..end, [701, 153].into_iter().chain([0; 153]));
-    let points = [at(end + 2, Model701::INV_ST), at(end + 2, Model701::CONN_ST), at(end + 2, Model701::W)];
     for state in states {
-        std::iter::zip(points, state).for_each(|(point, &value)| rig.served().words[point] = value);
+        rig.set(points, state);
         unit.read().await.unwrap();
     }
     let able = unit.visit(Change::Mark(30)).await.resolution.capability;
@@ -717,14 +740,111 @@ async fn is_counted_on(device: Device, states: &[[u16; 3]]) -> [bool; 2] {
 }
 
 #[tokio::test]
+async fn one_point_of_state_does_not_vouch_for_a_zero_in_the_other() {
+    for device in [DEVICE, BATTERY] {
+        assert_eq!(is_counted_on(device, &[[3, 0, 0]]).await, [true; 2]);
+        assert_eq!(is_counted_on(device, &[[0, 1, 0]]).await, [true; 2]);
+        assert_eq!(is_counted_on(device, &[[3, 1, 0], [3, 0, 0]]).await, [false; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_battery_that_is_switched_off_is_counted_on_for_nothing() {
+    let states = [[3, ABSENT, 0], [0, ABSENT, 0]];
+    assert_eq!(is_counted_on(BATTERY, &states).await, [false; 2]);
+    assert_eq!(is_counted_on(DEVICE, &states).await, [true, false]);
+}
+
+#[tokio::test]
+async fn the_older_state_counts_if_model_701_lacks_its_own() {
+    let (off, sleeping, fault) = (1, 2, 7);
+    for (device, inverter, older, expected) in [
+        (DEVICE, ABSENT, fault, [false; 2]),
+        (DEVICE, 0, fault, [false; 2]),
+        (DEVICE, ABSENT, off, [true, false]),
+        (BATTERY, ABSENT, off, [false; 2]),
+        (BATTERY, ABSENT, sleeping, [true; 2]),
+        (BATTERY, 3, off, [true; 2]),
+    ] {
+        let found = is_counted_on(device, &[[inverter, ABSENT, 0, older]]).await;
+        assert_eq!(found, expected, "{inverter}, {older}");
+    }
+}
+
+#[tokio::test]
+async fn a_battery_that_does_not_wake_is_counted_on_for_nothing_while_it_is_told_to() {
+    let is_able = |reading: Reading| reading.resolution.capability.allows(Power { p: 0.001, q: 0.002 });
+    let try_out = |state: [u16; 3], wakes: bool| async move {
+        let (mut rig, points) = Rig::with_states().await;
+        let mut unit = rig.unit(BATTERY, 1);
+        rig.set(points, &state);
+        unit.visit(Change::Mark(30)).await;
+        unit.visit(hold()).await;
+        assert!(is_able(unit.read().await.unwrap()), "{state:?}");
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(is_able(unit.read().await.unwrap()), wakes, "{state:?}");
+        unit.visit(Change::Hold(Session(2), Power::default().into(), None)).await;
+        assert!(is_able(unit.read().await.unwrap()), "{state:?}");
+    };
+    tokio::join!(
+        try_out([7, 0, 0], false),
+        try_out([7, ABSENT, 0], false),
+        try_out([3, 0, 0], false),
+        try_out([3, 0, 1000], true),
+        try_out([3, 1, 0], true),
+        try_out([0, 0, 0], true),
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is taken for one that will wake")]
+async fn known_issue_a_battery_that_is_stuck_on_standby_is_counted_on_until_it_is_told_to_wake() {
+    let found = is_counted_on(BATTERY, &[[3, 1, 0], [7, 0, 0]]).await;
+    assert_eq!(found, [false; 2], "it is taken for one that will wake");
+}
+
+#[tokio::test]
+async fn a_trip_under_a_setpoint_is_a_problem_to_the_supervisor() {
+    use feederwide_controller::{Order, Ticket};
+    use feederwide_supervisor::{DeviceState, Output, Supervisor, Terms};
+    let (mut rig, points) = Rig::with_states().await;
+    let (mut unit, mut now) = (rig.unit(BATTERY, 1), Instant::default());
+    let mut supervisor = Supervisor::new(&[BATTERY], &[], DeviceTiming::default(), now);
+    let apply =
+        Order::Apply { session: Session(1), setpoints: vec![Some(setpoint())], positions: Vec::new() };
+    let (running, fault) = ([3, 1, 0], [6, 0, 0]);
+    let steps = [(Some(Order::Release), running), (Some(apply), running), (None, fault), (None, running)];
+    for (order, state) in steps {
+        rig.set(points, &state);
+        order.iter().for_each(|order| supervisor.command(Ticket(0), order, &[]));
+        for _ in 0..300 {
+            now = now + Duration::from_millis(100);
+            let terms = Terms { change_until: Instant::NEVER, confirmed_at: now, ..Terms::RENEW_ONLY };
+            let mut outputs = Vec::new();
+            supervisor.poll(now, terms, &mut outputs);
+            for output in outputs {
+                if let Output::Request(_, mut request) = output {
+                    if let Request::Write { until, .. } = &mut request {
+                        *until = Instant::NEVER;
+                    }
+                    supervisor.on_answer(0, unit.answer(request, &Extension::default()).await);
+                }
+            }
+        }
+        let status = supervisor.statuses(now).remove(0);
+        assert_eq!(status.state == DeviceState::Following, !matches!(order, Some(Order::Release)));
+        assert_eq!(status.problem.is_some_and(|problem| problem.contains("out of service")), state == fault);
+    }
+}
+
+#[tokio::test]
 async fn a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing() {
     let [running, fault, off, asleep, standby] = [[3, 1, 0], [6, 0xffff, 0], [0; 3], [1, 0, 0], [7, 0, 0]];
-    let battery = Device { kind: DeviceKind::Battery, ..DEVICE };
     for (device, states, expected) in [
         (DEVICE, &[fault][..], [false; 2]),
-        (battery, &[running, off], [false; 2]),
-        (battery, &[fault, running], [true; 2]),
-        (battery, &[standby], [true; 2]),
+        (BATTERY, &[running, off], [false; 2]),
+        (BATTERY, &[fault, running], [true; 2]),
+        (BATTERY, &[standby], [true; 2]),
         (DEVICE, &[asleep], [true, false]),
         (DEVICE, &[[0xffff, 0xffff, 0]], [true; 2]),
         (DEVICE, &[[6, 0, 5000]], [true; 2]),
