@@ -81,7 +81,7 @@ def test_every_phase_of_every_bus_has_pandapowers_voltage(network):
     # Beyond a tap, a case's voltages are scaled by the same factor as its limits.
     ours = voltages_of(case).mul(1.25 / case.buses.set_index("bus")["v_max_pu"], axis="index")
     difference = (ours - pandapowers_voltages(net)).dropna().abs()
-    assert len(difference) == len(case.buses) - 1
+    assert len(difference) == len(case.buses) - 2  # the ideal source, and the terminals of the delta
     assert difference.max(axis=None) < 1e-5
 
 
@@ -158,4 +158,19 @@ def test_a_network_needs_no_line():
     windings = {"vector_group": "Dyn", "vk0_percent": 4, "vkr0_percent": 1.2, "mag0_percent": 100, "mag0_rx": 0, "si0_hv_partial": 0.9}
     pp.create_transformer_from_parameters(net, 0, 1, 0.1, 20, 0.4, 1.2, 4, 0, 0, shift_degree=150, **windings)
     pp.create_sgen(net, 1, 0.01, type="wye", controllable=True)
-    assert len(feederwide.from_pandapower(net, unbalanced=True).buses) == 3
+    assert len(feederwide.from_pandapower(net, unbalanced=True).buses) == 4
+
+
+@pytest.mark.parametrize("tap", [0, -2, 2])
+@pytest.mark.parametrize("plant", [{"p_a_mw": 0.08, "type": "delta"}, {"p_a_mw": 0.05, "p_b_mw": 0.05, "p_c_mw": 0.05}])
+def test_the_lines_into_a_delta_are_filled_but_not_overloaded(plant, tap):
+    net = stiff_grid(20)
+    windings = {"vector_group": "Dyn", "vk0_percent": 4, "vkr0_percent": 1.2, "mag0_percent": 100, "mag0_rx": 0, "si0_hv_partial": 0.9}
+    taps = {"tap_side": "hv", "tap_neutral": 0, "tap_pos": tap, "tap_step_percent": 2.5, "tap_changer_type": "Ratio"}
+    pp.create_transformer_from_parameters(net, 0, 1, 0.1, 20, 0.4, 1.2, 4, 0, 0, shift_degree=150, **windings, **taps)
+    pp.create_asymmetric_sgen(net, 1, controllable=True, **plant)
+    record = feederwide.from_pandapower(net, unbalanced=True, curves_and_margins=False).simulate(links="lan")
+    assert record.verify().ok
+    record.to_pandapower(net)
+    pp.runpp_3ph(net, numba=False)
+    assert 94 < net.res_trafo_3ph["loading_percent"].max() < 100.5

@@ -95,6 +95,13 @@ def test_a_capacitor_with_unequal_phases_is_held(tmp_path):
     assert case.steppers is None and any("held in position" in note for note in case.notes)
 
 
+@pytest.mark.parametrize("command", ["open capacitor.k 2", "disable capacitor.k"])
+def test_a_capacitor_that_its_control_cannot_connect_is_held(tmp_path, command):
+    bank = "new capacitor.k bus1=b kv=12.47 kvar=300\nnew capcontrol.k capacitor=k element=line.trunk type=kvar onsetting=9000 offsetting=-9000"
+    case = from_opendss(master(tmp_path, f"{bank}\n{command}"))
+    assert case.steppers is None and any("held in position" in note for note in case.notes)
+
+
 def test_the_power_flow_of_a_commit_has_its_positions(tmp_path):
     circuit = master(tmp_path, CONTROLS)
     case = from_opendss(circuit, shapes="daily", sessions=3)

@@ -432,6 +432,8 @@ def test_matpower_limits_that_limit_nothing_are_not_refused(tmp_path):
         ({"branch": [MATPOWER["branch"][0], [5, 7, 0.1, 0.1, 0.05, 3, 0, 0, 1.05, 0, 1]]}, "transformer from bus 5 to bus 7 has a susceptance"),
         ({"gen": [*MATPOWER["gen"], [1, 0, 0, 9, -9, 0.99, 100, 1, 10, 0]]}, "slack bus 1 have different voltages"),
         ({"branch": [row + [-360, limit] for row, limit in zip(MATPOWER["branch"], [360, 2])]}, "from bus 5 to bus 7 limits its angle"),
+        ({"branch": [row + [0, 360] for row in MATPOWER["branch"]]}, "limits its angle"),
+        ({"branch": [row + [-360, 0] for row in MATPOWER["branch"]]}, "limits its angle"),
         ({"gen": [MATPOWER["gen"][0], [7, -0.2, 0, 0, -0.1, 1, 100, 1, 0, -0.3]]}, "bus 7 is a dispatchable load"),
         (with_capability_curve([0, 3, -1, 1, -1, 0.1]), "bus 7 has a capability curve"),
         (with_capability_curve([0, 3, -0.1, 1, -1, 1]), "bus 7 has a capability curve"),

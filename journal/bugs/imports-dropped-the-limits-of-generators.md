@@ -11,3 +11,5 @@ A pandapower `gen` with `max_vm_pu` of 1.03 got a commit at 1.066 pu. A MATPOWER
 **Cost.** A MATPOWER case with angle limits is refused even if they could never bind.
 
 **Tests.** `test_a_generators_own_voltage_band_is_kept`, `test_what_pandapower_would_misread_in_a_matpower_case_is_refused` and `test_matpower_limits_that_limit_nothing_are_not_refused`.
+
+**What failed.** The first fix took any angle limit of 0 for none. A tester of the fixes to `publish` and the importers found that MATPOWER 8 does so only if both are 0, so `[0, 360]` and `[-360, 0]` are now refused too.

@@ -10,6 +10,6 @@ In an unbalanced import from pandapower, a commit with a plant on one phase load
 
 **Cost.** Such branches have a lower limit under balanced currents too. Those whose sequences are in the same proportion lose nothing.
 
-The same tester found that an unbalanced import without any line ended in a `KeyError`, which is mended, and that `runpp_3ph` showed a Dyn transformer at 115.8%. That is [as decided](transformers-were-limited-on-one-side-only.md), and the manual now says so for pandapower too.
+The same tester found that an unbalanced import without any line ended in a `KeyError`, which is mended, and that `runpp_3ph` showed a Dyn transformer at 115.8%. That is [mended too](transformers-were-limited-on-one-side-only.md#the-lines-into-a-delta).
 
 **Tests.** `test_parallel_cables_with_different_neutrals_are_not_overloaded_by_a_plant_on_one_phase` and `test_a_network_needs_no_line`.

@@ -12,6 +12,16 @@ Imports from pandapower compare loadings.
 
 **Cost.** A commanded regulator of ±10% loses 9% of its rating on its neutral tap. The cable in the tests' `town` loses 3.1% to its own charging and that beyond it. Grounding banks need `ratings=False`, or to be accepted.
 
-**Decided.** The lines into a delta winding can carry 2/√3 of their nominal share under unbalanced load, while each winding is within its rating. The windings are what heats, so they alone count.
+**Decided.** The lines into a delta winding can carry 2/√3 of their nominal share under unbalanced load, while each winding is within its rating. The windings are what heats, so for OpenDSS they alone count.
 
 **Tests.** `tests/test_commits_hold.py` puts commits on random networks back into both tools, and judges every terminal. `test_a_bank_whose_primary_carries_a_zero_sequence_is_refused_if_it_is_rated`.
+
+## The lines into a delta
+
+Found by a tester of the clients and connectors. With a plant between two phases, a commit loaded a Dyn transformer to 115.8% by `runpp_3ph`. pandapower rates it by those lines, so its `max_loading_percent` was broken.
+
+**Fix.** An unbalanced import adds a bus at each rated transformer's terminals. The line to it has no impedance, and the limit of the delta's side. Lowering the one limit by 2/√3 would have cost a balanced load 13% of the rating.
+
+**Cost.** One more bus and hop. Of 40 random variants of the tests' `village`, all commit before and after, and the highest loading falls from 110.5% to 100.4%. The same `seed` can draw other added devices.
+
+**Test.** `test_the_lines_into_a_delta_are_filled_but_not_overloaded`.

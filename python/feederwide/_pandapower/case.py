@@ -104,6 +104,8 @@ class Import:
             yield f"{referred} buses have their voltages and limits referred through off-nominal ratios, and no volt-var curves"
         if model.unbalanced:
             yield from (f"bus {bus} was added, as the ideal source behind an external grid" for bus in model.sources if bus not in model.fused)
+            if added := [number for number, bus in self.buses.items() if bus.beside is not None]:
+                yield f"{len(added)} buses were added to limit the currents into the deltas of transformers, such as bus {added[0]}"
             return
         if left_out := len(model.switches) - switches:
             yield f"{left_out} switches were left out, because their lines have a parallel, lack a supply or would need a ratio"

@@ -69,7 +69,8 @@ def check_no_limit_is_lost(file: str | os.PathLike[str], ppc: dict[str, Any]) ->
     from pandapower.pypower.idx_gen import GEN_BUS, GEN_STATUS, PC1, PMAX, PMIN, QC2MAX, QMAX, QMIN
 
     for row in ppc["branch"]:
-        if row[BR_STATUS] and any(0 < abs(limit) < 360 for limit in row[ANGMIN : ANGMAX + 1]):
+        least, most = np.append(row[ANGMIN : ANGMAX + 1], [0, 0])[:2]
+        if row[BR_STATUS] and (least or most) and (least > -360 or most < 360):  # a single 0 is a limit
             name = f"the branch from bus {row[F_BUS]:.0f} to bus {row[T_BUS]:.0f}"
             raise UnsupportedElement(f"{file}: {name} limits its angle, which a case cannot. Set ANGMIN and ANGMAX to -360 and 360")
     for row in np.nan_to_num(ppc["gen"][ppc["gen"][:, GEN_STATUS] > 0]).clip(-1e18, 1e18):

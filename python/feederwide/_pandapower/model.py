@@ -67,6 +67,7 @@ class Model:
 
         check_elements(net, unbalanced)
         self.unbalanced, self.sequences = unbalanced, 3 if unbalanced else 1
+        self.highest_bus = int(net.bus.index.max())
         net = as_a_case_sees_it(net, unbalanced)
         self.voltages = power_flow(net, unbalanced)
         """pandapower's result, with a column for each phase. None if it found none."""

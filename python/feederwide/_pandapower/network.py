@@ -8,6 +8,7 @@ ones, its impedances `k²` times and its currents `1 / k` times. Powers do not c
 import json
 from collections import defaultdict
 from dataclasses import dataclass, replace
+from itertools import count
 from statistics import median_high
 from typing import Any
 
@@ -28,6 +29,8 @@ class Bus:
     feed: Branch | None
     referral: float
     """The case's voltage here over the real one."""
+    beside: int | None = None
+    """The bus that it is joined to without impedance, if it was added for the terminals of a transformer."""
 
 
 def grow_trees(model: Model) -> dict[int, Bus]:
@@ -57,7 +60,19 @@ def grow_trees(model: Model) -> dict[int, Bus]:
             raise UnsupportedElement(f"{branch.name} has an impedance that is negative, or not a number")
         if branch.shift_deg is not None and getattr(buses[branch.end].feed, "start", None) != branch.start:
             raise UnsupportedElement(f"{branch.name} is fed from its wye side, which is unsupported")
-    return buses
+    return with_delta_terminals(buses, max(model.highest_bus, *buses) + 1)
+
+
+def with_delta_terminals(buses: dict[int, Bus], unused: int) -> dict[int, Bus]:
+    """A line into a delta carries the difference of two windings' currents, up to 2/√3 of its nominal share. So it gets a limit of its own."""
+    found, numbers = {}, count(unused)
+    for number, bus in buses.items():
+        if (feed := bus.feed) and feed.shift_deg is not None and np.isfinite(feed.i_max):
+            lines = Branch(feed.name, feed.start, next(numbers), np.zeros(3, complex), feed.i_max / feed.ratio)
+            found[lines.end] = Bus(lines, buses[feed.start].referral, feed.start)
+            bus = replace(bus, feed=replace(feed, start=lines.end))
+        found[number] = bus
+    return found
 
 
 def in_parallel(branches: list[Branch]) -> Branch:
@@ -82,13 +97,16 @@ def bus_table(net: Any, model: Model, buses: dict[int, Bus], v_min_pu: float | N
     limits = pd.concat(table.reindex(columns=["min_vm_pu", "max_vm_pu"]).astype(float) for table in tables)
     limits = limits.where((limits > 0) & (limits < 2)).groupby(model.fused)
     lows, highs = limits["min_vm_pu"].max().dropna().to_dict(), limits["max_vm_pu"].min().dropna().to_dict()
-    rows = []
+    rows: list[dict[str, Any]] = []
     for number, bus in buses.items():
         low = model.sources.get(number, lows.get(number, USUAL_BAND_PU[0]) if v_min_pu is None else v_min_pu)
         high = model.sources.get(number, highs.get(number, USUAL_BAND_PU[1]) if v_max_pu is None else v_max_pu)
+        if bus.beside is not None:  # that bus's own band is to bind
+            near = next(row for row in reversed(rows) if row["bus"] == bus.beside)
+            low, high = 0.95 * near["v_min_pu"] / bus.referral, 1.05 * near["v_max_pu"] / bus.referral
         row = {"bus": number, "parent": bus.feed and bus.feed.start} | line_cells(bus.feed, bus.referral)
         row |= {"v_min_pu": low * bus.referral, "v_max_pu": high * bus.referral}
-        rows.append(row | (phase_cells(bus, model.shunts[number]) if model.unbalanced else {"referral": round(bus.referral, 9)}))
+        rows.append(row | (phase_cells(bus, model.shunts.get(number, np.zeros(3))) if model.unbalanced else {"referral": round(bus.referral, 9)}))
     return pd.DataFrame(rows).astype({"parent": "Int64"})
 
 

@@ -51,13 +51,18 @@ def read_regulator(engine, control, network):
 
 
 def read_capacitor(engine, control, network):
-    """None unless it is a plain bank of one step, in a grounded wye or a delta."""
+    """None unless it is a plain, enabled bank of one step, in a grounded wye or a delta."""
     engine.CapControls.Name(control)
+    engine.Circuit.SetActiveElement(f"capacitor.{engine.CapControls.Capacitor()}")
+    if not engine.CktElement.Enabled():
+        return None
     engine.Capacitors.Name(engine.CapControls.Capacitor())
     bank, ends, count = engine.Capacitors, conductors(engine), engine.CktElement.NumPhases()
     bus, nodes = network.bus_of.get(ends[0]), [node for _, node in ends]
     is_plain = bank.NumSteps() == 1 and not any(float(engine.Properties.Value(key).strip("[] ")) for key in ("R", "XL"))
     if not (bus and is_plain and (count == 3 if bank.IsDelta() else not any(nodes[count:])) and {*nodes[:count]} <= {*bus.nodes}):
+        return None
+    if not bank.IsDelta() and engine.CktElement.IsOpen(2, 0):  # its control cannot close its way to ground
         return None
     are_open = {engine.CktElement.IsOpen(1, phase + 1) for phase in range(count)}
     position = int(bank.States()[0] and not any(are_open))
