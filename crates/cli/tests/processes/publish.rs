@@ -98,6 +98,23 @@ fn a_forecast_that_is_refused_as_being_from_the_future_is_not_retained() {
     assert!(broker.client(Some(&hosts[1]), &line).stdout.is_empty());
 }
 
+/// The second `publish` stands for a repeat that was under way when the refusal was sent.
+#[test]
+fn through_a_broker_a_forecast_that_was_too_early_stays_refused_for_a_while() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let _broker = broker.start();
+    start_all(&hosts);
+    bench.succeed(&to_broker(&bench, 1, ""));
+    let issued = unix_s() + 20.0;
+    let line = to_broker(&bench, 2, &format!("--issued-unix-s {issued}"));
+    assert!(bench.exits(&line, 1).contains("refused it"));
+    wait_until("it is no longer too early", || unix_s() > issued - 9.5);
+    assert!(bench.exits(&line, 1).contains("refused it"));
+    assert_eq!(hosts[0].status()["session"], 1);
+    wait_until("it is taken", || bench.output(&line).status.success());
+}
+
 #[test]
 fn a_withdrawn_forecast_is_not_published_again_when_the_broker_restarts() {
     let bench = Bench::new(1);

@@ -43,15 +43,17 @@ impl Intake {
 
     /// Gives each bus its share. Returns how many buses there were, once all have saved it.
     pub async fn take(&self, submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
-        self.give(submission, kind).await?.await
+        let (taken, saved) = self.give(submission, kind).await?;
+        saved.await;
+        taken
     }
 
-    /// The same in two stages, of which the second only waits for the disk.
+    /// The same in two stages: the buses' answer, and the wait for the disk, after which it may be told.
     pub async fn give(
         &self,
         mut submission: Submission,
         kind: ForecastKind,
-    ) -> Result<impl Future<Output = Result<usize, NotTaken>> + use<>, NotTaken> {
+    ) -> Result<(Result<usize, NotTaken>, impl Future + use<>), NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
         let unread = submission.idle_unread(&self.batteries);
         let records = submission.records(kind, &self.sites)?;
@@ -68,15 +70,14 @@ impl Intake {
         }
         let buses = records.len();
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
-        Ok(async move {
-            saved.await;
-            if let Some((bus, why)) = refusals.iter().find(|(_, why)| why.awaits_clocks()) {
-                return Err(NotTaken::Undecided(*bus, why.clone()));
-            }
+        let taken = if let Some((bus, why)) = refusals.iter().find(|(_, why)| why.awaits_clocks()) {
+            Err(NotTaken::Undecided(*bus, why.clone()))
+        } else {
             let refused = refusals.len();
             let first = refusals.into_iter().next();
             first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))
-        })
+        };
+        Ok((taken, saved))
     }
 
     /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has

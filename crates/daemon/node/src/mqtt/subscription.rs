@@ -10,10 +10,12 @@ use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
 };
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 /// After a failure, the next attempt comes within this time. It is drawn at random, to spread a fleet's handshakes.
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
@@ -23,6 +25,12 @@ const QUEUED_REQUESTS_MAX: usize = 16;
 
 /// So many receipts can wait for the disk. A forecast beyond that is taken without one, and the publisher asks again.
 const WAITING_RECEIPTS_MAX: usize = 8;
+
+/// A publisher repeats a message until it has the receipt, and reports the first. So a message that was too early is
+/// refused again for this long, which is ample for a round trip, although its time may have come.
+const EARLY_REFUSAL_STANDS: Duration = Duration::from_secs(20);
+
+const EARLY_REFUSALS_MAX: usize = 8;
 
 /// One host's connection to the broker.
 pub struct Subscription {
@@ -120,6 +128,7 @@ impl Subscription {
 /// ever more rarely until a good one comes.
 pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>) {
     let (mut is_failing, mut receipts) = (false, JoinSet::new());
+    let mut early_refusals = VecDeque::<(MessageId, Instant, String)>::new();
     let bad_messages = Arc::new(AtomicU64::new(0));
     let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
     loop {
@@ -137,18 +146,32 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 intake.engine.ask(|engine| engine.broker_problem = Some(problem)).await;
             }
             Arrival::Forecast(id, submission) => {
-                let given = intake.give(submission, id.topic.kind()).await;
+                early_refusals.retain(|(_, at, _)| at.elapsed() < EARLY_REFUSAL_STANDS);
+                let refusal = early_refusals.iter().find(|(early, ..)| *early == id);
+                let (error, is_early, saved) = if let Some((.., error)) = refusal {
+                    (Some(error.clone()), true, None)
+                } else {
+                    let (error, saved) = match intake.give(submission, id.topic.kind()).await {
+                        // Without a receipt, the publisher asks again.
+                        Ok((Err(NotTaken::Undecided(..)), _)) => continue,
+                        Ok((taken, saved)) => (taken.err(), Some(saved)),
+                        Err(why) => (Some(why), None),
+                    };
+                    let is_early = matches!(error, Some(NotTaken::Refused { refusal: FromTheFuture(_), .. }));
+                    let error = error.map(|why| why.to_string());
+                    if let Some(error) = error.clone().filter(|_| is_early) {
+                        early_refusals.push_front((id, Instant::now(), error));
+                        early_refusals.truncate(EARLY_REFUSALS_MAX);
+                    }
+                    (error, is_early, saved)
+                };
                 let (engine, confirm, bad_messages) =
                     (intake.engine.clone(), subscription.confirmer(), Arc::clone(&bad_messages));
                 // Only the receipt waits for the disk. The connection and later forecasts must not.
                 let receipt = async move {
-                    let error = match async { given?.await }.await {
-                        // Without a receipt, the publisher asks again.
-                        Err(NotTaken::Undecided(..)) => return,
-                        taken => taken.err(),
-                    };
-                    let is_early = matches!(error, Some(NotTaken::Refused { refusal: FromTheFuture(_), .. }));
-                    let error = error.map(|why| why.to_string());
+                    if let Some(saved) = saved {
+                        saved.await;
+                    }
                     match &error {
                         None => bad_messages.store(0, Relaxed),
                         Some(error) if is_worth_logging(&bad_messages) => {
