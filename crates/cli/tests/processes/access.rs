@@ -137,6 +137,28 @@ fn the_history_of_a_host_with_a_wrong_clock_is_not_used() {
     }
 }
 
+/// The first host is back and takes its forecast, while the second still runs its buses.
+#[test]
+fn a_standby_without_supply_is_waited_for_if_a_home_says_that_it_runs_its_buses() {
+    for (holder, code) in [(0, 0), (1, 1)] {
+        let bench = Bench::new(1);
+        let hosts = bench.fleet(3, "--links lan --failover");
+        bench.edit("bundles/roster.json", |text| {
+            let mut roster: serde_json::Value = serde_json::from_str(&text).unwrap();
+            (1..3).for_each(|host| roster["hosts"][host]["own_buses"] = serde_json::json!([]));
+            roster["hosts"][0]["standbys"] = serde_json::json!([1]);
+            roster.to_string()
+        });
+        let mut status = hosts[0].status();
+        hosts.iter().for_each(Host::kill);
+        let shards = status["failover"]["shards"].as_array_mut().unwrap();
+        shards.iter_mut().for_each(|shard| shard["holder"] = holder.into());
+        pose_as(&hosts[0], "", status.to_string());
+        let said = bench.exits(&format!("{} --wait-s 5", publish(&bench, 1)), code);
+        assert_eq!(said.contains(&format!("{} did not answer", hosts[1].name())), holder == 1, "{said}");
+    }
+}
+
 #[test]
 fn a_host_cannot_make_a_client_read_a_huge_status() {
     let bench = Bench::new(1);

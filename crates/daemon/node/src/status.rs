@@ -78,6 +78,11 @@ impl NodeStatus {
     pub fn stands_in_for(&self) -> Vec<HostId> {
         self.failover.iter().flat_map(FailoverStatus::standing_in).map(|shard| shard.home).collect()
     }
+
+    /// The host that runs the buses of `home`, as far as it knows.
+    pub fn holder_of(&self, home: HostId) -> Option<HostId> {
+        self.failover.as_ref()?.shards.iter().find(|shard| shard.home == home)?.holder
+    }
 }
 
 /// One bus in full.

@@ -53,6 +53,12 @@ impl Fleet {
         self.hosts[place].standbys.iter().filter_map(|&standby| self.place_of(standby))
     }
 
+    /// The places of the hosts that the one at `place` can stand in for.
+    pub(crate) fn homes_of(&self, place: usize) -> impl Iterator<Item = usize> {
+        (0..self.hosts.len())
+            .filter(move |&home| self.hosts[home].standbys.contains(&self.hosts[place].number))
+    }
+
     /// The hosts' names, in the order of the outcomes.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.hosts.iter().map(|host| host.name.as_str())

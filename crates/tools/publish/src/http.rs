@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// A client of each host, with its token from `dir`. It is an error if a token could be overheard, or an answer forged.
 pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Vec<Client>> {
@@ -34,10 +34,7 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
         // A host that has answered is not asked again: it might take what it has refused as too early.
         let answers = Vec::from_iter(batch.bodies.iter().map(|_| Arc::new(OnceCell::new())));
         let start = |place: usize| {
-            let (until, silence) = match fleet.silence_of(place) {
-                Outcome::Unsupplied => (began + wait.min(ASK_STANDBYS_EVERY), Outcome::Unsupplied),
-                silence => (began + wait, silence),
-            };
+            let until = began + wait;
             let post = |to: usize| {
                 let (client, kind, body) =
                     (clients[to].clone(), batch.id.topic.kind(), batch.bodies[to].clone());
@@ -69,9 +66,27 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
                 };
                 race.spawn_on(cover, runtime.handle());
             }
+            // A host without supply is soon given up, unless a home with supply says that it runs that home's buses.
+            let homes = (fleet.silence_of(place) == Outcome::Unsupplied).then(|| {
+                let homes =
+                    fleet.homes_of(place).filter(|&home| fleet.silence_of(home) != Outcome::Unsupplied);
+                Vec::from_iter(homes.map(|home| (clients[home].clone(), fleet.hosts[home].number)))
+            });
+            let number = fleet.hosts[place].number;
             runtime.spawn(async move {
+                if let Some(homes) = homes {
+                    let is_needed = async {
+                        sleep_until(until.min(began + ASK_STANDBYS_EVERY)).await;
+                        is_named_as_holder(number, homes).await
+                    };
+                    tokio::select! {
+                        biased;
+                        Some(Ok(Some(outcome))) = race.join_next() => return Ok(outcome),
+                        is_needed = is_needed => if !is_needed { return Ok(Outcome::Unsupplied) },
+                    }
+                }
                 let first = timeout_at(until, race.join_next()).await.ok().flatten();
-                first.transpose().map(|outcome| outcome.flatten().unwrap_or(silence))
+                first.transpose().map(|outcome| outcome.flatten().unwrap_or(Outcome::Unanswered))
             })
         };
         (0..batch.bodies.len()).map(start).collect()
@@ -94,6 +109,14 @@ async fn await_takeover(standby: Client, home: HostId) {
             return;
         }
     }
+}
+
+/// Whether one of the `homes` says that `standby` runs its buses.
+async fn is_named_as_holder(standby: HostId, homes: Vec<(Client, HostId)>) -> bool {
+    let ask = |(client, home): (Client, HostId)| async move {
+        client.status().await.is_ok_and(|node| node.holder_of(home) == Some(standby))
+    };
+    JoinSet::from_iter(homes.into_iter().map(ask)).join_all().await.contains(&true)
 }
 
 fn refusal(answer: String) -> Outcome {
