@@ -10,6 +10,7 @@ Sessions 2 and 3 were committed within a minute. Session 2 was then published ag
 
 **Cost.** A client that numbers anew gets 409 for each number that it has used in the last minute.
 
-**Left.** A host saves only the newest forecast. So a standby, or a bus that has restarted in that minute, still takes the retry. The other buses do not follow it, and only if all have restarted is it committed.
+**Standbys and restarts.** A host saved only the newest forecast, so a standby, or a bus that had restarted in that minute, still took the retry. It now saves the eight sessions before that one too, which changes the saved record.
+It does not know which were committed, so there a number that had skipped just one is free as soon as a later session has come.
 
-**Test.** `a_number_with_a_fresh_time_is_refused_also_after_a_later_session` in the controller.
+**Tests,** in the controller: `a_number_with_a_fresh_time_is_refused_also_after_a_later_session`, `a_number_with_a_fresh_time_is_refused_after_a_later_session_also_by_buses_that_have_restarted` and `a_standby_refuses_a_number_of_the_last_minute_unless_that_had_skipped_one`.

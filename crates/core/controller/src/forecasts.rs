@@ -146,6 +146,8 @@ impl ForecastRecord {
 /// A bus remembers this many refusals, so that a client's mistakes do not push out the one that matters.
 const REFUSED_MAX: usize = 8;
 
+const SUPERSEDED_MAX: usize = 8;
+
 /// The records that are kept for one bus: of each kind, those that were issued last, and one for each session.
 ///
 /// A host saves these for every bus that it can run, and gives them to each controller that it starts.
@@ -159,6 +161,8 @@ pub struct Forecasts {
     shrunk_in: SessionId,
     /// The sessions of the last few real ones that were refused, and that a provisional one could stand in for.
     refused: Vec<SessionId>,
+    /// The sessions of the last few real ones before the newest, oldest first.
+    superseded: Vec<SessionId>,
 }
 
 impl Forecasts {
@@ -193,7 +197,11 @@ impl Forecasts {
         self.records.sort_by_key(|kept| kept.kind == ForecastKind::Provisional);
         if let Some((old, new)) = before.newest_real().zip(self.newest_real()) {
             let has_shrunk = old.devices.iter().any(|device| !new.devices.contains(device));
-            self.shrunk_in = if has_shrunk { new.session() } else { self.shrunk_in.min(new.session()) };
+            let (old, new) = (old.session(), new.session());
+            self.shrunk_in = if has_shrunk { new } else { self.shrunk_in.min(new) };
+            self.superseded.push(old);
+            self.superseded.retain(|&known| known < new && !known.is_namesake_of(new));
+            self.superseded.drain(..self.superseded.len().saturating_sub(SUPERSEDED_MAX));
         }
         *self != before
     }
@@ -206,6 +214,7 @@ impl Forecasts {
         };
         self.records.retain(|kept| kept.kind != ForecastKind::Real || stays(kept.session()));
         self.unrecorded.retain(|&session| stays(session));
+        self.superseded.clear();
     }
 
     /// Notes that a real one was `refused`. If its very session is then run, the provisional rows are known to be outdated.
@@ -226,9 +235,22 @@ impl Forecasts {
             .find(|kept| !self.refused.contains(&session) && kept.stands_in_for(session.number(), issued))
     }
 
-    /// Takes over what the `held` ones say of a refusal.
-    pub(crate) fn recall_refusal(&mut self, held: &Self) {
+    /// Takes over which sessions the `held` ones know to be refused or superseded.
+    pub(crate) fn recall(&mut self, held: &Self) {
         self.refused.clone_from(&held.refused);
+        self.superseded.clone_from(&held.superseded);
+    }
+
+    /// Whether a superseded one holds the number of `session`. One that has skipped just one number does not.
+    pub(crate) fn has_superseded_namesake(&self, session: SessionId) -> bool {
+        let has_skipped = |at: usize| {
+            let before = self.superseded[..at].last().map(|before| before.number().0);
+            before.is_some_and(|before| before.checked_add(2) == Some(session.number().0))
+        };
+        self.superseded
+            .iter()
+            .enumerate()
+            .any(|(at, &known)| session.is_namesake_of(known) && !has_skipped(at))
     }
 
     fn newest_real(&self) -> Option<&ForecastRecord> {
@@ -272,9 +294,11 @@ impl Forecasts {
         let is_disproved = |kept: &ForecastRecord| kept.is_early_at(time) && record.is_current_at(time);
         let newest = self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept));
         let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };
-        if record.session() == newest.session() || record.session().is_namesake_of(newest.session()) {
+        let (session, newest_session) = (record.session(), newest.session());
+        let is_reused = session > newest_session && self.has_superseded_namesake(session);
+        if session == newest_session || session.is_namesake_of(newest_session) || is_reused {
             Err(ForecastError::Conflicting(record.forecast.session))
-        } else if record.session() < newest.session() {
+        } else if session < newest_session {
             Err(ForecastError::Stale { given: record.forecast.session, current: newest.forecast.session })
         } else {
             Ok(())
@@ -322,17 +346,36 @@ impl Forecasts {
 mod tests {
     use super::*;
 
+    /// A real forecast that was issued this many seconds from `now`.
+    fn real(session: u32, issued_s: i64, energy_price: f64) -> ForecastRecord {
+        let forecast = Forecast { session: Session(session), energy_price, ..Forecast::default() };
+        let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros((1000 + issued_s) * 1_000_000));
+        ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast }
+    }
+
+    fn now() -> UnixTime {
+        UnixTime::from_secs_f64(1000.0)
+    }
+
     /// Gives real forecasts, each with its session and how many seconds from now it was issued. Returns which are kept.
     fn kept_after(posts: &[(u32, i64)]) -> Vec<usize> {
         let mut forecasts = Forecasts::default();
         for (index, &(session, issued_s)) in posts.iter().enumerate() {
-            let forecast =
-                Forecast { session: Session(session), energy_price: index as f64, ..Forecast::default() };
-            let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros((1000 + issued_s) * 1_000_000));
-            let record = ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast };
-            forecasts.keep(record, UnixTime::from_secs_f64(1000.0));
+            forecasts.keep(real(session, issued_s, index as f64), now());
         }
         forecasts.iter().map(|kept| kept.forecast.energy_price as usize).collect()
+    }
+
+    #[test]
+    fn a_standby_refuses_a_number_of_the_last_minute_unless_that_had_skipped_one() {
+        let takes = |posts: [(u32, i64); 3], session| {
+            let mut forecasts = Forecasts::default();
+            posts.into_iter().for_each(|(session, at)| _ = forecasts.keep(real(session, at, 0.0), now()));
+            forecasts.check(&real(session, 0, 0.0), now(), now()).is_ok()
+        };
+        assert!(!takes([(1, -300), (2, -20), (3, -10)], 2));
+        assert!(takes([(1, -300), (2, -61), (3, -10)], 2));
+        assert!(takes([(1, -300), (3, -20), (2, -10)], 3));
     }
 
     #[test]

@@ -166,7 +166,7 @@ impl Bus {
             }
             supervisor.probe();
         }
-        controller.recall_refusal(&self.held);
+        controller.recall(&self.held);
         self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });
         for record in self.held.clone().iter() {
             // Nobody is waiting for the answer.

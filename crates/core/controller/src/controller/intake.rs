@@ -63,9 +63,9 @@ impl Controller {
         self.forecasts.note_refused(record);
     }
 
-    /// Just after the boot: learns from the forecasts that its host has `held` which one was refused.
-    pub fn recall_refusal(&mut self, held: &Forecasts) {
-        self.forecasts.recall_refusal(held);
+    /// Just after the boot: learns from the forecasts that its host has `held` which were refused or superseded.
+    pub fn recall(&mut self, held: &Forecasts) {
+        self.forecasts.recall(held);
     }
 
     fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {
@@ -231,7 +231,9 @@ impl Controller {
         let session = record.session();
         let ForecastRecord { forecast, issued, trees, .. } = record;
         let header = SessionHeader::of(session, &forecast, issued);
-        if self.voting.agreement.is_number_taken(session) {
+        let was_used_before_boot =
+            session > self.session() && self.forecasts.has_superseded_namesake(session);
+        if was_used_before_boot || self.voting.agreement.is_number_taken(session) {
             if session.is_namesake_of(self.session()) {
                 self.contested = self.session();
             }

@@ -292,7 +292,9 @@ impl Feeder {
         let own_now = self.buses[bus].monotonic(self.now);
         self.buses[bus].controller =
             boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, own_now);
-        for record in self.buses[bus].forecasts().iter() {
+        let held = self.buses[bus].forecasts();
+        self.buses[bus].controller.recall(&held);
+        for record in held.iter() {
             let _ = self.buses[bus].give(record.clone(), Some(self.now), self.now);
         }
     }

@@ -74,6 +74,17 @@ fn a_number_with_a_fresh_time_is_refused_also_after_a_later_session() {
 }
 
 #[test]
+fn a_number_with_a_fresh_time_is_refused_after_a_later_session_also_by_buses_that_have_restarted() {
+    let mut feeder = Feeder::after(1);
+    assert!(feeder.commits(2) && feeder.commits(3));
+    (0..BUSES).for_each(|bus| feeder.restart(bus));
+    feeder.run(1.0);
+    assert_eq!(takers(&mut feeder, 2, 2), 0);
+    feeder.run(51.0);
+    assert_eq!(takers(&mut feeder, 2, 2), BUSES);
+}
+
+#[test]
 fn a_bus_with_an_empty_disk_that_takes_a_fresh_time_neither_disowns_the_commit_nor_repeats_it() {
     for bus in 0..BUSES {
         let mut feeder = Feeder::after(1);
