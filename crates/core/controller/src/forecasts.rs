@@ -241,16 +241,15 @@ impl Forecasts {
         self.superseded.clone_from(&held.superseded);
     }
 
-    /// Whether a superseded one holds the number of `session`. One that has skipped just one number does not.
-    pub(crate) fn has_superseded_namesake(&self, session: SessionId) -> bool {
-        let has_skipped = |at: usize| {
+    /// Whether a superseded one holds the number of `session`. One that has skipped just one number does not, unless the
+    /// client has counted on from it to the `newest`.
+    pub(crate) fn has_superseded_namesake(&self, session: SessionId, newest: SessionId) -> bool {
+        let is_free = |at: usize| {
             let before = self.superseded[..at].last().map(|before| before.number().0);
-            before.is_some_and(|before| before.checked_add(2) == Some(session.number().0))
+            newest.number() <= session.number()
+                && before.is_some_and(|before| before.checked_add(2) == Some(session.number().0))
         };
-        self.superseded
-            .iter()
-            .enumerate()
-            .any(|(at, &known)| session.is_namesake_of(known) && !has_skipped(at))
+        self.superseded.iter().enumerate().any(|(at, &known)| session.is_namesake_of(known) && !is_free(at))
     }
 
     fn newest_real(&self) -> Option<&ForecastRecord> {
@@ -295,7 +294,7 @@ impl Forecasts {
         let newest = self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept));
         let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };
         let (session, newest_session) = (record.session(), newest.session());
-        let is_reused = session > newest_session && self.has_superseded_namesake(session);
+        let is_reused = session > newest_session && self.has_superseded_namesake(session, newest_session);
         if session == newest_session || session.is_namesake_of(newest_session) || is_reused {
             Err(ForecastError::Conflicting(record.forecast.session))
         } else if session < newest_session {
@@ -376,6 +375,7 @@ mod tests {
         assert!(!takes([(1, -300), (2, -20), (3, -10)], 2));
         assert!(takes([(1, -300), (2, -61), (3, -10)], 2));
         assert!(takes([(1, -300), (3, -20), (2, -10)], 3));
+        assert!(!takes([(1, -300), (3, -20), (4, -10)], 3));
     }
 
     #[test]

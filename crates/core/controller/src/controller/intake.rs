@@ -232,7 +232,7 @@ impl Controller {
         let ForecastRecord { forecast, issued, trees, .. } = record;
         let header = SessionHeader::of(session, &forecast, issued);
         let was_used_before_boot =
-            session > self.session() && self.forecasts.has_superseded_namesake(session);
+            session > self.session() && self.forecasts.has_superseded_namesake(session, self.session());
         if was_used_before_boot || self.voting.agreement.is_number_taken(session) {
             if session.is_namesake_of(self.session()) {
                 self.contested = self.session();

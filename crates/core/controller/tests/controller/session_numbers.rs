@@ -85,6 +85,28 @@ fn a_number_with_a_fresh_time_is_refused_after_a_later_session_also_by_buses_tha
 }
 
 #[test]
+fn a_number_that_has_skipped_one_is_not_free_once_the_client_has_counted_on() {
+    let mut feeder = Feeder::after(1);
+    feeder.offer(3, 0..BUSES);
+    assert!(feeder.commits(4));
+    assert_eq!(takers(&mut feeder, 3, 3), 0);
+}
+
+#[test]
+#[should_panic(expected = "is disowned")]
+fn known_issue_a_bus_with_an_empty_disk_disowns_the_commit_before_the_newest() {
+    for bus in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        assert!(feeder.commits(2) && feeder.commits(3));
+        feeder.restart_with_empty_disk(bus);
+        feeder.run(1.0);
+        assert_eq!(takers(&mut feeder, 2, 2), 1);
+        feeder.run(130.0);
+        assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "it is disowned by bus {bus}");
+    }
+}
+
+#[test]
 fn a_bus_with_an_empty_disk_that_takes_a_fresh_time_neither_disowns_the_commit_nor_repeats_it() {
     for bus in 0..BUSES {
         let mut feeder = Feeder::after(1);
