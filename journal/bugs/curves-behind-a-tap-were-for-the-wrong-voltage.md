@@ -8,7 +8,7 @@ I1. Behind a pandapower transformer on tap +1, an inverter followed its curve to
 
 **Fix.** `buses.csv` has the factor, as `referral`. Devices there get fixed setpoints, and reading a case refuses a `curve` there. A case with phases keeps the ratio itself, so it needs no referral.
 
-`change --add-bus` then still left the cell empty, so a new bus behind a tap could have a curve. A tester of the operator's tools saw that in the code. The bus now takes its parent's (`a_bus_that_is_added_behind_a_tap_gets_no_curve`).
+`change --add-bus` then still left the cell empty, so a new bus behind a tap could have a curve. A tester of the operator's tools saw that in the code. The bus now takes its parent's, also if it is named before that, which the fix's tester found (`a_bus_that_is_added_behind_a_tap_gets_no_curve`).
 
 **Cost.** Those inverters of a balanced case have no curves. A meter there needs its `base_v` divided by the factor. Cases that were imported earlier must be imported again.
 

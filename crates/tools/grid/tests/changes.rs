@@ -174,6 +174,11 @@ fn a_bus_that_is_added_behind_a_tap_gets_no_curve() {
     let refusal = |parent| add(parent).draft(folder.path()).err().map(|error| error.to_string());
     assert_eq!(refusal(2), None);
     assert!(refusal(3).expect("a curve is refused").contains("its bus has a referral"));
+
+    let mut two = add(5);
+    two.add_buses.extend(row("bus=5 parent=3 r_pu=0.1 x_pu=0.1 v_min_pu=0.9 v_max_pu=1.1"));
+    let refusal = two.draft(folder.path()).err().expect("also if it is named before its parent");
+    assert!(refusal.to_string().contains("its bus has a referral"));
 }
 
 #[test]

@@ -77,7 +77,7 @@ impl Change {
         files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
-        self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
+        files.add_buses(&self.add_buses).map_err(refuse)?;
         if moves_shunts {
             room::add(&mut files.buses, &files.switches).map_err(refuse)?;
         }
@@ -207,6 +207,18 @@ impl Files {
         self.switches.remove("from_bus", bus.0);
         self.switches.remove("to_bus", bus.0);
         self.buses.remove("bus", bus.0).then_some(()).ok_or(format!("there is no bus {bus}"))
+    }
+
+    /// Parents first.
+    fn add_buses(&mut self, rows: &[Fields]) -> Result<(), String> {
+        let id = |row: &Fields, column| row.get(column).and_then(|cell| parse_id(cell));
+        let mut rest = Vec::from_iter(rows);
+        while !rest.is_empty() {
+            let is_ready = |row: &&Fields| rest.iter().all(|other| id(other, "bus") != id(row, "parent"));
+            let next = rest.iter().position(is_ready).unwrap_or(0);
+            self.add_bus(rest.remove(next))?;
+        }
+        Ok(())
     }
 
     fn add_bus(&mut self, fields: &Fields) -> Result<(), String> {
