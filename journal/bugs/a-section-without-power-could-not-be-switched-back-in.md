@@ -11,6 +11,8 @@ When that host starts, its bus must hear the supplied end before it applies anyt
 
 Having the supplied end release before it has caught up was not chosen. That needs the lease, which a host whose only neighbour is the dark one cannot get, so the procedure would need this case all the same.
 
+The manual first said this of either end. The fix's tester then joined two sessions with a dark host at the *supplying* end of a tie, which came back on its old bundle and restored its setpoints. The rule is now only for an end without supply, as in `change`.
+
 **Cost.** The supplied end keeps its setpoints until the section's host is up. The operator must know that the host is off, and not just out of reach.
 
 **Test.** `a_section_whose_host_has_no_power_is_switched_back_in`.
