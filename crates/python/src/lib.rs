@@ -45,7 +45,7 @@ mod _native {
         let range = |(id, [p_ref, p_min, p_max]): (u64, [f64; 3])| {
             (DeviceId(id), DeviceRange { p_ref, p_min, p_max })
         };
-        let mut sun = HighSun::new(clear.into_iter().map(range).collect(), until_unix_s);
+        let mut sun = HighSun::new(clear.into_iter().map(range).collect(), until_unix_s, f64::INFINITY);
         sun.read(&readings, File::open(&readings)?).map_err(crate::errors::exception)?;
         Ok(sun
             .ranges()

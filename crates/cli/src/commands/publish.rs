@@ -142,7 +142,8 @@ impl Args {
         let range =
             |row: &Row| Some(DeviceRange { p_ref: row.p_kw, p_min: row.p_min_kw?, p_max: row.p_max_kw? });
         let clear = rows.iter().filter_map(|row| row.device.zip(range(row))).collect();
-        let mut sun = HighSun::new(clear, self.issued_unix_s.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs_f64()));
+        let now_unix_s = UNIX_EPOCH.elapsed()?.as_secs_f64();
+        let mut sun = HighSun::new(clear, self.issued_unix_s.unwrap_or(now_unix_s), now_unix_s);
         for path in &self.readings {
             sun.read(path, fs::File::open(path).with_context(|| path.display().to_string())?)?;
         }

@@ -2,7 +2,7 @@
 
 use crate::host::{Host, run_session};
 use crate::publish::publish;
-use crate::support::{Bench, assert_says, unix_s, wait_until};
+use crate::support::{Bench, Running, assert_says, unix_s, wait_until};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -157,6 +157,36 @@ fn a_standby_without_supply_is_waited_for_if_a_home_says_that_it_runs_its_buses(
         let said = bench.exits(&format!("{} --wait-s 5", publish(&bench, 1)), code);
         assert_eq!(said.contains(&format!("{} did not answer", hosts[1].name())), holder == 1, "{said}");
     }
+}
+
+#[test]
+fn a_history_is_used_again_once_its_hosts_clock_has_been_set() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    host.edit("node.toml", |text| text + "\n[history]\n");
+    let clock = r#"
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t id, struct timespec *time) {
+            int outcome = syscall(SYS_clock_gettime, id, time);
+            if (id == CLOCK_REALTIME && access("ahead", F_OK) == 0) time->tv_sec += 3600;
+            return outcome;
+        }"#;
+    bench.write("clock.c", clock);
+    let cc = ["-shared", "-fPIC", "-o", "clock.so", "clock.c"];
+    assert!(Command::new("cc").args(cc).current_dir(bench.path("")).status().unwrap().success());
+    bench.write("ahead", "");
+    let mut node = bench.command(&format!("feederwided run {}", host.bundle));
+    let _node = Running(node.env("LD_PRELOAD", bench.path("clock.so")).spawn().unwrap());
+    wait_until("it answers", || host.get_with(&host.token, "/v1/history.csv").0 == 200);
+
+    let line = format!("{} --history --wait-s 0", publish(&bench, 1));
+    let said = || String::from_utf8(bench.output(&line).stdout).unwrap();
+    wait_until("its clock shows", || said().contains("its clock is"));
+    std::fs::remove_file(bench.path("ahead")).unwrap();
+    let said = said();
+    assert!(!said.contains("its clock is"), "{said}");
 }
 
 #[test]

@@ -16,6 +16,9 @@ pub const SUN_MEMORY: Duration = Duration::from_secs(1800);
 /// A plant that is this close to what it is told, as a share of its size, is taken to be held there. Its meter is no more exact.
 const AT_CAP_SLACK: f64 = 0.02;
 
+/// A reading may be stamped this long after the present: histories take time to fetch, and no clock is exact.
+const STAMP_LEAD_S: f64 = 15.0;
+
 /// What one solar plant was seen to do at one moment.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SunReading {
@@ -44,13 +47,15 @@ pub struct HighSun {
     /// In the order of the devices.
     clear: Vec<(DeviceId, DeviceRange)>,
     until_unix_s: f64,
+    now_unix_s: f64,
     highest: Vec<Option<f64>>,
 }
 
 impl HighSun {
     /// For devices with these ranges under a `clear` sky. Only the readings of [`SUN_MEMORY`] up to this time count.
-    pub fn new(clear: BTreeMap<DeviceId, DeviceRange>, until_unix_s: f64) -> Self {
-        Self { highest: vec![None; clear.len()], clear: Vec::from_iter(clear), until_unix_s }
+    /// One from after `now_unix_s` shows a clock that is ahead, so that its plant's other readings are older than they say.
+    pub fn new(clear: BTreeMap<DeviceId, DeviceRange>, until_unix_s: f64, now_unix_s: f64) -> Self {
+        Self { highest: vec![None; clear.len()], clear: Vec::from_iter(clear), until_unix_s, now_unix_s }
     }
 
     /// When the readings that count begin.
@@ -75,8 +80,10 @@ impl HighSun {
         while let Some([unix_s, device, p_kw, told_kw, clear_sky_kw, kind, state]) = table.next_row()? {
             // What holds down a device that follows no setpoint is not in the table.
             let counts = kind.optional(Cell::text)?.is_none_or(|kind| kind == "solar")
-                && state.optional(Cell::text)?.is_none_or(|state| state == "following")
-                && (self.since_unix_s()..=self.until_unix_s).contains(&unix_s.number()?);
+                && state.optional(Cell::text)?.is_none_or(|state| state == "following");
+            let Some(unix_s) = counts.then(|| unix_s.number()).transpose()? else { continue };
+            let is_misdated = unix_s > self.now_unix_s.max(self.until_unix_s) + STAMP_LEAD_S;
+            let counts = is_misdated || (self.since_unix_s()..=self.until_unix_s).contains(&unix_s);
             let Some(p) = p_kw.optional(Cell::number)?.filter(|_| counts) else { continue };
             let id = DeviceId(device.integer()?);
             let place = self.clear.binary_search_by_key(&id, |&(id, _)| id).ok();
@@ -85,7 +92,7 @@ impl HighSun {
             let clear_sky = clear_sky_kw.optional(Cell::number)?.unwrap_or(size);
             // At a cap of 0, the meter shows the plant's own use.
             let is_at = |told: f64| p.max(0.0) >= told - AT_CAP_SLACK * size.max(told);
-            let is_curtailed = told_kw.optional(Cell::number)?.is_some_and(is_at);
+            let is_curtailed = is_misdated || told_kw.optional(Cell::number)?.is_some_and(is_at);
             SunReading { device, p, clear_sky, is_curtailed }.raise(&mut self.highest);
         }
         Ok(())
@@ -147,12 +154,24 @@ mod tests {
     fn a_plant_at_a_small_cap_keeps_the_clear_sky_although_its_meter_shows_a_little_less() {
         let sun_kw = |p_kw: f64, told_kw: f64| {
             let clear = DeviceRange { p_ref: 32.0, p_min: 0.0, p_max: 32.0 };
-            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0);
+            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
             let csv = format!("unix_s,device,p_kw,told_kw\n0,7,{p_kw},{told_kw}\n");
             sun.read(Path::new("readings.csv"), csv.as_bytes()).unwrap();
             sun.ranges()[&DeviceId(7)].p_ref
         };
         assert_eq!([sun_kw(-0.02, 0.0), sun_kw(-1.0, 0.0), sun_kw(1.9, 1.99)], [32.0; 3]);
         assert_eq!(sun_kw(1.0, 2.0), 1.0);
+    }
+
+    #[test]
+    fn a_plant_with_a_reading_from_the_future_keeps_the_clear_sky() {
+        let sun_kw = |now_unix_s: f64| {
+            let clear = DeviceRange { p_ref: 32.0, p_min: 0.0, p_max: 32.0 };
+            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, now_unix_s);
+            sun.read(Path::new("readings.csv"), &b"unix_s,device,p_kw\n-10,7,4\n120,7,26\n"[..]).unwrap();
+            sun.ranges()[&DeviceId(7)].p_ref
+        };
+        assert_eq!(sun_kw(0.0), 32.0);
+        assert_eq!(sun_kw(120.0), 4.0, "a forecast that is published again must not change");
     }
 }

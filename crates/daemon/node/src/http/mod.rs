@@ -31,6 +31,7 @@ use reading::Ration;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 struct Api {
     intake: Arc<Intake>,
@@ -153,7 +154,9 @@ async fn history_csv(
         Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
     })?;
-    api.answer(role, "text/csv", text.into())
+    // A client checks our clock by this. The server's own date is cached, and never goes back.
+    let date = [(header::DATE, httpdate::fmt_http_date(SystemTime::now()))];
+    Ok((date, api.answer(role, "text/csv", text.into())?).into_response())
 }
 
 async fn one_bus(
