@@ -1047,14 +1047,20 @@ fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -
     config
 }
 
+/// With the former sites in its bundle, it has a second way to release them, which must not hide the first.
 #[test]
 fn a_host_releases_the_buses_that_a_reload_switches_out() {
-    for has_standbys in [false, true] {
+    for (has_standbys, has_former_sites) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut fleet = Fleet::new(chains(&[5]), &[0, 0, 0, 1, 2], has_standbys);
         fleet.run_session(1);
-        (0..3).for_each(|machine| fleet.reload(machine, switched_out(&fleet, machine, 2, has_standbys)));
+        for machine in 0..3 {
+            let mut config = switched_out(&fleet, machine, 2, has_standbys);
+            config.former_sites.retain(|_| has_former_sites);
+            fleet.reload(machine, config);
+        }
         fleet.run_for(1);
-        assert_eq!((fleet.held([0]), fleet.held(2..5)), (vec![Some(1)], vec![None]), "{has_standbys}");
+        let held = (fleet.held([0]), fleet.held(2..5));
+        assert_eq!(held, (vec![Some(1)], vec![None]), "{has_standbys} {has_former_sites}");
     }
 }
 
