@@ -22,7 +22,8 @@ Of 1,000 variants, 270 had the false `failed` before, and 7 have it now. Those i
 
 **Cost.** A bus of the other tree that restarts after the issue can report `in_doubt` without having voted, if a rewired bus is on its way to a survivor. Variants with such a doubt rose from 50 to 84.
 A bus with such a way, which is still joining at the deadline, waits for its tree before it reports a failure.
-The sweep found such a doubt in seed 93000638, at a bus that used to log no answer at all: `kept::known_issue_a_restarted_bus_doubts_a_session_once_its_tree_has_other_buses`.
+The sweep found such a doubt in seeds 93000638, 93009458, 93012386 and 93012501. Each time other buses had the session in doubt already, and this one used to log no answer at all:
+`kept::known_issue_a_restarted_bus_doubts_a_session_once_its_tree_has_other_buses`.
 
 **Tests.** In the controller's `switching`: `a_wiped_tree_that_is_joined_to_another_...`, `the_bus_that_joins_a_wiped_tree_...` and `a_moved_bus_does_not_pass_a_saved_failure_off_...`.
 
