@@ -14,10 +14,10 @@ Told 0, it also keeps to the proof when it comes back. An inverter that is aslee
 **What cannot be mended.** A device that is off and disconnected gives zeros, and so does a make that fills the points that it lacks with zeros. Both measure no power once they are told 0.
 Trusting the zeros would keep the second at 0 for good, so they count only once the device has shown another state since its controller started.
 
-**Still open.** An inverter whose forecast's range does not reach down to 0 is left out once it has tripped, and so is proved at its sun. A cap of 0 would mend that, but the bus saves caps.
-Any inverter that tripped and came back out of reach would then be proved at nothing for good, so that was not tried.
+**What that had left.** An inverter whose forecast's range does not reach down to 0 is left out once it has tripped, and so was proved only at its sun. So was one that tripped and was then lost.
+Either may come back at any time, so the limits are now [proved for both](a-passing-derating-was-taken-for-a-cap.md).
 
-**Tests.** `a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing`, `known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on` and `known_issue_a_tripped_inverter_that_may_not...`.
+**Tests.** `a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing`, `known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on` and `a_tripped_inverter_that_may_not...`.
 
 ## Found by the tester of that fix
 

@@ -23,6 +23,8 @@ for each device, address and unit (`a_reload_does_not_forget_which_device_belong
 
 **A new inverter was proved at its predecessor's cap,** which it had never been given: 0.026 pu over. Another serial was a failure like any other. Now it makes the cap unknown, also a saved one
 (`the_cap_is_unknown_once_another_device_answers`). One that has never answered looks just like its predecessor out of reach, so the manual says to wait for it.
+That **stays open** (`known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor`). With the same `serial` in the settings, or none, the node has the same disk and hears the same silence in both cases.
+It could only distrust every saved cap, as an empty disk does, and that fails safe sessions (`a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved`). Tying the cap to a changed `serial` has not been tried.
 
 **An old disk brought back a cap** from before a change of `fallback_kw` and its undoing, with the same excess. The saved iterate was tied only to the site. Now the saved cap of a device that has had another
 is dropped if the iterate's session was issued before the site's last change (`a_saved_cap_is_not_believed_after_a_later_revision`). That rests on the clock of the machine that runs `change`.

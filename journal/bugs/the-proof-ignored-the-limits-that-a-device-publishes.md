@@ -26,5 +26,6 @@ A tester of the clients and devices found three more on real daemons. Each showe
 and reports a problem, which voids the proof. The setpoint is still renewed (`a_limit_that_falls_below_the_setpoint_is_a_problem...`).
 
 **A battery that was left out** was proved at the 25 kW of charging that it preferred, although it had published 5 kW: 0.044 pu over. Only the upper limit went into a fallback. Now the controller keeps the limits that it last heard of
-(`a_battery_that_is_left_out_takes_no_more_than_it_has_published`). **Left open:** they are not saved, so a controller that starts while the device is silent lacks them
-(`known_issue_a_restart_forgets_how_little_a_lost_battery_can_take`). Saving them beside the cap has not been tried. Nothing can know of a limit that falls while a device is silent.
+(`a_battery_that_is_left_out_takes_no_more_than_it_has_published`). At first a restart forgot them. Now they are saved beside the cap, at 40 bytes for each device, and carried over a reload with it
+(`the_limits_that_a_device_has_published_outlast_a_restart`). **Left open:** only its own bus hears a device, so an empty disk loses them (`known_issue_an_empty_disk_forgets_how_little_a_lost_battery_can_take`).
+Nothing can know of a limit that changes while a device is silent.

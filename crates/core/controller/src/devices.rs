@@ -12,7 +12,8 @@
 //! the session is solved without one, and the limits are proved with the case's too, and with each that it had before.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
-//! So is the consumption of one that is left out, by the limits that this incarnation last heard of.
+//! So is the consumption of one that is left out, by the limits that it last published. A limit on its injection, as from a
+//! derating or a trip, may pass unseen. So the limits are proved both with it and without.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
 //! answer is rounded before the vote. The certificate gets the range without that, so the cost is still measured
@@ -144,7 +145,7 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
-    /// For each of those whose cap is unknown, its place and how much less it injects under each lower cap that it may keep.
+    /// For each of those whose cap is unsure, its place and how much less it injects under each lower cap that it may keep.
     pub shortfalls: Vec<(usize, Power)>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
@@ -208,6 +209,15 @@ impl Devices {
 
     pub fn caps(&self) -> Vec<Option<f64>> {
         self.states.iter().map(|state| state.cap_mw).collect()
+    }
+
+    pub fn capabilities(&self) -> Vec<Capability> {
+        self.states.iter().map(|state| state.capability).collect()
+    }
+
+    /// Takes up the limits that a device published to a former incarnation.
+    pub fn recall_capability(&mut self, device: usize, capability: Capability) {
+        self.states.get_mut(device).into_iter().for_each(|state| state.capability = capability);
     }
 
     /// Returns whether that is news.
@@ -281,7 +291,7 @@ impl Devices {
             });
             let as_seen = Device { fallback_mw: state.cap_mw, ..*device };
             let (place, before) = (resolutions.len(), shortfalls.len());
-            if usable.is_none() && state.cap_mw.is_none() {
+            if usable.is_none() {
                 shortfalls.extend(self.shortfalls(place, device, *range).map(|less| (place, less)));
             }
             let difference = as_seen.fallback(*range).p - device.fallback(*range).p;
@@ -298,11 +308,15 @@ impl Devices {
         Problem { site, forecast, narrowed, other_caps, shortfalls, has_unknown_fallback, resolutions }
     }
 
-    /// The steps from all its sun down through each cap that any case has given the device in this `place`.
+    /// The steps from the cap of the device in this `place` down to the limit that it has published. If its cap is
+    /// unknown, they go from all its sun, and through each cap that any case has given it.
     fn shortfalls(&self, place: usize, device: &Device, range: DeviceRange) -> impl Iterator<Item = Power> {
         let earlier =
             self.earlier_caps.iter().filter(|(of, _)| *of == place).map(|&(_, cap_mw)| Some(cap_mw));
-        let caps = earlier.chain([device.fallback_mw, None]);
+        let State { cap_mw, capability, .. } = self.states[place];
+        let published_mw = capability.p_max.min(capability.s_max).min(cap_mw.unwrap_or(f64::MAX));
+        let of_cases = earlier.chain([device.fallback_mw]).filter(|_| cap_mw.is_none());
+        let caps = of_cases.chain([cap_mw, Some(published_mw)]);
         let mut levels =
             Vec::from_iter(caps.map(|fallback_mw| Device { fallback_mw, ..*device }.fallback(range)));
         levels.sort_by(|a, b| b.p.total_cmp(&a.p));
@@ -433,21 +447,24 @@ mod tests {
         }
     }
 
-    /// What a battery is proved to inject that prefers to charge at 25 kW, and has published a limit of 5 kW.
-    fn injection_of_limited_battery(p_max: f64, upset: impl FnOnce(&mut Devices, &Site)) -> f64 {
-        let site = Site {
-            devices: vec![Device::new(DeviceId(0), DeviceKind::Battery, 0.04)],
-            ..Site::new(BusId(1))
-        };
+    fn with_one(kind: DeviceKind, range: DeviceRange) -> (Site, Forecast) {
+        let site = Site { devices: vec![Device::new(DeviceId(0), kind, 0.04)], ..Site::new(BusId(1)) };
         let forecast = Forecast {
             session: Session(1),
             energy_price: 80.0,
             loss_price: 0.0,
             load: Power::default(),
             phase_loads: Vec::new(),
-            ranges: vec![DeviceRange { p_ref: -0.025, p_min: -0.04, p_max }],
+            ranges: vec![range],
             jump_factor: Default::default(),
         };
+        (site, forecast)
+    }
+
+    /// What a battery is proved to inject that prefers to charge at 25 kW, and has published a limit of 5 kW.
+    fn injection_of_limited_battery(p_max: f64, upset: impl FnOnce(&mut Devices, &Site)) -> f64 {
+        let (site, forecast) =
+            with_one(DeviceKind::Battery, DeviceRange { p_ref: -0.025, p_min: -0.04, p_max });
         let capability = Capability { p_min: -0.005, ..Capability::default() };
         let mut devices = Devices::new(&site);
         devices.set_condition(0, DeviceCondition::Ready(Resolution { capability, ..Resolution::default() }));
@@ -465,12 +482,61 @@ mod tests {
         assert_eq!(injection_of_limited_battery(0.04, lose), -0.005);
     }
 
+    /// The most and the least that an inverter is proved to inject that has 30 kW of sun, and may go down to 1 kW.
+    fn injections_of_left_out_inverter(upset: impl FnOnce(&mut Devices)) -> [f64; 2] {
+        let (site, forecast) =
+            with_one(DeviceKind::Solar, DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 });
+        let mut devices = Devices::new(&site);
+        upset(&mut devices);
+        let problem = devices.problem(&site, &forecast);
+        assert!(problem.leaves_out(0));
+        let most = problem.injections(&[Power::default()], None)[0].p;
+        let less: f64 = problem.shortfalls.iter().map(|(_, less)| less.p).sum();
+        [most, most - less].map(|p| (p * 1e3).round())
+    }
+
+    fn ready_for(p_max: f64) -> DeviceCondition {
+        let capability = Capability { p_max, ..Capability::default() };
+        DeviceCondition::Ready(Resolution { capability, ..Resolution::default() })
+    }
+
+    #[test]
+    fn a_lost_inverter_is_proved_with_and_without_its_derating() {
+        for (cap_mw, expected) in [(0.04, [30.0, 10.0]), (0.02, [20.0, 10.0]), (0.008, [8.0, 8.0])] {
+            let proved = injections_of_left_out_inverter(|devices| {
+                devices.set_cap(0, Some(cap_mw));
+                devices.set_condition(0, ready_for(0.01));
+                devices.set_condition(0, DeviceCondition::OutOfReach);
+            });
+            assert_eq!(proved, expected);
+        }
+    }
+
+    #[test]
+    fn a_tripped_inverter_that_may_not_be_curtailed_to_nothing_is_proved_at_nothing_too() {
+        let proved = injections_of_left_out_inverter(|devices| {
+            devices.set_cap(0, Some(0.04));
+            devices.set_condition(0, ready_for(0.0));
+        });
+        assert_eq!(proved, [30.0, 0.0]);
+    }
+
+    /// The saved cap was read from its predecessor, and it has none.
+    #[test]
+    #[should_panic(expected = "it is proved at its predecessor's cap")]
+    fn known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor() {
+        let [most, _] = injections_of_left_out_inverter(|devices| {
+            devices.restore(&[false], &[Some(0.008)], &[]);
+            devices.set_condition(0, DeviceCondition::OutOfReach);
+        });
+        assert_eq!(most, 30.0, "it is proved at its predecessor's cap");
+    }
+
     #[test]
     #[should_panic(expected = "its limit is forgotten")]
-    fn known_issue_a_restart_forgets_how_little_a_lost_battery_can_take() {
+    fn known_issue_an_empty_disk_forgets_how_little_a_lost_battery_can_take() {
         let p = injection_of_limited_battery(0.04, |devices, site| {
-            let former = std::mem::replace(devices, Devices::new(site));
-            devices.restore(&former.left_out(), &former.caps(), &[]);
+            *devices = Devices::new(site);
             devices.set_condition(0, DeviceCondition::OutOfReach);
         });
         assert_eq!(p, -0.005, "its limit is forgotten");

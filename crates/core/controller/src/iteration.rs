@@ -24,7 +24,7 @@ use crate::scenarios::Scenarios;
 use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
+use feederwide_model::{Capability, Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver};
 use peer::IteratePeer;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ pub(crate) struct Checkpoint<'a> {
     left_out: Vec<bool>,
     /// And its cap, as it was last read back.
     caps_mw: Vec<Option<f64>>,
+    /// And the limits that it last published.
+    capabilities: Vec<Capability>,
     steppers: Vec<Course>,
 }
 
@@ -150,6 +152,9 @@ impl Iteration {
             }
             iteration.session = saved.session;
             iteration.devices.restore(&saved.left_out, &saved.caps_mw, &saved.steppers);
+            for (device, &capability) in saved.capabilities.iter().enumerate() {
+                iteration.devices.recall_capability(device, capability);
+            }
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
         iteration
@@ -165,6 +170,7 @@ impl Iteration {
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),
             caps_mw: self.caps(),
+            capabilities: self.capabilities(),
             steppers: self.devices.courses(),
         })
     }
@@ -224,6 +230,15 @@ impl Iteration {
     /// For each device, the most that it injects without a setpoint, if that is known.
     pub fn caps(&self) -> Vec<Option<f64>> {
         self.devices.caps()
+    }
+
+    pub fn capabilities(&self) -> Vec<Capability> {
+        self.devices.capabilities()
+    }
+
+    pub fn recall_capability(&mut self, site: &Site, device: usize, capability: Capability) {
+        self.devices.recall_capability(device, capability);
+        self.pose_again(site);
     }
 
     pub fn is_deep(&self) -> bool {

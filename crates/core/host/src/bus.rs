@@ -8,7 +8,7 @@ use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
 };
-use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
+use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +42,7 @@ pub(crate) struct Bus {
     /// Whether the supervisor that a reload has just stopped had shut out all former holders.
     pub was_sole_holder: bool,
     /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
-    pub former_caps: Vec<(DeviceId, f64)>,
+    pub former_caps: Vec<(DeviceId, f64, Capability)>,
     /// The timings that the host last drove devices with, before a reload.
     pub former_timing: Option<DeviceTiming>,
 }
@@ -155,9 +155,9 @@ impl Bus {
             let earlier = self.config.earlier_caps.iter().filter(|(id, _)| *id == device.id);
             earlier.for_each(|&(_, cap_mw)| controller.on_earlier_cap(position, cap_mw));
         }
-        for (id, cap_mw) in std::mem::take(&mut self.former_caps) {
+        for (id, cap_mw, capability) in std::mem::take(&mut self.former_caps) {
             if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
-                controller.on_device_cap(now.instant, position, Some(cap_mw));
+                controller.on_former_cap(now.instant, position, cap_mw, capability);
             }
         }
         if let Some(Supervising { supervisor, .. }) = &mut self.supervising {

@@ -185,7 +185,7 @@ impl Bus {
             };
             let caps = self.running.iter().flat_map(|running| running.controller.device_caps());
             let caps =
-                caps.filter(|&(id, _)| make(&config.site, id) == make(&self.config.site, id)).collect();
+                caps.filter(|&(id, ..)| make(&config.site, id) == make(&self.config.site, id)).collect();
             self.stop();
             (self.was_sole_holder, self.former_caps) = (was_sole_holder, caps);
         }

@@ -19,7 +19,8 @@ use crate::{
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
 use feederwide_model::{
-    BusId, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session, SessionId, Site,
+    BusId, Capability, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session,
+    SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
 use saved::{Saved, SavedIterate};
@@ -284,10 +285,16 @@ impl Controller {
         self.iteration.add_earlier_cap(&self.site, device, cap_mw);
     }
 
-    /// The [caps](Self::on_device_cap) that it knows.
-    pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64)> {
-        let caps = self.site.devices.iter().zip(self.iteration.caps());
-        caps.filter_map(|(device, cap_mw)| Some((device.id, cap_mw?)))
+    /// Takes, at the boot, what the controller before it [knew](Self::device_caps) of a device.
+    pub fn on_former_cap(&mut self, now: Instant, device: usize, cap_mw: f64, capability: Capability) {
+        self.iteration.recall_capability(&self.site, device, capability);
+        self.on_device_cap(now, device, Some(cap_mw));
+    }
+
+    /// The [caps](Self::on_device_cap) that it knows, each with the limits that its device last published.
+    pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64, Capability)> {
+        let caps = self.site.devices.iter().zip(self.iteration.caps()).zip(self.iteration.capabilities());
+        caps.filter_map(|((device, cap_mw), capability)| Some((device.id, cap_mw?, capability)))
     }
 
     /// Takes a reading of the bus's meter, whatever its numbers.

@@ -231,3 +231,18 @@ fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
             && feeder.buses[0].controller.is_settled(feeder.now)
     );
 }
+
+#[test]
+fn the_limits_that_a_device_has_published_outlast_a_restart() {
+    use feederwide_model::{Capability, Resolution};
+    let mut feeder = Feeder::after(1);
+    let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
+    let capability = Capability { p_min: -0.005, ..Capability::default() };
+    let ready =
+        feederwide_controller::DeviceCondition::Ready(Resolution { capability, ..Resolution::default() });
+    feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
+    feeder.buses[bus].controller.on_device_condition(feeder.now, 0, ready);
+    feeder.run(5.0);
+    feeder.restart(bus);
+    assert_eq!(feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able), Some(capability));
+}

@@ -28,6 +28,8 @@ pub(super) struct Controls {
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
     pub capability: Capability,
+    /// The most that it injects under no `power_limit`, also once a derating has passed.
+    pub lasting_mw: f64,
     pub power_limit: Option<PowerLimit>,
     /// Whether that is none of this driver's, so that it also holds under a setpoint.
     pub is_limit_foreign: bool,
@@ -90,8 +92,7 @@ impl Controls {
         let fixed = self.reactive.as_ref().map(|control| control.levels);
         let curved = self.volt_var.as_ref().map(|curves| curves.levels);
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
-        let (mut capability, mut cap_mw) =
-            (self.capability, self.capability.p_max.min(self.capability.s_max));
+        let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
         if let Some(limit) = &self.power_limit {
             cap_mw = limit.at_rest(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
             if self.is_limit_foreign

@@ -65,7 +65,7 @@ async fn controls_704(
     let mut limit =
         ratings.as_ref().filter(|_| needs_limit).and_then(|ratings| limit_704(model, at, ratings));
     let curves = if device.has_curve() { read::<Model705>(found).await? } else { None };
-    let volt_var = curves.zip(ratings).and_then(|(curves, ratings)| {
+    let volt_var = curves.zip(ratings.as_ref()).and_then(|(curves, ratings)| {
         let va_max = scaled(ratings.va_max.or(ratings.va_max_rtg)?, ratings.va_sf?);
         VoltVar::new(curves, found.models.m705, va_max, *fallback_curve)
     });
@@ -90,6 +90,7 @@ async fn controls_704(
         cap_problem,
         leftovers,
         capability,
+        lasting_mw: ratings::lasting_mw(device, capability, ratings.as_ref()),
         power_limit,
         is_limit_foreign: is_limit_idle && former_cap(model, at).is_empty(),
     })
@@ -115,6 +116,7 @@ async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Resul
         cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),
         leftovers: Vec::new(),
         capability: ratings::of_121(&ratings),
+        lasting_mw: ratings::lasting_mw(device, ratings::of_121(&ratings), None),
         power_limit: None,
         is_limit_foreign: false,
     })

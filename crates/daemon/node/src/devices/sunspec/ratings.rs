@@ -3,7 +3,7 @@
 use super::Fault;
 use super::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
 use super::modbus::{Connection, Register};
-use feederwide_model::{Capability, DeviceKind};
+use feederwide_model::{Capability, Device, DeviceKind, tolerance};
 use sunspec::ModelAddr;
 use sunspec::models::{model121::Model121, model702::Model702, model704::Model704};
 
@@ -46,6 +46,19 @@ pub(super) fn of_121(model: &Model121) -> Capability {
         q_max: vars(model.v_ar_max_q1),
         s_max: least([model.va_max, None], model.va_max_sf),
     }
+}
+
+/// The most that a device injects by itself. An inverter's settings may show a derating that will pass, so only its
+/// nameplate counts, unless its case caps it as low as they do.
+pub(super) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
+    let set_mw = able.p_max.min(able.s_max);
+    let is_meant = device.fallback_mw.is_some_and(|cap_mw| cap_mw <= set_mw + tolerance::DEVICE_MW);
+    if is_meant || device.kind != DeviceKind::Solar {
+        return set_mw;
+    }
+    model.map_or(f64::MAX, |model| {
+        least([model.w_max_rtg, None], model.w_sf).min(least([model.va_max_rtg, None], model.va_sf))
+    })
 }
 
 /// `WMaxLimPct` of model 704, whoever has set it.

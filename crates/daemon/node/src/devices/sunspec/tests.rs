@@ -70,6 +70,7 @@ fn registers() -> Vec<u16> {
     for (address, value) in [
         (at(CONTROLS, Model704::W_SET_RVRT_TMS), 30),
         (at(RATINGS, Model702::W_MAX), 10_000),
+        (at(RATINGS, Model702::W_MAX_RTG), 10_000),
         (at(RATINGS, Model702::VA_MAX), 10_000),
         (at(RATINGS, Model702::W_SF), 0),
         (at(RATINGS, Model702::VA_SF), 0),
@@ -865,17 +866,26 @@ async fn known_issue_a_device_that_has_been_off_since_its_node_started_is_counte
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is left out, and proved at its sun")]
-async fn known_issue_a_tripped_inverter_that_may_not_be_curtailed_to_nothing_is_counted_on() {
+async fn a_derating_is_not_read_as_an_inverter_s_cap() {
     let mut rig = Rig::new().await;
-    let end = rig.served().words.len() - 2;
-    rig.served().words.splice(end..end, [701, 153].into_iter().chain([0; 153]));
-    rig.served().words[at(end + 2, sunspec::models::model701::Model701::INV_ST)] = 6;
-    let Reading { resolution, cap_mw, .. } = rig.unit(DEVICE, 1).read().await.unwrap();
-    let range = feederwide_model::DeviceRange { p_ref: 0.005, p_min: 0.001, p_max: 0.005 };
-    let fallback = Device { fallback_mw: cap_mw, ..DEVICE }.fallback(range).p;
-    let proved = resolution.capability.confine(DEVICE, range).map_or(fallback, |(_, range)| range.p_max);
-    assert_eq!(proved, 0.0, "it is left out, and proved at its sun");
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
+    for (fallback_mw, cap_mw) in [(None, 0.01), (Some(0.006), 0.01), (Some(0.004), 0.004)] {
+        let reading = rig.unit(Device { fallback_mw, ..DEVICE }, 1).read().await.unwrap();
+        assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(cap_mw)));
+    }
+}
+
+/// `WMaxLimPct` is a share of `WMax`, so the cap rises with that.
+#[tokio::test]
+#[should_panic(expected = "its cap has risen")]
+async fn known_issue_a_cap_that_was_set_during_a_derating_is_taken_to_last() {
+    let (mut rig, device) = (Rig::new().await, Device { fallback_mw: Some(0.002), ..DEVICE });
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] = 50;
+    let derated = rig.unit(device, 1).read().await.unwrap().cap_mw;
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 10_000;
+    assert_eq!(rig.unit(device, 1).read().await.unwrap().cap_mw, derated, "its cap has risen");
 }
 
 #[tokio::test]

@@ -1,0 +1,17 @@
+# A passing derating was taken for a cap
+
+**How it showed.** An inverter showed a lowered `WMax`, stopped answering, and recovered. Every later session left the feeder 0.010 to 0.020 pu over its limit, with no `proof_void`.
+
+**Who found it.** A tester of the clients and connectors, on real daemons.
+
+**Cause.** The driver gave the least of the ratings and their settings as the cap that the device keeps, and the bus saved that.
+
+**Fix.** An inverter's cap now comes from its nameplate, unless its case caps it as low as its settings do. The limits are also proved for the limit that a left-out device last published, as they are for the caps that it may have.
+Making the cap unknown would not have done: an installer's limit in `WMax` does last, and would then have been left out of the proof.
+
+**Cost.** A lost inverter with a lasting limit in `WMax`, or one that had tripped, is now solved for more than it gives. That can fail sessions, as an unknown cap can. A `fallback_kw` at or below `WMax` avoids the first, and a forecast of no sun the second.
+
+**Still open.** A `fallback_kw` is a share of `WMax`, so one that was set during a derating rises afterwards. Nothing tells that from an installer's limit, which the manual says to keep in `WMax`.
+Distrusting the cap of each such inverter would fail the very sessions that the cap is there to save.
+
+**Tests.** `a_derating_is_not_read_as_an_inverter_s_cap`, `a_lost_inverter_is_proved_with_and_without_its_derating` and `known_issue_a_cap_that_was_set_during_a_derating_is_taken_to_last`.
