@@ -29,3 +29,11 @@ and reports a problem, which voids the proof. The setpoint is still renewed (`a_
 (`a_battery_that_is_left_out_takes_no_more_than_it_has_published`). At first a restart forgot them. Now they are saved beside the cap, at 40 bytes for each device, and carried over a reload with it
 (`the_limits_that_a_device_has_published_outlast_a_restart`). **Left open:** only its own bus hears a device, so an empty disk loses them (`known_issue_an_empty_disk_forgets_how_little_a_lost_battery_can_take`).
 Nothing can know of a limit that changes while a device is silent.
+
+A review of those fixes found that they had caused two more, each 0.083 pu under the limit with no `proof_void`.
+
+**A left-out load was proved at a limit that no longer held,** once it came back from a trip, its limit rose, or it was replaced. It has no setpoint to hold it there. Now its bus shows `proof_void` whenever such a limit
+has cut its consumption (checked in `a_battery_that_is_left_out_takes_no_more_than_it_has_published`). The limits can then still be broken, but not silently. They are not proved for both ends, as an inverter's are:
+the solver sees only one end, so a cold battery would fail every session in which a lower voltage limit binds.
+
+**A load that gives 0 for `WChaRteMaxRtg`** was held to take nothing. Now a nameplate of 0 means that it has no rate of charge (`a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power`).

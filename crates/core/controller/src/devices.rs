@@ -12,8 +12,9 @@
 //! the session is solved without one, and the limits are proved with the case's too, and with each that it had before.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
-//! So is the consumption of one that is left out, by the limits that it last published. A limit on its injection, as from a
-//! derating or a trip, may pass unseen. So the limits are proved both with it and without.
+//! So is the consumption of one that is left out, by the limits that it last published. Nothing holds it there once those
+//! rise, so its bus shows that the proof is unsure. A limit on its injection, as from a derating or a trip, may pass too,
+//! and the limits are proved both with it and without.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
 //! answer is rounded before the vote. The certificate gets the range without that, so the cost is still measured
@@ -86,6 +87,7 @@ pub struct OtherCap {
     /// Its place among its bus's devices.
     pub device: usize,
     /// The cap that it was last seen to keep. If none is known, it was solved without one.
+    /// There is none either if a limit that may pass has cut its consumption.
     pub cap_mw: Option<f64>,
 }
 
@@ -300,8 +302,12 @@ impl Devices {
                 *device = as_seen;
             }
             has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
+            let preferred = device.fallback(*range).p;
             (*device, *range) =
                 usable.map_or_else(|| state.fixed_at_fallback(*device, *range), |(_, able, _)| able);
+            if usable.is_none() && range.p_min - preferred > tolerance::DEVICE_MW {
+                other_caps.push(OtherCap { device: place, cap_mw: None });
+            }
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
@@ -471,7 +477,10 @@ mod tests {
         upset(&mut devices, &site);
         let problem = devices.problem(&site, &forecast);
         assert!(problem.leaves_out(0) && !problem.has_unknown_fallback);
-        problem.injections(&[Power::default()], None)[0].p
+        let p = problem.injections(&[Power::default()], None)[0].p;
+        let is_unsure = problem.other_caps == [OtherCap { device: 0, cap_mw: None }];
+        assert_eq!(is_unsure, p > -0.025, "a limit that may rise must void the proof");
+        p
     }
 
     #[test]

@@ -77,6 +77,6 @@ mod tests {
             let meaning = meaning.unwrap_or_else(|| panic!("{slot:?} of bus {bus} can no longer be read"));
             digest.update(meaning.unwrap().to_string().as_bytes());
         }
-        assert_eq!(&digest.finalize().to_hex()[..16], "bf2c926ddcec9180");
+        assert_eq!(&digest.finalize().to_hex()[..16], "c36f9d1550d8d5c7");
     }
 }

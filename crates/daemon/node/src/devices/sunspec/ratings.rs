@@ -22,6 +22,8 @@ pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
     if kind == DeviceKind::Flex {
         // A `WMax` of 0 says only that it injects nothing.
         let size = [model.w_max, model.w_max_rtg].map(|most| most.filter(|&most| most > 0));
+        // And a nameplate of 0 for charging only that it is no storage.
+        let charge = if model.w_cha_rte_max_rtg == Some(0) { [None; 2] } else { charge };
         most_taken = least(charge, model.w_sf).min(least(size, model.w_sf));
     } else if kind == DeviceKind::Battery {
         most_taken = if charge == [None; 2] { p_max } else { least(charge, model.w_sf) };

@@ -653,6 +653,16 @@ async fn a_load_takes_no_more_than_its_size_or_its_rate_of_charge() {
 }
 
 #[tokio::test]
+async fn a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power() {
+    let (mut rig, load) = (Rig::new().await, Device { kind: DeviceKind::Flex, ..DEVICE });
+    rig.served().words[at(RATINGS, Model702::W_CHA_RTE_MAX)] = 0;
+    for (rated, p_min) in [(0, -0.01), (6000, 0.0)] {
+        rig.served().words[at(RATINGS, Model702::W_CHA_RTE_MAX_RTG)] = rated;
+        assert_eq!(rig.unit(load, 1).read().await.unwrap().resolution.capability.p_min, p_min);
+    }
+}
+
+#[tokio::test]
 async fn a_reading_has_the_limits_of_model_121() {
     let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
     let mut words = vec![0; controls + 24 + 2];
