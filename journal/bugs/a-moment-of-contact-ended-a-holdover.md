@@ -11,9 +11,11 @@ Found by a tester of the core's promises. A bug of the [fix for split networks](
 
 **Fix.**
 
-1. The new supervisor takes the old one's mark and its count of renewals, and nothing else. That mark is its own for as long as it has been found without a break. Any holder in between has either changed it or had to wait the holdover out.
+1. The new supervisor takes the old one's mark, its values and its count of renewals, and nothing else. That mark is its own for as long as it has been found without a break. Any holder in between has either changed it or had to wait the holdover out.
 2. A rival ends a holdover only when one claim of its has been heard for 5.75 s, so that a majority has renewed it. A mark still ends the renewals of that device at once.
    A grant therefore no longer shows that a holdover has ended. Each message lists the granted shards whose devices its sender still keeps, and the successor counts only a grant without that.
+
+The first version took the mark without its values. The fix's tester paused a home as it regained the lease, until five successors had brought the mark round, and it then held over *their* session (`an_earlier_mark_counts_only_with_the_values_that_it_was_left_with`).
 
 **Cost.** A byte in each message between hosts. A successor that hears a host in a holdover waits about 6 s longer for a device that it cannot mark, and for the whole 500 s if the contact is shorter than that.
 

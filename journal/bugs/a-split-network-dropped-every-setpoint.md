@@ -21,7 +21,7 @@ that has lost power. We tried four designs on five hosts, with the middle site l
 | the standby waits it out, but votes | the commit is **applied in part for 357 s** | the same |
 | it waits, and does not vote meanwhile (chosen) | the first session fails and all keep their setpoints. The second is applied after 57 s | the same |
 
-The standby does not wait if it has marked the device, if that was left out already, or if every other candidate has granted its lease and [left the devices](a-moment-of-contact-ended-a-holdover.md).
+The standby does not wait if it has marked the device [over a setpoint](a-restarted-device-got-the-former-holders-mark.md), if that was left out already, or if every other candidate has granted its lease and [left the devices](a-moment-of-contact-ended-a-holdover.md).
 
 **Cost.** A site that is lost together with its devices now fails its tree's sessions for 500 s, which [allows for pauses](pauses-lengthened-a-holdover.md); the table is from when it was 368 s. So does one device that is out of reach at a takeover, unless the last commit had left it out. After a takeover from a silent host, a release is confirmed up to 2 s later.
 In 400 seeds with standbys, curves and meters, 1,549 sessions were applied, against 1,557 a few commits before.

@@ -84,8 +84,11 @@ pub(crate) struct DeviceVisits {
     /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
     timer_s: i32,
     mark_s: Option<i32>,
-    /// The mark that this process gave it under its last lease.
-    earlier_mark_s: Option<i32>,
+    /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
+    /// holder's can then be the same.
+    is_mark_blind: bool,
+    /// The mark and the values with which this process left it under its last lease.
+    earlier: Option<(i32, Values)>,
     /// Whether the mark that follows ours has been found in its place, and ours not since.
     is_marked_over: bool,
     renewals: Renewals,
@@ -126,7 +129,8 @@ impl DeviceVisits {
             lapse: Lapse::new(timing, now),
             timer_s: 0,
             mark_s: None,
-            earlier_mark_s: None,
+            is_mark_blind: false,
+            earlier: None,
             is_marked_over: false,
             renewals: Renewals::default(),
             own_until: now,
@@ -152,7 +156,8 @@ impl DeviceVisits {
             earlier.timer().longest_hold() + earlier.timing.write_delay,
             matches!(earlier.stage, Stage::Asking { change: Some(_), .. }),
         );
-        (self.earlier_mark_s, self.own_until) = (Some(earlier.timer_s), earlier.own_until);
+        self.earlier = earlier.permit.contents().map(|contents| (earlier.timer_s, contents.values));
+        self.own_until = earlier.own_until;
         self.renewals = earlier.renewals;
         if is_writing {
             self.renewals.count_cut_off(span, now);
@@ -335,9 +340,9 @@ impl DeviceVisits {
             }
         }
         let is_marked = self.mark_s == Some(timer_s);
-        self.lapse.note_found(is_marked, is_in_force, turn.now, turn.terms);
+        self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
-        let is_unbroken = turn.now < self.own_until && (is_marked || self.earlier_mark_s == Some(timer_s));
+        let is_unbroken = turn.now < self.own_until && (is_marked || self.earlier == Some((timer_s, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
@@ -455,7 +460,10 @@ impl DeviceVisits {
 
     fn write(&mut self, change: Change, reading: &Reading, until: Instant, turn: &mut Turn) {
         match change {
-            Change::Mark(timer_s) => self.mark_s = Some(timer_s),
+            Change::Mark(timer_s) if self.mark_s == Some(timer_s) => {}
+            Change::Mark(timer_s) => {
+                (self.mark_s, self.is_mark_blind) = (Some(timer_s), !reading.contents.is_in_force)
+            }
             Change::Hold(_, _, shed_mw) => (self.shed_read, self.shed_written) = (shed_mw, shed_mw),
             Change::Shed(_, shed_mw) => self.shed_written = shed_mw,
             Change::Renew | Change::Release | Change::Fallback | Change::Rehearse(_) => {}
