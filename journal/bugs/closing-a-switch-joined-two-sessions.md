@@ -40,3 +40,14 @@ and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. 
 `a_host_that_starts_with_a_stale_bundle_releases_nothing`, and `a_device_is_released_when_its_node_restarts...` on a real node. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.
 
 **Cost.** Supply comes back later, by a reload and a release. There are three new fields in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.
+
+## A former host released a moved device
+
+Found by the tester of the release after a restart. A battery was moved from a switched-out section to a supplied bus of another host, and its unit stayed in its former host's settings.
+Each start of that host switched its setpoint off for 10 to 14 s.
+
+**Under a new number** it stayed in `former_sites`, which kept every device that had no supply, also one that had left the case. Now they keep only those that the case still has at a switched-out bus
+(`a_device_that_is_removed_from_a_switched_out_bus_is_no_longer_its_host_s_to_release`). So one that is removed before its host has released it runs out by its timer, like any removed device.
+
+**Still open: a host that was off during the move,** and has neither buses nor standbys. It has no witness, so its bundle, its disk and what it hears are the same as if nothing had moved, when it must release
+(`known_issue_a_host_whose_stale_bundle_leaves_it_no_bus_releases_devices_in_use`). Asking it for a lease would mean that it never releases. That is the old bug, which can join two sessions, and this one cannot.

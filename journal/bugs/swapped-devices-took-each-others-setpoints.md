@@ -29,3 +29,19 @@ It could only distrust every saved cap, as an empty disk does, and that fails sa
 **An old disk brought back a cap** from before a change of `fallback_kw` and its undoing, with the same excess. The saved iterate was tied only to the site. Now the saved cap of a device that has had another
 is dropped if the iterate's session was issued before the site's last change (`a_saved_cap_is_not_believed_after_a_later_revision`). That rests on the clock of the machine that runs `change`.
 Dropping the whole iterate failed: the bus no longer resumed from it, in 35 of 1,000 seeds.
+
+## A standby remembered a serial for too long
+
+Found by the tester of that fix. A standby that had once run a shard kept its serials for the life of its process. An inverter was replaced and its home restarted, as the manual says.
+At the next takeover the standby refused it: 0.043 pu over the limit with `proof_void`, and the next session failed.
+
+Now a standby forgets them once it has left a shard's devices and hears that another host holds the lease. A lease that it only loses and regains does not count
+(`a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replaced_since`). The cost is that a later takeover knows no more than the first.
+
+## What is left
+
+The same tester found that a standby knows none of the serials that the home has read. Two swapped devices that the home had left out got each other's setpoints after its death: 0.025 pu over, without `proof_void`.
+A restart does the same (`known_issue_a_standby_does_not_know_the_serials_that_the_home_has_read`).
+
+Keeping them across takeovers was tried, and caused the bug above. A standby that read them at its own start would have that bug at every replacement: from the device alone, a swap and a replacement look alike.
+Only the home's restart tells them apart. Not tried: copying the home's serials to its standbys, which needs a new record.

@@ -185,6 +185,19 @@ fn a_device_is_released_when_its_node_restarts_with_its_bus_switched_out() {
     wait_until("it is released", || matches!(rig.inverters.look()[1], Seen { p: None, q: None, .. }));
 }
 
+/// It may be in use elsewhere, under another number.
+#[test]
+fn a_device_that_is_removed_from_a_switched_out_bus_is_no_longer_its_host_s_to_release() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar", "solar"].into_iter());
+    let host = bench.one_host();
+    bench.write("case/switches.csv", "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n");
+    for (change, is_kept) in [("--open 1", true), ("--remove-device 1", false)] {
+        bench.succeed(&format!("change case {change} --bundles bundles"));
+        assert_eq!(host.read("sites.json").contains("former_sites"), is_kept, "{change}");
+    }
+}
+
 #[test]
 fn a_reload_does_not_forget_which_device_belongs_at_an_address() {
     let (rig, _) = Rig::pair(600);

@@ -28,6 +28,20 @@ impl Chain {
         self.hosts[host].status()["failover"].clone()
     }
 
+    /// Waits until a host runs bus 1 and has read its inverter. Returns whether it takes that for the right one.
+    fn accepts_inverter(&self, host: usize) -> bool {
+        let is_accepted = std::cell::Cell::new(false);
+        wait_until("it has read the inverter", || {
+            let buses = self.hosts[host].buses();
+            let Some(bus) = buses.iter().find(|status| status["bus"] == 1) else { return false };
+            let device = &bus["devices"][0];
+            is_accepted.set(device["state"] == "following" || device["state"] == "released");
+            is_accepted.get()
+                || device["problem"].as_str().is_some_and(|text| text.contains("another device"))
+        });
+        is_accepted.get()
+    }
+
     /// Waits for something, and checks that both inverters keep the setpoints of `session` without a break.
     fn hold_until(&self, session: usize, what: &str, is_so: impl Fn() -> bool) {
         wait_until(what, || {
@@ -53,6 +67,30 @@ fn a_standby_takes_over_a_dead_hosts_inverter_and_hands_it_back_to_an_empty_disk
     let has_applied = || fleet.hosts[1].get("/v1/buses")[0]["applied"]["session"] == 2;
     fleet.hold_until(2, "the home applies the session that it never saw", has_applied);
     assert!(!fleet.runs(2, 1));
+}
+
+#[test]
+fn a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replaced_since() {
+    let fleet = Chain::with_standbys();
+    fleet.hosts[1].kill();
+    assert!(fleet.accepts_inverter(2));
+    fleet.hosts[1].start();
+    assert!(fleet.accepts_inverter(1));
+    fleet.inverters.set_mood(0, "replaced");
+    fleet.hosts[1].restart();
+    assert!(fleet.accepts_inverter(1));
+    fleet.hosts[1].kill();
+    assert!(fleet.accepts_inverter(2), "the standby expects the former device");
+}
+
+#[test]
+#[should_panic(expected = "drives a device that its home had left out")]
+fn known_issue_a_standby_does_not_know_the_serials_that_the_home_has_read() {
+    let fleet = Chain::with_standbys();
+    fleet.inverters.set_mood(0, "replaced");
+    wait_until("the home leaves it out", || !fleet.accepts_inverter(1));
+    fleet.hosts[1].kill();
+    assert!(!fleet.accepts_inverter(2), "the standby drives a device that its home had left out");
 }
 
 #[test]

@@ -205,7 +205,7 @@ impl Division<'_> {
         let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
         let mut sites = Vec::from_iter(old.former_sites.iter().cloned().chain(newly));
         sites.retain_mut(|FormerSite { site, .. }| {
-            site.devices.retain(|device| self.case.network().device_index(device.id).is_none());
+            site.devices.retain(|device| self.case.unsupplied_devices().contains_key(&device.id));
             unsupplied.contains(&site.bus) && !site.devices.is_empty()
         });
         sites

@@ -103,7 +103,7 @@ pub struct Part {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FormerSite {
-    /// As it was then, without the devices that have since moved to a bus with supply.
+    /// As it was then, without the devices that have since moved to a bus with supply, or been removed.
     pub site: Site,
     /// Its shard.
     pub home: HostId,

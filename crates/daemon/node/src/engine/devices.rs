@@ -107,6 +107,10 @@ impl Devices {
             .collect()
     }
 
+    pub fn shard_of(&self, device: DeviceId) -> Option<HostId> {
+        self.shard_of.get(&device).copied()
+    }
+
     pub fn start(&mut self, home: HostId) {
         let Some(sites) = self.sites.get(&home) else { return };
         self.running.insert(home, self.driver.as_deref().map(|driver| Running::new(driver, sites)));

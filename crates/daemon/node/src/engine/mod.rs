@@ -20,6 +20,7 @@ use feederwide_controller::{ForecastError, ForecastRecord};
 use feederwide_host::{Host, Output};
 use feederwide_model::{BusId, HostId, Instant};
 use handle::Request;
+use std::collections::BTreeSet;
 use std::io;
 use tokio::sync::mpsc;
 
@@ -38,6 +39,8 @@ pub(crate) struct Engine {
     store: Store,
     devices: Devices,
     serials: Serials,
+    /// The shards whose devices it has left, until it or another host is known to run them.
+    left: BTreeSet<HostId>,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -75,6 +78,7 @@ impl Engine {
             store,
             devices,
             serials,
+            left: BTreeSet::new(),
             event_log: EventLog::default(),
             observer,
             requests,
@@ -123,10 +127,24 @@ impl Engine {
                 break;
             }
         }
+        self.forget_serials();
         if let Some(observer) = &mut self.observer {
             observer.flush();
         }
         self.store.submit();
+    }
+
+    /// A standby is not restarted when a device is replaced, so it keeps no serials of a shard that another host runs.
+    fn forget_serials(&mut self) {
+        let Some(own) = self.bundle.part.failover.as_ref().map(|plan| plan.host) else { return };
+        let is_run_elsewhere = |&home: &HostId| {
+            home != own && self.host.holder(home, clock::now()).is_some_and(|holder| holder != own)
+        };
+        for home in self.left.extract_if(.., is_run_elsewhere) {
+            self.serials
+                .borrow_mut()
+                .retain(|&(device, ..), _| self.devices.shard_of(device).is_some_and(|its| its != home));
+        }
     }
 
     fn carry_out_all(&mut self) {
@@ -159,13 +177,17 @@ impl Engine {
             Output::Started(home, epoch) => {
                 tracing::info!(shard = home.0, epoch = epoch.0, "starting a shard's controllers");
                 self.devices.start(home);
+                self.left.remove(&home);
                 self.note_lease(home, true);
             }
             Output::Stopped(home) => {
                 tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
                 self.note_lease(home, false);
             }
-            Output::LeftDevices(home) => self.devices.stop(home),
+            Output::LeftDevices(home) => {
+                self.devices.stop(home);
+                self.left.insert(home);
+            }
             Output::LeftUnsupplied => self.devices.leave_unsupplied(),
         }
     }

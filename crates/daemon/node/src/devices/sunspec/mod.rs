@@ -47,7 +47,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-/// The first serial number that each device has given, at each address and unit. They outlast reloads and takeovers.
+/// The first serial number that each device has given, at each address and unit. They outlast reloads.
 pub(crate) type Serials = Rc<RefCell<HashMap<(DeviceId, SocketAddr, u8), Arc<OnceLock<String>>>>>;
 
 /// The driver of all of a node's shards.

@@ -1163,6 +1163,21 @@ fn a_host_that_starts_with_a_stale_bundle_releases_nothing() {
     }
 }
 
+/// Another machine drives the devices by now.
+#[test]
+#[should_panic(expected = "a device in use is released")]
+fn known_issue_a_host_whose_stale_bundle_leaves_it_no_bus_releases_devices_in_use() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].config = switched_out(&fleet, 1, 2, false);
+    let copy = fleet.copy(1);
+    fleet.machines[copy].is_cut = true;
+    for _ in 0..300 {
+        fleet.step();
+        assert_eq!(fleet.held(2..4), [Some(1)], "a device in use is released");
+    }
+}
+
 /// The home of bus 0 dies before it reloads. The section's buses stay where they are, with the old bundles.
 #[test]
 fn a_standby_says_farewell_only_once_it_runs_the_former_parent() {
