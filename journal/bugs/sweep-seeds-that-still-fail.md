@@ -26,3 +26,4 @@ It logs that forecast at once, and `in_doubt` at the deadline, while the others 
 That showed in 14 of 16 timings. It showed in none of 20 if bus 0 kept its disk, bus 2 stayed up, both were back before the issue, or the switch was closed before they went down, and in none of 16 without that mistyped number.
 The likely cause, from the code alone: bus 1 still has bus 2's view from before the change, so bus 0 glimpses a tree of other buses, and puts the forecast on record. It then owes an answer, and cannot rule out a vote. No fix was tried, since doubt is the safe answer.
 The test is `known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_change`.
+Seeds 94013636 and 94000677 look alike, with a cut and a stopped clock in place of the crash, and no mistyped number. They were not traced.
