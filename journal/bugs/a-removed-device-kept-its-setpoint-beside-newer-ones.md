@@ -51,3 +51,6 @@ A bus without devices waits with the default timings if its host knows no others
 
 **Left.** A host that restarts as `advisory` cannot tell that its timer was longer than the default: `known_issue_a_host_that_restarts_without_its_driver_...`. Only its former `node.toml` said so.
 A removed bus's host that hears no farewell, and is switched off or restarted, leaves the devices to their timers. The procedure waits for those.
+
+The tester of the farewell to removed buses found two more ways in which it is not heard: the host between is switched off first, or the keys are rotated before the bundles are installed. The far host then renews until it is dealt with, and no controller can know when that is.
+So the procedure now always waits twice `revert_s` after the last host, if a bus with devices was removed. That has no test.

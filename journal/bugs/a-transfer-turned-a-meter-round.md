@@ -27,3 +27,5 @@ The tester also read that a bus which is put into a metered line turned the mete
 **Cost.** Another network's bundles in `bundles` can turn meters off. `provision` and `validate` both say so.
 
 **Tests.** `provisioning_keeps_the_first_parents` and `a_bus_that_is_put_into_a_line_leaves_its_meter_on_the_feed` in `provision`.
+
+`provision` at first took parents from the folders of retired hosts too, so a bus that was added again elsewhere lost its meter. The tester of that fix found it, and such folders now give only caps (`a_retired_hosts_folder_names_no_first_parent`).

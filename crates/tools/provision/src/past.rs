@@ -49,7 +49,8 @@ impl Past {
     pub fn read(dir: &Path) -> Result<Option<Self>> {
         let mut all = None::<Self>;
         for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
-            let path = entry?.path().join(SITES_FILE);
+            let entry = entry?;
+            let path = entry.path().join(SITES_FILE);
             let part = match fs::read(&path) {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                     continue;
@@ -61,6 +62,10 @@ impl Past {
             let present = devices.map(|device| (device.id, device.fallback_mw));
             let past = all.get_or_insert_default();
             past.note_caps(present, &part.earlier_caps);
+            // A retired host's buses may since have been added elsewhere.
+            if entry.file_name().to_string_lossy().starts_with('.') {
+                continue;
+            }
             let fed = part.sites.iter().filter(|site| site.line.is_some());
             past.note_parents(
                 fed.filter_map(|site| Some((site.bus, *site.neighbours.first()?))),

@@ -306,6 +306,16 @@ fn provisioning_keeps_the_first_parents() {
 }
 
 #[test]
+fn a_retired_hosts_folder_names_no_first_parent() {
+    let chain = Chain::new();
+    fs::create_dir(chain.path("bundles/.retired-1-oak")).unwrap();
+    let sites = r#"{"sites": [], "first_parents": {"2": 0}}"#;
+    fs::write(chain.path("bundles/.retired-1-oak/sites.json"), sites).unwrap();
+    chain.provision_anew();
+    assert_eq!(chain.first_parents(), []);
+}
+
+#[test]
 fn a_bus_that_is_put_into_a_line_leaves_its_meter_on_the_feed() {
     let chain = Chain::new();
     chain.edit("buses.csv", "\n2,1,", "\n5,1,0.01,0.01,1,0.9,1.1\n2,5,");
