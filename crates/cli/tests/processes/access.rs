@@ -108,6 +108,13 @@ fn pose_as(host: &Host, headers: &'static str, text: String) {
     });
 }
 
+/// What it says. Whether a host takes the forecast in no time at all is a race, and so is the exit code.
+fn publish_with_history(bench: &Bench) -> String {
+    let output = bench.output(&format!("{} --history --wait-s 0", publish(bench, 1)));
+    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 #[test]
 fn a_hosts_history_counts_only_for_its_own_plants() {
     let bench = Bench::new(1);
@@ -122,7 +129,7 @@ fn a_hosts_history_counts_only_for_its_own_plants() {
     assert!(0 < own && own < plants.len());
     let rows = plants.iter().map(|plant| format!("{},{plant},0\n", unix_s() - 60.0));
     pose_as(&hosts[0], "", "unix_s,device,p_kw\n".to_owned() + &String::from_iter(rows));
-    let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
+    let said = publish_with_history(&bench);
     assert_says(&said, &format!("\n{own} solar plants are planned"));
 }
 
@@ -131,7 +138,7 @@ fn the_history_of_a_host_with_a_wrong_clock_is_not_used() {
     for date in ["Date: Sat, 01 Jan 2000 00:00:00 GMT\r\n", "Date: Fri, 01 Jan 2100 00:00:00 GMT\r\n"] {
         let bench = Bench::new(1);
         pose_as(&bench.one_host(), date, "unix_s,device,p_kw\n".to_owned());
-        let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
+        let said = publish_with_history(&bench);
         assert_says(&said, "1 hosts gave no history");
         assert_says(&said, "its clock is");
     }
@@ -181,11 +188,9 @@ fn a_history_is_used_again_once_its_hosts_clock_has_been_set() {
     let _node = Running(node.env("LD_PRELOAD", bench.path("clock.so")).spawn().unwrap());
     wait_until("it answers", || host.get_with(&host.token, "/v1/history.csv").0 == 200);
 
-    let line = format!("{} --history --wait-s 0", publish(&bench, 1));
-    let said = || String::from_utf8(bench.output(&line).stdout).unwrap();
-    wait_until("its clock shows", || said().contains("its clock is"));
+    wait_until("its clock shows", || publish_with_history(&bench).contains("its clock is"));
     std::fs::remove_file(bench.path("ahead")).unwrap();
-    let said = said();
+    let said = publish_with_history(&bench);
     assert!(!said.contains("its clock is"), "{said}");
 }
 
