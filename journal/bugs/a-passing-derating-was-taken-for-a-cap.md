@@ -15,3 +15,8 @@ Making the cap unknown would not have done: an installer's limit in `WMax` does 
 Distrusting the cap of each such inverter would fail the very sessions that the cap is there to save.
 
 **Tests.** `a_derating_is_not_read_as_an_inverter_s_cap`, `a_lost_inverter_is_proved_with_and_without_its_derating` and `known_issue_a_cap_that_was_set_during_a_derating_is_taken_to_last`.
+
+## Found by the tester of that fix
+
+**A battery's derating was still a sure cap.** One that preferred to discharge showed 5 of its 40 kW, was lost, and recovered: 0.047 pu over, with no `proof_void`. The fix had taken the nameplate only for solar inverters.
+Now a battery's cap comes from its nameplate too, with its rated discharge (`a_derating_is_not_read_as_a_battery_s_cap`). The cost is the same: a lost battery with a lasting limit in its settings is proved both with and without it.

@@ -30,8 +30,18 @@ meanwhile. The problem now says that the device may be out of service (`a_trip_u
 **A battery that went from RUNNING to OFF, and has no `ConnSt`, was counted on,** at 1.080 pu. Only a disconnection was looked for. Now OFF is out of service, also in models 101 to 103. A solar inverter may show it at night, so that one is taken to be asleep
 (`a_battery_that_is_switched_off_is_counted_on_for_nothing`).
 
-**A battery on standby that did not wake stayed `following`.** Now its limits are 0 once it has rested for 5 s under a setpoint of over 4% of its rating, which voids the proof
-(`a_battery_that_does_not_wake_is_counted_on_for_nothing_while_it_is_told_to`). Told 0, it looks like a healthy one at rest, and keeping it out would keep that one out for good. So every other session may count on it again, and be void
+**A battery on standby that did not wake stayed `following`.** Its limits were then made 0 once it has rested for 5 s under a setpoint of over 4% of its rating, which voids the proof
+(`a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told`). Told 0, it looks like a healthy one at rest, and keeping it out would keep that one out for good. So every other session may count on it again, and be void
 (`known_issue_a_battery_that_is_stuck_on_standby...`). It takes two visits to tell: on real daemons the proof was not yet void 7 s after the commit, and was after 25 s. One that is slow to wake voids the proof until it has.
 
 **`St` of models 101 to 103 was not read beside a model 701** that does not implement `InvSt`. Now it is, at the cost of one more request in each visit to a device that has both (`the_older_state_counts_if_model_701_lacks_its_own`).
+
+## Found by the tester of those fixes
+
+**A full battery on standby stopped its tree,** at 0.899 pu, which the fix for one that does not wake had caused. Still told to charge, it had limits of 0 both ways. Only a commit could end that, and the commit needed it to discharge.
+Now only the direction that it was told is closed: that of real power, or that of reactive power if it was told little else (`a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way`). That still voids the proof.
+The cost is that one that is really stuck can be counted on for another direction in the very next session, which is then void too.
+
+**A solar inverter that showed `InvSt` SLEEPING was counted on for reactive power,** at 0.884 pu with no `proof_void`, unless its `ConnSt` showed DISCONNECTED. So was one on standby. Now each is asleep whatever `ConnSt` shows
+(`an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows`). Some makes do give reactive power at night. One that has been measured to, in such a state, is counted on until it fails to
+(`an_inverter_that_has_given_vars_in_its_sleep_is_counted_on_until_it_fails_to`). **Still open:** one that has not been seen to is told 0 kvar whenever it sleeps, which the fix has caused (`known_issue_a_sleeping_inverter_that_would_give_vars...`). Trying each one out would break limits with every make that does not.

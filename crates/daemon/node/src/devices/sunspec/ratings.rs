@@ -50,16 +50,17 @@ pub(super) fn of_121(model: &Model121) -> Capability {
     }
 }
 
-/// The most that a device injects by itself. An inverter's settings may show a derating that will pass, so only its
-/// nameplate counts, unless its case caps it as low as they do.
+/// The most that a device injects by itself. An inverter's or a battery's settings may show a derating that will pass, so
+/// only its nameplate counts, unless its case caps it as low as they do.
 pub(super) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
     let set_mw = able.p_max.min(able.s_max);
     let is_meant = device.fallback_mw.is_some_and(|cap_mw| cap_mw <= set_mw + tolerance::DEVICE_MW);
-    if is_meant || device.kind != DeviceKind::Solar {
+    if is_meant || device.kind == DeviceKind::Flex {
         return set_mw;
     }
     model.map_or(f64::MAX, |model| {
-        least([model.w_max_rtg, None], model.w_sf).min(least([model.va_max_rtg, None], model.va_sf))
+        let discharge = model.w_dis_cha_rte_max_rtg.filter(|_| device.kind == DeviceKind::Battery);
+        least([model.w_max_rtg, discharge], model.w_sf).min(least([model.va_max_rtg, None], model.va_sf))
     })
 }
 

@@ -32,10 +32,19 @@ enum Mode {
     Working,
     /// An inverter that waits for the sun. A limit of 0 might keep it from waking, so only its reactive power is not counted on.
     Asleep,
-    /// A battery or a load that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
+    /// A device that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
     Resting,
     /// It has a fault, or is off or disconnected.
     Out,
+}
+
+/// One of a device's four limits.
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    Taking,
+    Giving,
+    TakingVars,
+    GivingVars,
 }
 
 #[derive(Default)]
@@ -44,8 +53,10 @@ pub(super) struct Service {
     /// Zeros mean "off" and "disconnected". But some makes give them for any point that they lack, and would never be used.
     has_shown_inverter: bool,
     has_shown_connection: bool,
-    /// Since when it has rested under a setpoint that should wake it.
-    roused_at: Option<Instant>,
+    /// Whether it is a solar inverter that has given reactive power in its sleep, and has not failed to since.
+    works_at_night: bool,
+    /// Since when it has rested under a setpoint that should wake it, and which way that goes.
+    roused: Option<(Instant, Side)>,
 }
 
 impl Service {
@@ -61,12 +72,14 @@ impl Service {
         let is_solar = device.kind == DeviceKind::Solar;
         let is_waiting = matches!(inverter, Some(InvSt::Sleeping | InvSt::Starting | InvSt::Standby))
             || matches!(older, Some(St::Sleeping | St::Starting | St::Standby));
+        let gives_vars = terminals.is_some_and(|at| at.power.q.abs() > IDLE_SHARE * device.s_max_mva);
+        self.works_at_night |= is_solar && is_waiting && gives_vars && device.q_per_p.is_none();
         let mode = match (inverter, older) {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
-            (_, Some(St::Off | St::Sleeping)) if is_solar => Mode::Asleep,
-            _ if is_waiting && !is_solar => Mode::Resting,
-            _ if is_waiting && may_be_disconnected => Mode::Asleep,
+            (_, Some(St::Off)) if is_solar => Mode::Asleep,
+            _ if is_waiting && (!is_solar || self.works_at_night) => Mode::Resting,
+            _ if is_waiting => Mode::Asleep,
             _ if is_disconnected => Mode::Out,
             (Some(InvSt::Off), _) if is_solar => Mode::Asleep,
             (Some(InvSt::Off), _) | (_, Some(St::Off)) => Mode::Out,
@@ -83,12 +96,23 @@ impl Service {
 
     /// Narrows the limits that the device publishes to what is left of them.
     pub fn confine(&mut self, device: &Device, reading: &mut Reading, now: Instant) {
-        let is_roused = self.mode == Mode::Resting
-            && reading.contents.is_in_force
-            && least_power(reading.contents.values) > WAKING_SHARE * device.s_max_mva;
-        self.roused_at = is_roused.then(|| self.roused_at.unwrap_or(now));
-        let is_out = self.mode == Mode::Out || self.roused_at.is_some_and(|at| at + WAKING_TIME <= now);
+        let is_told = self.mode == Mode::Resting && reading.contents.is_in_force;
+        let side = waking_side(device, reading.contents.values).filter(|_| is_told);
+        self.roused = side.map(|side| self.roused.filter(|&(_, was)| was == side).unwrap_or((now, side)));
         let able = &mut reading.resolution.capability;
+        // Only that way is closed. A full battery does not wake to charge, and the next session may need it to discharge.
+        if let Some((_, side)) = self.roused.filter(|&(at, _)| at + WAKING_TIME <= now) {
+            match side {
+                Side::Taking => able.p_min = 0.0,
+                Side::Giving => able.p_max = 0.0,
+                Side::TakingVars => able.q_min = 0.0,
+                Side::GivingVars => able.q_max = 0.0,
+            }
+            if std::mem::take(&mut self.works_at_night) {
+                self.mode = Mode::Asleep;
+            }
+        }
+        let is_out = self.mode == Mode::Out;
         if is_out {
             (able.p_min, able.p_max) = (0.0, 0.0);
         }
@@ -98,8 +122,18 @@ impl Service {
     }
 }
 
-/// The least apparent power that a setpoint asks for at any voltage.
-fn least_power(Values { p, curve }: Values) -> f64 {
+/// Which way a setpoint goes, if at every voltage it asks for enough to wake a device. Real power comes first.
+fn waking_side(device: &Device, Values { p, curve }: Values) -> Option<Side> {
     let [first, .., last] = curve.map_or([0.0; 4], |curve| curve.0.map(|corner| corner.q));
-    p.hypot(0.0_f64.max(first.min(last)).min(first.max(last)))
+    let q = 0.0_f64.max(first.min(last)).min(first.max(last));
+    // No setpoint brings the sun.
+    let p = if device.kind == DeviceKind::Solar { 0.0 } else { p };
+    let enough = WAKING_SHARE * device.s_max_mva;
+    let side = match p.abs() > enough.min(q.abs()) {
+        true if p < 0.0 => Side::Taking,
+        true => Side::Giving,
+        false if q < 0.0 => Side::TakingVars,
+        false => Side::GivingVars,
+    };
+    (p.hypot(q) > enough).then_some(side)
 }

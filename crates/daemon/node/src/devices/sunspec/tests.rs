@@ -783,7 +783,7 @@ async fn the_older_state_counts_if_model_701_lacks_its_own() {
 }
 
 #[tokio::test]
-async fn a_battery_that_does_not_wake_is_counted_on_for_nothing_while_it_is_told_to() {
+async fn a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told() {
     let is_able = |reading: Reading| reading.resolution.capability.allows(Power { p: 0.001, q: 0.002 });
     let try_out = |state: [u16; 3], wakes: bool| async move {
         let (mut rig, points) = Rig::with_states().await;
@@ -805,6 +805,83 @@ async fn a_battery_that_does_not_wake_is_counted_on_for_nothing_while_it_is_told
         try_out([3, 1, 0], true),
         try_out([0, 0, 0], true),
     );
+}
+
+#[tokio::test]
+async fn a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way() {
+    let try_out = |p: f64, q: f64, closed: usize| async move {
+        let (mut rig, points) = Rig::with_states().await;
+        let mut unit = rig.unit(BATTERY, 1);
+        rig.set(points, &[7, 1, 0]);
+        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Hold(Session(1), Power { p, q }.into(), None)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let able = unit.read().await.unwrap().resolution.capability;
+        let are_closed = [able.p_min, able.p_max, able.q_min, able.q_max].map(|limit| limit == 0.0);
+        assert_eq!(are_closed, std::array::from_fn(|side| side == closed), "{p}, {q}");
+        // It gets its time to wake anew.
+        let back = Power { p: -p, q: -q };
+        let reading = unit.visit(Change::Hold(Session(2), back.into(), None)).await;
+        assert!(reading.resolution.capability.allows(back), "{p}, {q}");
+    };
+    tokio::join!(
+        try_out(-0.001, 0.002, 0),
+        try_out(0.001, 0.0, 1),
+        try_out(0.0001, -0.002, 2),
+        try_out(0.0, 0.002, 3),
+    );
+}
+
+#[tokio::test]
+async fn an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows() {
+    let (sleeping, standby, older_standby) = (1, 7, 8);
+    for state in [
+        [sleeping, ABSENT, 0, ABSENT],
+        [sleeping, 1, 0, ABSENT],
+        [standby, ABSENT, 0, ABSENT],
+        [standby, 1, 0, ABSENT],
+        [ABSENT, ABSENT, 0, older_standby],
+    ] {
+        assert_eq!(is_counted_on(DEVICE, &[state]).await, [true, false], "{state:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_inverter_that_has_given_vars_in_its_sleep_is_counted_on_until_it_fails_to() {
+    use sunspec::models::model701::Model701;
+    let gives_vars = |reading: Reading| reading.resolution.capability.q_max > 0.0;
+    let (mut rig, points) = Rig::with_states().await;
+    let vars = points[2] - at(0, Model701::W) + at(0, Model701::VAR);
+    let mut unit = rig.unit(DEVICE, 1);
+    rig.set(points, &[1, 1, 0]);
+    for (measured, expected) in [(0, false), (2000, true), (0, true)] {
+        rig.served().words[vars] = measured;
+        assert_eq!(gives_vars(unit.read().await.unwrap()), expected);
+    }
+    unit.visit(Change::Mark(30)).await;
+    unit.visit(hold()).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let able = unit.read().await.unwrap().resolution.capability;
+    assert!(able.q_max == 0.0 && able.p_max > 0.0);
+    assert!(!gives_vars(unit.visit(Change::Hold(Session(2), Power::default().into(), None)).await));
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is taken for one that cannot")]
+async fn known_issue_a_sleeping_inverter_that_would_give_vars_is_not_asked_to() {
+    let found = is_counted_on(DEVICE, &[[3, 1, 0], [1, 1, 0]]).await;
+    assert_eq!(found, [true; 2], "it is taken for one that cannot");
+}
+
+#[tokio::test]
+async fn a_derating_is_not_read_as_a_battery_s_cap() {
+    for setting in [at(RATINGS, Model702::W_MAX), at(RATINGS, Model702::W_DIS_CHA_RTE_MAX)] {
+        let mut rig = Rig::new().await;
+        rig.served().words[at(RATINGS, Model702::W_DIS_CHA_RTE_MAX_RTG)] = 8000;
+        rig.served().words[setting] = 4000;
+        let reading = rig.unit(BATTERY, 1).read().await.unwrap();
+        assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(0.008)));
+    }
 }
 
 #[tokio::test]
