@@ -16,6 +16,7 @@ Found by a tester of the core's promises. A bug of the [fix for split networks](
    A grant therefore no longer shows that a holdover has ended. Each message lists the granted shards whose devices its sender still keeps, and the successor counts only a grant without that.
 
 The first version took the mark without its values. The fix's tester paused a home as it regained the lease, until five successors had brought the mark round, and it then held over *their* session (`an_earlier_mark_counts_only_with_the_values_that_it_was_left_with`).
+The second took the values from the last read, and so none if that had failed, which the next tester found (`an_earlier_mark_counts_although_the_last_read_before_the_new_lease_failed`).
 
 **Cost.** A byte in each message between hosts. A successor that hears a host in a holdover waits about 6 s longer for a device that it cannot mark, and for the whole 500 s if the contact is shorter than that.
 

@@ -12,3 +12,4 @@ The home kept the old setpoint up beside newer neighbours, and all buses showed 
 **Test.** `hosts::a_device_that_restarts_during_a_takeover_is_still_waited_out`.
 
 **Cost.** If such a device is lost within 500 s of a takeover from a host that stays silent, the tree's sessions fail for the rest of that time.
+And each commit in that time waits for a renewal that may be under way: its bus and the adjacent ones applied after 13.5 s, against 1.5 to 1.8 s.

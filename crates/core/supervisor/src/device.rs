@@ -87,8 +87,8 @@ pub(crate) struct DeviceVisits {
     /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
     /// holder's can then be the same.
     is_mark_blind: bool,
-    /// The mark and the values with which this process left it under its last lease.
-    earlier: Option<(i32, Values)>,
+    /// The mark and the values with which this process last found it to be its own, under this lease or the one before.
+    own: Option<(i32, Values)>,
     /// Whether the mark that follows ours has been found in its place, and ours not since.
     is_marked_over: bool,
     renewals: Renewals,
@@ -130,7 +130,7 @@ impl DeviceVisits {
             timer_s: 0,
             mark_s: None,
             is_mark_blind: false,
-            earlier: None,
+            own: None,
             is_marked_over: false,
             renewals: Renewals::default(),
             own_until: now,
@@ -156,8 +156,7 @@ impl DeviceVisits {
             earlier.timer().longest_hold() + earlier.timing.write_delay,
             matches!(earlier.stage, Stage::Asking { change: Some(_), .. }),
         );
-        self.earlier = earlier.permit.contents().map(|contents| (earlier.timer_s, contents.values));
-        self.own_until = earlier.own_until;
+        (self.own, self.own_until) = (earlier.own, earlier.own_until);
         self.renewals = earlier.renewals;
         if is_writing {
             self.renewals.count_cut_off(span, now);
@@ -342,8 +341,9 @@ impl DeviceVisits {
         let is_marked = self.mark_s == Some(timer_s);
         self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
-        let is_unbroken = turn.now < self.own_until && (is_marked || self.earlier == Some((timer_s, values)));
+        let is_unbroken = turn.now < self.own_until && (is_marked || self.own == Some((timer_s, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
+        self.own = is_own.then_some((timer_s, values));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {

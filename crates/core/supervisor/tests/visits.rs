@@ -764,3 +764,18 @@ fn known_issue_a_paused_holder_takes_its_mark_for_unbroken_once_the_marks_have_c
     (0..5).for_each(|_| bench.change_over(&mut Incarnation::new(), 1));
     assert!(!is_held_over(&mut bench, &mut own), "the last successor has marked it");
 }
+
+#[test]
+fn an_earlier_mark_counts_although_the_last_read_before_the_new_lease_failed() {
+    let (mut bench, mut own) = Bench::following();
+    bench.device.cut_off(true);
+    while own.problem().is_empty() {
+        bench.tick(&mut own);
+    }
+    bench.device.cut_off(false);
+    let regained = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), own.now);
+    let earlier = std::mem::replace(&mut own.supervisor, regained);
+    own.supervisor.follow(earlier, own.now);
+    own.unanswered = None;
+    assert!(is_held_over(&mut bench, &mut own));
+}
