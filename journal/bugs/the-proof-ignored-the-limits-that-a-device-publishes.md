@@ -37,3 +37,5 @@ has cut its consumption (checked in `a_battery_that_is_left_out_takes_no_more_th
 the solver sees only one end, so a cold battery would fail every session in which a lower voltage limit binds.
 
 **A load that gives 0 for `WChaRteMaxRtg`** was held to take nothing. Now a nameplate of 0 means that it has no rate of charge (`a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power`).
+
+The tester of the saved limits found that a restart with a changed bus drops them too, together with the iterate that holds them: 0.021 pu over. A reload keeps them. Taking them from the old iterate by the devices' numbers would mend that, and has not been tried (`known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits`).

@@ -232,8 +232,7 @@ fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
     );
 }
 
-#[test]
-fn the_limits_that_a_device_has_published_outlast_a_restart() {
+fn restart_with_published_limits(is_changed: bool) {
     use feederwide_model::{Capability, Resolution};
     let mut feeder = Feeder::after(1);
     let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
@@ -243,6 +242,20 @@ fn the_limits_that_a_device_has_published_outlast_a_restart() {
     feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
     feeder.buses[bus].controller.on_device_condition(feeder.now, 0, ready);
     feeder.run(5.0);
+    if is_changed {
+        feeder.buses[bus].config.site.v_max_pu += 0.001;
+    }
     feeder.restart(bus);
     assert_eq!(feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able), Some(capability));
+}
+
+#[test]
+fn the_limits_that_a_device_has_published_outlast_a_restart() {
+    restart_with_published_limits(false);
+}
+
+#[test]
+#[should_panic(expected = "assertion")]
+fn known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits() {
+    restart_with_published_limits(true);
 }
