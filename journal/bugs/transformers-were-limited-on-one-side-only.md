@@ -23,5 +23,7 @@ Found by a tester of the clients and connectors. With a plant between two phases
 **Fix.** An unbalanced import adds a bus at each rated transformer's terminals. The line to it has no impedance, and the limit of the delta's side. Lowering the one limit by 2/√3 would have cost a balanced load 13% of the rating.
 
 **Cost.** One more bus and hop. Of 40 random variants of the tests' `village`, all commit before and after, and the highest loading falls from 110.5% to 100.4%. The same `seed` can draw other added devices.
+The tester of this fix found that some sessions are much slower. Of 100 simulated random networks with 1 to 5 transformers and large unbalanced plants, 4 take over 25 s or fail, and none did before. In all four the new limit binds, and `curves_and_margins=False` (4 of 50, and 0 of 50 with the default).
+On real nodes one of them failed as `unproved` on 2 of 9 seeds, and took 26 to 39 s on the others. It took 4.2 to 4.6 s before, but loaded a transformer to 109.8%, so the fix stays. Why the cost's proof stalls was not traced.
 
 **Test.** `test_the_lines_into_a_delta_are_filled_but_not_overloaded`.

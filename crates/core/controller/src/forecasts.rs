@@ -146,7 +146,7 @@ impl ForecastRecord {
 /// A bus remembers this many refusals, so that a client's mistakes do not push out the one that matters.
 const REFUSED_MAX: usize = 8;
 
-const SUPERSEDED_MAX: usize = 8;
+const SUPERSEDED_MAX: usize = 128;
 
 /// The records that are kept for one bus: of each kind, those that were issued last, and one for each session.
 ///
@@ -161,7 +161,7 @@ pub struct Forecasts {
     shrunk_in: SessionId,
     /// The sessions of the last few real ones that were refused, and that a provisional one could stand in for.
     refused: Vec<SessionId>,
-    /// The sessions of the last few real ones before the newest, oldest first.
+    /// The last sessions, oldest first, that had a real one or were released, but for that of the newest real one.
     superseded: Vec<SessionId>,
 }
 
@@ -199,11 +199,24 @@ impl Forecasts {
             let has_shrunk = old.devices.iter().any(|device| !new.devices.contains(device));
             let (old, new) = (old.session(), new.session());
             self.shrunk_in = if has_shrunk { new } else { self.shrunk_in.min(new) };
-            self.superseded.push(old);
-            self.superseded.retain(|&known| known < new && !known.is_namesake_of(new));
-            self.superseded.drain(..self.superseded.len().saturating_sub(SUPERSEDED_MAX));
+            if old != new {
+                self.superseded.retain(|&known| known < new && !known.is_namesake_of(new));
+            }
+            if old < new && !old.is_namesake_of(new) {
+                self.note_superseded(old);
+            }
         }
         *self != before
+    }
+
+    /// Keeps those that can still have a namesake, and the one before them, which shows a skip. Returns whether it is news.
+    fn note_superseded(&mut self, session: SessionId) -> bool {
+        let Err(at) = self.superseded.binary_search(&session) else { return false };
+        self.superseded.insert(at, session);
+        let past = self.superseded.partition_point(|known| session.issued() - known.issued() >= DEADLINE);
+        let excess = self.superseded.len().saturating_sub(SUPERSEDED_MAX);
+        self.superseded.drain(..past.saturating_sub(1).max(excess));
+        true
     }
 
     /// Drops the real one of a `void` session, which has turned out to be from the future, and all that the client sent
@@ -295,7 +308,12 @@ impl Forecasts {
         let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };
         let (session, newest_session) = (record.session(), newest.session());
         let is_reused = session > newest_session && self.has_superseded_namesake(session, newest_session);
-        if session == newest_session || session.is_namesake_of(newest_session) || is_reused {
+        // Running buses free a number that has skipped one once it is committed, which is not known here. To refuse it
+        // would tell the client that nothing has changed, while they commit it.
+        let before = self.superseded.iter().rfind(|&&known| known < newest_session);
+        let is_free = session > newest_session
+            && before.is_some_and(|before| before.number().0.checked_add(2) == Some(session.number().0));
+        if session == newest_session || (session.is_namesake_of(newest_session) && !is_free) || is_reused {
             Err(ForecastError::Conflicting(record.forecast.session))
         } else if session < newest_session {
             Err(ForecastError::Stale { given: record.forecast.session, current: newest.forecast.session })
@@ -313,11 +331,16 @@ impl Forecasts {
     }
 
     /// Notes what it has reported. A commit also ends all older sessions.
-    pub fn note_report(&mut self, event: &Event) {
+    ///
+    /// Returns whether they must be saved, because it has released a session whose real one it lacks.
+    pub fn note_report(&mut self, event: &Event) -> bool {
         self.unrecorded.retain(|&session| match event.kind {
             EventKind::Release => session > event.id,
             _ => session != event.id,
         });
+        let newest = self.newest(ForecastKind::Real);
+        let is_newest = event.id == newest || event.id.is_namesake_of(newest);
+        event.kind == EventKind::Release && !is_newest && self.note_superseded(event.id)
     }
 
     /// The real ones and then the provisional ones, each from the newest to the oldest.
@@ -376,6 +399,32 @@ mod tests {
         assert!(takes([(1, -300), (2, -61), (3, -10)], 2));
         assert!(takes([(1, -300), (3, -20), (2, -10)], 3));
         assert!(!takes([(1, -300), (3, -20), (4, -10)], 3));
+    }
+
+    fn standby_after(posts: impl IntoIterator<Item = (u32, i64)>) -> Forecasts {
+        let mut forecasts = Forecasts::default();
+        posts.into_iter().for_each(|(session, at)| _ = forecasts.keep(real(session, at, 0.0), now()));
+        forecasts
+    }
+
+    #[test]
+    fn a_standby_takes_the_newest_number_again_if_that_had_skipped_one() {
+        let takes = |held: &Forecasts, at| held.check(&real(3, at, 1.0), now(), now()).is_ok();
+        let skipped = standby_after([(1, -300), (3, -10)]);
+        assert!(takes(&skipped, 0));
+        assert!(!takes(&skipped, -10) && !takes(&skipped, -11));
+        assert!(!takes(&standby_after([(1, -300), (2, -20), (3, -10)]), 0));
+    }
+
+    #[test]
+    fn a_standby_remembers_every_number_of_the_last_minute_and_few_others() {
+        let mut held = standby_after((1..=20).map(|session| (session, i64::from(session) - 30)));
+        assert!((1..=20).all(|session| held.check(&real(session, 0, 0.0), now(), now()).is_err()));
+        for (session, at) in [(21, 300), (22, 600)] {
+            let record = real(session, at, 0.0);
+            held.keep(record.clone(), record.issued);
+        }
+        assert_eq!(held.superseded.len(), 2);
     }
 
     #[test]

@@ -376,7 +376,13 @@ impl Feeder {
                 bus.controller.on_done(ticket)
             }
             Action::Shed(_) | Action::ProbeDevices => {}
-            Action::Report(event) => bus.events.push(event),
+            Action::Report(event) => {
+                let mut held = bus.forecasts();
+                if held.note_report(&event) {
+                    bus.disk.insert(Forecasts::SLOT, held.seal(bus.config.site.bus));
+                }
+                bus.events.push(event);
+            }
         }
     }
 }

@@ -85,6 +85,23 @@ fn a_number_with_a_fresh_time_is_refused_after_a_later_session_also_by_buses_tha
 }
 
 #[test]
+fn a_restarted_bus_refuses_the_number_of_a_session_that_it_ran_on_its_provisional_forecast() {
+    let mut feeder = Feeder::after(1);
+    let issued = wall_clock(feeder.now, 0.0);
+    feeder.give_issued(4, ForecastKind::Provisional, forecast(2), issued).unwrap();
+    feeder.offer_to_all_but(2, 4);
+    feeder.run(30.0);
+    assert!(feeder.is_applying(2));
+    feeder.give_issued(4, ForecastKind::Provisional, forecast(3), issued).unwrap();
+    assert!(feeder.commits(3));
+    feeder.restart(4);
+    feeder.run(1.0);
+    assert_eq!(takers(&mut feeder, 2, 2), 0);
+    feeder.run(130.0);
+    assert!(feeder.reporters(EventKind::Failed, 2).is_empty());
+}
+
+#[test]
 fn a_number_that_has_skipped_one_is_not_free_once_the_client_has_counted_on() {
     let mut feeder = Feeder::after(1);
     feeder.offer(3, 0..BUSES);
