@@ -39,9 +39,9 @@ meanwhile. The problem now says that the device may be out of service (`a_trip_u
 ## Found by the tester of those fixes
 
 **A full battery on standby stopped its tree,** at 0.899 pu, which the fix for one that does not wake had caused. Still told to charge, it had limits of 0 both ways. Only a commit could end that, and the commit needed it to discharge.
-Now only the direction that it was told is closed: that of real power, or that of reactive power if it was told little else (`a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way`). That still voids the proof.
-The cost is that one that is really stuck can be counted on for another direction in the very next session, which is then void too.
+Now real power the other way stays open (`a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way`). That still voids the proof. The cost is that a tree which needs its reactive power too still fails its sessions.
+Closing only the direction that it was told failed: the next tester found that a stuck battery was then counted on in every session, for real and reactive power in turn.
 
 **A solar inverter that showed `InvSt` SLEEPING was counted on for reactive power,** at 0.884 pu with no `proof_void`, unless its `ConnSt` showed DISCONNECTED. So was one on standby. Now each is asleep whatever `ConnSt` shows
-(`an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows`). Some makes do give reactive power at night. One that has been measured to, in such a state, is counted on until it fails to
-(`an_inverter_that_has_given_vars_in_its_sleep_is_counted_on_until_it_fails_to`). **Still open:** one that has not been seen to is told 0 kvar whenever it sleeps, which the fix has caused (`known_issue_a_sleeping_inverter_that_would_give_vars...`). Trying each one out would break limits with every make that does not.
+(`an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows`). Some makes do give reactive power at night. Counting on one that had been measured to was undone:
+the next tester found that one reading at dawn was enough, and left a feeder with curves at 0.911 pu all night, with no `proof_void` (`an_inverter_is_not_counted_on_in_its_sleep_although_it_has_once_given_vars_in_it`). **Still open:** such a make is told 0 kvar whenever it sleeps, which the fix has caused (`known_issue_a_sleeping_inverter_that_would_give_vars...`). Trying each one out would break limits with every make that does not.

@@ -246,7 +246,8 @@ fn restart_with_published_limits(is_changed: bool) {
         feeder.buses[bus].config.site.v_max_pu += 0.001;
     }
     feeder.restart(bus);
-    assert_eq!(feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able), Some(capability));
+    let recalled = feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able);
+    assert_eq!(recalled, Some(capability), "its limits are forgotten");
 }
 
 #[test]
@@ -255,7 +256,7 @@ fn the_limits_that_a_device_has_published_outlast_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "assertion")]
+#[should_panic(expected = "its limits are forgotten")]
 fn known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits() {
     restart_with_published_limits(true);
 }

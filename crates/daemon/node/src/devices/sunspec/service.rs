@@ -32,19 +32,18 @@ enum Mode {
     Working,
     /// An inverter that waits for the sun. A limit of 0 might keep it from waking, so only its reactive power is not counted on.
     Asleep,
-    /// A device that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
+    /// A battery or a load that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
     Resting,
     /// It has a fault, or is off or disconnected.
     Out,
 }
 
-/// One of a device's four limits.
+/// What a setpoint asks for.
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
     Taking,
     Giving,
-    TakingVars,
-    GivingVars,
+    Vars,
 }
 
 #[derive(Default)]
@@ -53,8 +52,6 @@ pub(super) struct Service {
     /// Zeros mean "off" and "disconnected". But some makes give them for any point that they lack, and would never be used.
     has_shown_inverter: bool,
     has_shown_connection: bool,
-    /// Whether it is a solar inverter that has given reactive power in its sleep, and has not failed to since.
-    works_at_night: bool,
     /// Since when it has rested under a setpoint that should wake it, and which way that goes.
     roused: Option<(Instant, Side)>,
 }
@@ -72,13 +69,11 @@ impl Service {
         let is_solar = device.kind == DeviceKind::Solar;
         let is_waiting = matches!(inverter, Some(InvSt::Sleeping | InvSt::Starting | InvSt::Standby))
             || matches!(older, Some(St::Sleeping | St::Starting | St::Standby));
-        let gives_vars = terminals.is_some_and(|at| at.power.q.abs() > IDLE_SHARE * device.s_max_mva);
-        self.works_at_night |= is_solar && is_waiting && gives_vars && device.q_per_p.is_none();
         let mode = match (inverter, older) {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
             (_, Some(St::Off)) if is_solar => Mode::Asleep,
-            _ if is_waiting && (!is_solar || self.works_at_night) => Mode::Resting,
+            _ if is_waiting && !is_solar => Mode::Resting,
             _ if is_waiting => Mode::Asleep,
             _ if is_disconnected => Mode::Out,
             (Some(InvSt::Off), _) if is_solar => Mode::Asleep,
@@ -100,21 +95,14 @@ impl Service {
         let side = waking_side(device, reading.contents.values).filter(|_| is_told);
         self.roused = side.map(|side| self.roused.filter(|&(_, was)| was == side).unwrap_or((now, side)));
         let able = &mut reading.resolution.capability;
-        // Only that way is closed. A full battery does not wake to charge, and the next session may need it to discharge.
-        if let Some((_, side)) = self.roused.filter(|&(at, _)| at + WAKING_TIME <= now) {
-            match side {
-                Side::Taking => able.p_min = 0.0,
-                Side::Giving => able.p_max = 0.0,
-                Side::TakingVars => able.q_min = 0.0,
-                Side::GivingVars => able.q_max = 0.0,
-            }
-            if std::mem::take(&mut self.works_at_night) {
-                self.mode = Mode::Asleep;
-            }
+        let failed = self.roused.filter(|&(at, _)| at + WAKING_TIME <= now).map(|(_, side)| side);
+        let is_out = self.mode == Mode::Out || failed.is_some();
+        // Real power the other way stays: a full battery does not wake to charge, and the next session may need it to discharge.
+        if is_out && failed != Some(Side::Giving) {
+            able.p_min = 0.0;
         }
-        let is_out = self.mode == Mode::Out;
-        if is_out {
-            (able.p_min, able.p_max) = (0.0, 0.0);
+        if is_out && failed != Some(Side::Taking) {
+            able.p_max = 0.0;
         }
         if is_out || (self.mode == Mode::Asleep && device.q_per_p.is_none()) {
             (able.q_min, able.q_max) = (0.0, 0.0);
@@ -126,14 +114,11 @@ impl Service {
 fn waking_side(device: &Device, Values { p, curve }: Values) -> Option<Side> {
     let [first, .., last] = curve.map_or([0.0; 4], |curve| curve.0.map(|corner| corner.q));
     let q = 0.0_f64.max(first.min(last)).min(first.max(last));
-    // No setpoint brings the sun.
-    let p = if device.kind == DeviceKind::Solar { 0.0 } else { p };
     let enough = WAKING_SHARE * device.s_max_mva;
     let side = match p.abs() > enough.min(q.abs()) {
         true if p < 0.0 => Side::Taking,
         true => Side::Giving,
-        false if q < 0.0 => Side::TakingVars,
-        false => Side::GivingVars,
+        false => Side::Vars,
     };
     (p.hypot(q) > enough).then_some(side)
 }

@@ -809,7 +809,7 @@ async fn a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told() {
 
 #[tokio::test]
 async fn a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way() {
-    let try_out = |p: f64, q: f64, closed: usize| async move {
+    let try_out = |p: f64, q: f64, open: Option<usize>| async move {
         let (mut rig, points) = Rig::with_states().await;
         let mut unit = rig.unit(BATTERY, 1);
         rig.set(points, &[7, 1, 0]);
@@ -818,17 +818,17 @@ async fn a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_
         tokio::time::sleep(Duration::from_secs(5)).await;
         let able = unit.read().await.unwrap().resolution.capability;
         let are_closed = [able.p_min, able.p_max, able.q_min, able.q_max].map(|limit| limit == 0.0);
-        assert_eq!(are_closed, std::array::from_fn(|side| side == closed), "{p}, {q}");
+        assert_eq!(are_closed, std::array::from_fn(|side| Some(side) != open), "{p}, {q}");
         // It gets its time to wake anew.
-        let back = Power { p: -p, q: -q };
+        let back = open.map_or(Power { p: 0.001, q: 0.0 }, |_| Power { p: -p, q: -q });
         let reading = unit.visit(Change::Hold(Session(2), back.into(), None)).await;
         assert!(reading.resolution.capability.allows(back), "{p}, {q}");
     };
     tokio::join!(
-        try_out(-0.001, 0.002, 0),
-        try_out(0.001, 0.0, 1),
-        try_out(0.0001, -0.002, 2),
-        try_out(0.0, 0.002, 3),
+        try_out(-0.001, 0.002, Some(1)),
+        try_out(0.001, 0.0, Some(0)),
+        try_out(0.0001, -0.002, None),
+        try_out(0.0, 0.002, None),
     );
 }
 
@@ -847,23 +847,17 @@ async fn an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connectio
 }
 
 #[tokio::test]
-async fn an_inverter_that_has_given_vars_in_its_sleep_is_counted_on_until_it_fails_to() {
+async fn an_inverter_is_not_counted_on_in_its_sleep_although_it_has_once_given_vars_in_it() {
     use sunspec::models::model701::Model701;
     let gives_vars = |reading: Reading| reading.resolution.capability.q_max > 0.0;
     let (mut rig, points) = Rig::with_states().await;
     let vars = points[2] - at(0, Model701::W) + at(0, Model701::VAR);
     let mut unit = rig.unit(DEVICE, 1);
     rig.set(points, &[1, 1, 0]);
-    for (measured, expected) in [(0, false), (2000, true), (0, true)] {
+    for (measured, expected) in [(0, false), (2000, true), (0, false)] {
         rig.served().words[vars] = measured;
         assert_eq!(gives_vars(unit.read().await.unwrap()), expected);
     }
-    unit.visit(Change::Mark(30)).await;
-    unit.visit(hold()).await;
-    tokio::time::sleep(Duration::from_secs(5)).await;
-    let able = unit.read().await.unwrap().resolution.capability;
-    assert!(able.q_max == 0.0 && able.p_max > 0.0);
-    assert!(!gives_vars(unit.visit(Change::Hold(Session(2), Power::default().into(), None)).await));
 }
 
 #[tokio::test]
