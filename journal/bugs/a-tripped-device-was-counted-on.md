@@ -39,7 +39,7 @@ meanwhile. The problem now says that the device may be out of service (`a_trip_u
 ## Found by the tester of those fixes
 
 **A full battery on standby stopped its tree,** at 0.899 pu, which the fix for one that does not wake had caused. Still told to charge, it had limits of 0 both ways. Only a commit could end that, and the commit needed it to discharge.
-Now real power the other way stays open (`a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way`). That still voids the proof. The cost is that a tree which needs its reactive power too still fails its sessions.
+Now real power the other way stays open (`a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_other_way`). That still voids the proof. The cost is that a tree which needs its reactive power too still fails its sessions. So does one that needs a battery which was told only reactive power, and wakes only for real power, as the last audit found (`known_issue_a_battery_that_wakes_only_for_real_power_is_not_asked_to`).
 Closing only the direction that it was told failed: the next tester found that a stuck battery was then counted on in every session, for real and reactive power in turn.
 
 **A solar inverter that showed `InvSt` SLEEPING was counted on for reactive power,** at 0.884 pu with no `proof_void`, unless its `ConnSt` showed DISCONNECTED. So was one on standby. Now each is asleep whatever `ConnSt` shows

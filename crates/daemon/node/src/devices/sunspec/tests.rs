@@ -833,6 +833,19 @@ async fn a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_
 }
 
 #[tokio::test]
+#[should_panic(expected = "it is taken for one that is stuck")]
+async fn known_issue_a_battery_that_wakes_only_for_real_power_is_not_asked_to() {
+    let (mut rig, points) = Rig::with_states().await;
+    let mut unit = rig.unit(BATTERY, 1);
+    rig.set(points, &[7, 1, 0]);
+    unit.visit(Change::Mark(30)).await;
+    unit.visit(Change::Hold(Session(1), Power { p: 0.0, q: 0.002 }.into(), None)).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let able = unit.read().await.unwrap().resolution.capability;
+    assert!(able.p_max > 0.0, "it is taken for one that is stuck");
+}
+
+#[tokio::test]
 async fn an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows() {
     let (sleeping, standby, older_standby) = (1, 7, 8);
     for state in [
