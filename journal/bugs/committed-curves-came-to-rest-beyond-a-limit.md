@@ -26,6 +26,9 @@ For that check the plant had to change in two ways. A device is at rest only wit
 
 Halving the loop gain accounts for 131 of the 14,856. A case that keeps its old margins gets the middle column.
 
+On the IEEE 123 in OpenDSS under a measured sun, it is the halved gain that costs. Its four seeds were outside the limits for 881 millionths of the time in 0.2.0, and are for 7,461 now.
+With the same commits, but inverters that follow them twice as steeply, they are for 261. Taking away the dead band instead leaves 5,258. The gain stays, since the old one oscillated with an exact forecast.
+
 The IEEE 8500 at noon, with curves and the wider margins, took 44.4, 48.6 and 47.7 s for three warm sessions in 0.2.0. With this fix, and those to the cost's tolerance, it took 52.6, 50.6 and 52.1 s.
 Proving late votes had been measured at [four seconds](../weather.md#how-near-must-the-curve-pass) there.
 
