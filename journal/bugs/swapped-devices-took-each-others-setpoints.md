@@ -22,9 +22,7 @@ A tester of the operator's tools found these on real daemons. Each showed `appli
 for each device, address and unit (`a_reload_does_not_forget_which_device_belongs_at_an_address`).
 
 **A new inverter was proved at its predecessor's cap,** which it had never been given: 0.026 pu over. Another serial was a failure like any other. Now it makes the cap unknown, also a saved one
-(`the_cap_is_unknown_once_another_device_answers`). One that has never answered looks just like its predecessor out of reach, so the manual says to wait for it.
-That **stays open** (`known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor`). With the same `serial` in the settings, or none, the node has the same disk and hears the same silence in both cases.
-It could only distrust every saved cap, as an empty disk does, and that fails safe sessions (`a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved`). Tying the cap to a changed `serial` has not been tried.
+(`the_cap_is_unknown_once_another_device_answers`). One that had never answered still was, until the last fix below.
 
 **An old disk brought back a cap** from before a change of `fallback_kw` and its undoing, with the same excess. The saved iterate was tied only to the site. Now the saved cap of a device that has had another
 is dropped if the iterate's session was issued before the site's last change (`a_saved_cap_is_not_believed_after_a_later_revision`). That rests on the clock of the machine that runs `change`.
@@ -35,13 +33,28 @@ Dropping the whole iterate failed: the bus no longer resumed from it, in 35 of 1
 Found by the tester of that fix. A standby that had once run a shard kept its serials for the life of its process. An inverter was replaced and its home restarted, as the manual says.
 At the next takeover the standby refused it: 0.043 pu over the limit with `proof_void`, and the next session failed.
 
-Now a standby forgets them once it has left a shard's devices and hears that another host holds the lease. A lease that it only loses and regains does not count
-(`a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replaced_since`). The cost is that a later takeover knows no more than the first.
+So a standby was made to forget them once it had left a shard's devices and heard that another host held the lease
+(`a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replaced_since`). The next fix has taken the place of that.
+
+## A restart or a takeover forgot the serials
+
+The same tester found that a standby knew none of the serials that the home had read. Two swapped devices that the home had left out got each other's setpoints after its death: 0.025 pu over, without `proof_void`.
+A restart did the same.
+
+**Cause.** From the device alone, a swap and a replacement look alike, and a restart was taken to mean a replacement. But nodes also restart by themselves.
+
+**Fix.** Each bus saves its devices' serials in a record of its own, which is copied to the standbys like the others. Only a `serial` in the settings lets another device in. Once that has answered, the record has it,
+so a standby accepts it too, and need no longer forget anything. A serial belongs to the device's number and not to its address, so two addresses that are swapped in the settings show as well.
+While the settings name another serial than the record, a controller that starts drops the saved cap and limits, and a reload that brings such a serial starts one.
+
+**Tests.** `after_a_restart_another_device_is_driven_only_if_its_serial_is_named`, `a_standby_knows_the_serials_that_the_home_has_read` and `an_inverter_with_a_new_serial_is_not_proved_at_its_predecessor_s_cap`.
+
+**Cost.** A replacement needs an edit of `node.toml`, and is left out until then. So does an address that was wrong at the first start, if another device answered there. One more record for each bus with devices, written when a serial changes.
 
 ## What is left
 
-The same tester found that a standby knows none of the serials that the home has read. Two swapped devices that the home had left out got each other's setpoints after its death: 0.025 pu over, without `proof_void`.
-A restart does the same (`known_issue_a_standby_does_not_know_the_serials_that_the_home_has_read`).
+Both need something that the node has not been told.
 
-Keeping them across takeovers was tried, and caused the bug above. A standby that read them at its own start would have that bug at every replacement: from the device alone, a swap and a replacement look alike.
-Only the home's restart tells them apart. Not tried: copying the home's serials to its standbys, which needs a new record.
+- A new inverter that is silent, and whose serial nobody has entered, gives the node the same disk and the same silence as its predecessor out of reach (`known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor`).
+  Distrusting every saved cap fails safe sessions (`a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved`).
+- An empty disk is a first start, so it believes whoever answers (`known_issue_an_empty_disk_forgets_which_device_belongs_at_an_address`). A home gets its standbys' records only from one that has taken over.

@@ -99,6 +99,14 @@ impl Rig {
         });
     }
 
+    /// Waits until the node has read device 0. Returns whether it takes that for the right one.
+    fn accepts_device(&self) -> bool {
+        let status = || self.bus_of(0)["devices"][0].clone();
+        let is_refused = || status()["problem"].as_str().is_some_and(|text| text.contains("another device"));
+        wait_until("it has read the device", || is_refused() || status()["step_kw"].is_number());
+        !is_refused()
+    }
+
     /// The second promise, at the devices: device 1 takes session 2 only once device 0 has let go of session 1.
     fn change_over_despite(&self, mood: &str, problem: &str) -> &Self {
         self.inverters.set_mood(0, mood);
@@ -208,6 +216,59 @@ fn a_reload_does_not_forget_which_device_belongs_at_an_address() {
     rig.host.signal(rustix::process::Signal::HUP);
     wait_until("it has reloaded", || rig.host.buses().len() == 2);
     rig.wait_for_problem(0, "unconfirmed", "another device answers");
+}
+
+#[test]
+fn after_a_restart_another_device_is_driven_only_if_its_serial_is_named() {
+    let (rig, _) = Rig::pair(600);
+    rig.inverters.set_mood(0, "replaced");
+    rig.host.restart();
+    assert!(!rig.accepts_device(), "a restart forgets which device belongs there");
+    rig.host.name_serial(0, "2");
+    rig.host.restart();
+    assert!(rig.accepts_device());
+    rig.run_session(2);
+}
+
+#[test]
+#[should_panic(expected = "is taken for the right one")]
+fn known_issue_an_empty_disk_forgets_which_device_belongs_at_an_address() {
+    let (rig, _) = Rig::pair(600);
+    rig.host.kill();
+    rig.inverters.set_mood(0, "replaced");
+    std::fs::remove_dir_all(rig.host.path("data")).unwrap();
+    rig.host.start();
+    assert!(!rig.accepts_device(), "another device is taken for the right one");
+}
+
+/// Naming the serial that it has given changes nothing. The reload is for a change at another bus.
+#[test]
+fn an_inverter_with_a_new_serial_is_not_proved_at_its_predecessor_s_cap() {
+    for is_reloaded in [false, true] {
+        let rig =
+            Rig::new(&[("solar capped at 300", "704-capped"), ("solar capped at 400", "704-capped")], 4);
+        rig.run_session(1);
+        rig.inverters.set_mood(0, "gone");
+        let is_cap_unsure = |session: usize| {
+            rig.host.give(session);
+            wait_until("it applies", || rig.bus_of(0)["applied"]["session"] == session);
+            rig.bus_of(0)["proof_void"].as_str().is_some_and(|why| why.contains("another cap"))
+        };
+        rig.host.name_serial(0, "1");
+        rig.host.restart();
+        assert!(!is_cap_unsure(2));
+
+        rig.host.edit("node.toml", |text| text.replace("serial = '1'", "serial = '2'"));
+        if is_reloaded {
+            rig.bench.edit("case/devices.csv", |text| text.replace(",400,", ",400.1,"));
+            rig.bench.succeed("change case --bundles bundles");
+            rig.host.signal(rustix::process::Signal::HUP);
+            wait_until("it has reloaded", || rig.bus_of(1)["devices"][0]["fallback_problem"].is_string());
+        } else {
+            rig.host.restart();
+        }
+        assert!(is_cap_unsure(3), "it is proved at its predecessor's cap");
+    }
 }
 
 #[test]

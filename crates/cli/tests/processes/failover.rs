@@ -77,6 +77,7 @@ fn a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replace
     fleet.hosts[1].start();
     assert!(fleet.accepts_inverter(1));
     fleet.inverters.set_mood(0, "replaced");
+    fleet.hosts[1].name_serial(0, "2");
     fleet.hosts[1].restart();
     assert!(fleet.accepts_inverter(1));
     fleet.hosts[1].kill();
@@ -84,13 +85,16 @@ fn a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replace
 }
 
 #[test]
-#[should_panic(expected = "drives a device that its home had left out")]
-fn known_issue_a_standby_does_not_know_the_serials_that_the_home_has_read() {
+fn a_standby_knows_the_serials_that_the_home_has_read() {
     let fleet = Chain::with_standbys();
     fleet.inverters.set_mood(0, "replaced");
     wait_until("the home leaves it out", || !fleet.accepts_inverter(1));
     fleet.hosts[1].kill();
     assert!(!fleet.accepts_inverter(2), "the standby drives a device that its home had left out");
+
+    std::fs::remove_dir_all(fleet.hosts[1].path("data")).unwrap();
+    fleet.hosts[1].start();
+    assert!(!fleet.accepts_inverter(1), "it hands the shard back without the serials");
 }
 
 #[test]

@@ -72,6 +72,12 @@ impl Host {
     pub fn drive(&self, settings: &str) {
         self.edit("node.toml", |text| text.replace("\"advisory\"", &format!("'sunspec'\n{settings}")));
     }
+
+    /// Gives a device's unit its `serial`.
+    pub fn name_serial(&self, device: usize, serial: &str) {
+        let unit = format!("{{ device = {device},");
+        self.edit("node.toml", |text| text.replace(&unit, &format!("{unit} serial = '{serial}',")));
+    }
 }
 
 /// Its node.

@@ -530,7 +530,7 @@ mod tests {
         assert_eq!(proved, [30.0, 0.0]);
     }
 
-    /// The saved cap was read from its predecessor, and it has none.
+    /// The saved cap was read from its predecessor, and it has none. Nobody has named its serial.
     #[test]
     #[should_panic(expected = "it is proved at its predecessor's cap")]
     fn known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor() {

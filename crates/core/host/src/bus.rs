@@ -6,7 +6,8 @@ use crate::holdover::Unreported;
 use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
-    Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
+    Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Serials,
+    Slot,
 };
 use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
@@ -31,6 +32,8 @@ pub(crate) struct Bus {
     /// The session from the future that its records were last erased for.
     void: Option<SessionId>,
     pub followed: Followed,
+    /// As its devices last gave them, to this host or another holder.
+    pub serials: Serials,
     pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
@@ -67,8 +70,11 @@ impl Bus {
             records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
         let followed =
             records.remove(&Followed::SLOT).and_then(|record| Followed::open(config.site.bus, &record));
+        let serials =
+            records.remove(&Serials::SLOT).and_then(|record| Serials::open(config.site.bus, &record));
         Self {
             config,
+            serials: serials.unwrap_or_default(),
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
             held: held.unwrap_or_default(),
@@ -158,6 +164,11 @@ impl Bus {
         for (id, cap_mw, capability) in std::mem::take(&mut self.former_caps) {
             if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
                 controller.on_former_cap(now.instant, position, cap_mw, capability);
+            }
+        }
+        for (position, device) in self.config.site.devices.iter().enumerate() {
+            if self.is_replaced(device.id, &self.config) {
+                controller.on_replaced_device(now.instant, position);
             }
         }
         if let Some(Supervising { supervisor, .. }) = &mut self.supervising {

@@ -4,7 +4,7 @@ use crate::bus::Bus;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, LinkKeys, Method};
+use feederwide_controller::{Address, ClockId, LinkKeys, Method, Serials};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,6 +58,8 @@ pub struct BusConfig {
     pub shrunk_at: Option<UnixTime>,
     /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
     pub earlier_caps: Vec<(DeviceId, f64)>,
+    /// The serial numbers that the settings name for its devices.
+    pub serials: Serials,
 }
 
 /// A bus that has been switched out, and whose devices may still hold setpoints.
@@ -96,7 +98,8 @@ impl<T: Tap> Host<T> {
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
         let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
             config;
-        self.part_from(&unsupplied, former_sites, former_links, &buses, now.instant, out);
+        self.gather_serials();
+        self.part_from(&unsupplied, former_sites.clone(), former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
         };
@@ -119,6 +122,7 @@ impl<T: Tap> Host<T> {
             self.buses.push(bus);
         }
 
+        self.share_out_serials(&former_sites);
         self.settings = settings;
         self.forwards.clear();
         self.regroup(&failover.groups, &adjacent, &former_pieces, out);
@@ -173,7 +177,12 @@ impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
         // A change and its undoing count too, or the next commit would seem to be from before them.
         let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
-        if !(has_same_settings && has_same_site && config.home == self.config.home) {
+        let has_new_device = config
+            .serials
+            .0
+            .keys()
+            .any(|&id| self.is_replaced(id, &config) && !self.is_replaced(id, &self.config));
+        if has_new_device || !(has_same_settings && has_same_site && config.home == self.config.home) {
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
             // One of another kind or rating has replaced the device whose cap was read.

@@ -6,7 +6,7 @@
 
 use crate::bus::Bus;
 use crate::{Host, Output, Record, Tap};
-use feederwide_controller::{ITERATE_SLOT, Slot};
+use feederwide_controller::{ITERATE_SLOT, Serials, Slot};
 use feederwide_failover::RecordKey;
 use feederwide_model::{HostId, Instant, Site};
 use std::collections::BTreeMap;
@@ -54,7 +54,7 @@ fn room_for(site: &Site, slot: Slot) -> Option<usize> {
     let parts = site.neighbours.len() + site.equipment().count();
     match slot {
         Slot(0) | ITERATE_SLOT => Some(16_384 + 4096 * parts),
-        _ => (slot < ITERATE_SLOT).then_some(1536 + 256 * parts),
+        _ => (slot < ITERATE_SLOT || slot == Serials::SLOT).then_some(1536 + 256 * parts),
     }
 }
 
@@ -77,7 +77,10 @@ impl<T: Tap> Host<T> {
         };
         let (config, slot) = (&self.buses[place].config, Slot(key.1));
         if config.home == shard && Some(record.len()) <= room_for(&config.site, slot) {
-            self.write(place, slot, record, None, now, out);
+            match slot {
+                Serials::SLOT => self.store_serials(place, &record, now, out),
+                _ => self.write(place, slot, record, None, now, out),
+            }
         }
     }
 

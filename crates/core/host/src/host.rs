@@ -9,12 +9,12 @@ use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use crate::{refills, timers};
 use feederwide_controller::{
-    Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee,
-    version_of,
+    Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Serials, Slot, WIRE_VERSION,
+    addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
-use feederwide_supervisor::{Answer, Supervisor};
+use feederwide_supervisor::{Answer, Reading, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One run of one machine's process.
@@ -37,6 +37,10 @@ pub struct Host<T = ()> {
     pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
+    /// Likewise those whose serial numbers have changed.
+    pub(crate) unsaved_serials: BTreeSet<BusId>,
+    /// Those of the devices that are switched out.
+    pub(crate) former_serials: Serials,
     /// The last record of refills that this process has written, and the bus that has it.
     pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
     /// Likewise of other hosts' timers.
@@ -86,6 +90,9 @@ impl<T: Tap> Host<T> {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
         let [refills, timers] = [refills::SLOT, timers::SLOT]
             .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
+        let serials =
+            saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Serials::SLOT)?));
+        let former_serials = Serials(serials.flat_map(|serials| serials.0).collect());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -99,6 +106,8 @@ impl<T: Tap> Host<T> {
             strays: Strays::default(),
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
+            unsaved_serials: BTreeSet::new(),
+            former_serials,
             saved_refills: None,
             saved_timers: None,
             schedule: Schedule::default(),
@@ -243,6 +252,9 @@ impl<T: Tap> Host<T> {
             return;
         };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
+            if let Ok(Reading { serial: Some(serial), .. }) = &answer {
+                self.note_serial(place, asker.position, serial);
+            }
             self.tell_supervisor(place, |supervisor| supervisor.on_answer(asker.position, answer));
         }
     }

@@ -16,6 +16,7 @@
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
+//! | `serials` | likewise which device has answered for each number |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
@@ -39,6 +40,7 @@ mod records;
 mod refills;
 mod review;
 mod schedule;
+mod serials;
 mod shard;
 mod status;
 mod timers;

@@ -16,6 +16,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
         out.append(&mut self.forwards);
         self.save_followed(now.instant, out);
+        self.save_serials(now.instant, out);
         self.save_refills(now.instant, out);
         self.save_timers(now.instant, out);
         self.brief_failover(now.instant, out);
@@ -149,5 +150,6 @@ impl<T: Tap> Host<T> {
         for (slot, record) in bus.records.durable().clone() {
             self.copy(place, slot, &record, now.instant);
         }
+        self.copy_serials(place, now.instant);
     }
 }

@@ -81,6 +81,8 @@ pub struct Reading {
     pub reading_time: Duration,
     /// Whether it closes a connection that is left idle, once that has been tested.
     pub drops_idle: Option<bool>,
+    /// Its serial number, if it gives one.
+    pub serial: Option<String>,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
 }

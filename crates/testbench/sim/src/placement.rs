@@ -150,6 +150,7 @@ impl<'a> Placement<'a> {
                 home: self.home_of(bus),
                 shrunk_at: None,
                 earlier_caps: options.earlier_caps.clone(),
+                serials: Default::default(),
             }
         };
         let groups = plan.groups.clone();

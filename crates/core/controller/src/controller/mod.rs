@@ -291,6 +291,12 @@ impl Controller {
         self.on_device_cap(now, device, Some(cap_mw));
     }
 
+    /// Takes, at the boot, that another device has replaced the one whose cap and limits it may know.
+    pub fn on_replaced_device(&mut self, now: Instant, device: usize) {
+        self.iteration.recall_capability(&self.site, device, Capability::default());
+        self.on_device_cap(now, device, None);
+    }
+
     /// The [caps](Self::on_device_cap) that it knows, each with the limits that its device last published.
     pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64, Capability)> {
         let caps = self.site.devices.iter().zip(self.iteration.caps()).zip(self.iteration.capabilities());

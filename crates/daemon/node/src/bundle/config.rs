@@ -214,7 +214,7 @@ pub struct SunSpecUnit {
     /// Its Modbus unit identifier.
     pub unit: u8,
     /// The serial number that it must give, so that no other device is driven in its place.
-    // Gains a check of addresses that are already swapped when the node starts; without it the first serial number that
+    // Gains a check of addresses that are already swapped at the first start; without it the first serial number that
     // is read counts. A swap once had a battery discharge 40 kW that was to charge at 40 kW; how often that happens was
     // not measured. Off since a case has no serial numbers. Give it wherever it is known. See
     // journal/bugs/swapped-devices-took-each-others-setpoints.md.

@@ -22,7 +22,7 @@ pub use files::BundleError;
 
 use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
-use feederwide_controller::{Address, ClockId, LinkKeys};
+use feederwide_controller::{Address, ClockId, LinkKeys, Serials};
 use feederwide_host::{BusConfig, Settings};
 use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -275,6 +275,10 @@ impl Bundle {
         let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
         let settings = Settings { method, policy, link_rate_bit_s: rate_bit_s, clock, devices };
         let shard_of = self.part.shard_of();
+        let serial = |device: &Device| match &self.config.devices {
+            DevicesConfig::Sunspec(config) => Some((device.id, config.unit_of(device.id)?.serial.clone()?)),
+            DevicesConfig::Advisory {} => None,
+        };
         let bus = |site: &Site| {
             Ok(BusConfig {
                 site: site.clone(),
@@ -286,6 +290,7 @@ impl Bundle {
                     .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
                     .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))
                     .collect(),
+                serials: Serials(site.devices.iter().filter_map(serial).collect()),
             })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;

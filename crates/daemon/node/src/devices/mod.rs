@@ -6,7 +6,6 @@
 mod sunspec;
 
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
-pub(crate) use sunspec::Serials;
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig, clock};
 use feederwide_failover::Lease;
@@ -26,12 +25,12 @@ pub trait Driver {
 }
 
 /// The driver that a bundle names, unless it only advises.
-pub(crate) fn configured(bundle: &Bundle, serials: &Serials) -> Option<Box<dyn Driver>> {
+pub(crate) fn configured(bundle: &Bundle) -> Option<Box<dyn Driver>> {
     match &bundle.config.devices {
         DevicesConfig::Advisory {} => None,
         DevicesConfig::Sunspec(config) => {
             let config = without_turned_meters(config.clone(), &bundle.part);
-            Some(Box::new(sunspec::SunSpec::new(config, serials.clone())))
+            Some(Box::new(sunspec::SunSpec::new(config)))
         }
     }
 }
@@ -47,10 +46,13 @@ fn without_turned_meters(mut config: SunSpecConfig, part: &Part) -> SunSpecConfi
 /// What a driver is asked. The queue is bounded, since a device has one request at a time.
 pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
 
-/// What has taken the place of a request's `until`, because the lease has been renewed or put in doubt since.
+/// What goes with a request.
 #[derive(Clone, Default)]
 pub struct Extension {
+    /// What has taken the place of its `until`, because the lease has been renewed or put in doubt since.
     until: watch::Sender<Option<Instant>>,
+    /// The serial number that its device has given before.
+    serial: Option<String>,
     /// Without standbys the lease may hang on one neighbour, whose death must not keep a commit from every device here.
     /// So it is enough to listen for as long as a live one would take to tell of a second copy.
     is_content_with_silence: bool,
@@ -60,8 +62,8 @@ impl Extension {
     /// Two heartbeats between hosts.
     const SILENCE: Duration = Duration::from_secs(1);
 
-    pub(crate) fn new(has_standbys: bool) -> Self {
-        Self { is_content_with_silence: !has_standbys, ..Self::default() }
+    pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
+        Self { is_content_with_silence: !has_standbys, serial: serial.map(Into::into), ..Self::default() }
     }
 
     /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the

@@ -107,10 +107,6 @@ impl Devices {
             .collect()
     }
 
-    pub fn shard_of(&self, device: DeviceId) -> Option<HostId> {
-        self.shard_of.get(&device).copied()
-    }
-
     pub fn start(&mut self, home: HostId) {
         let Some(sites) = self.sites.get(&home) else { return };
         self.running.insert(home, self.driver.as_deref().map(|driver| Running::new(driver, sites)));
@@ -126,7 +122,7 @@ impl Devices {
         [UNSUPPLIED, FORMER].into_iter().for_each(|home| self.stop(home));
     }
 
-    pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request) {
+    pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, serial: Option<&str>) {
         let home = if asker.is_of_former_site() { FORMER } else { self.shard_of[&device] };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
             self.running.insert(home, Some(Running::new(&*driver, &sites)));
@@ -136,7 +132,7 @@ impl Devices {
         }
         let running = self.running.get_mut(&home).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
-        let extension = Extension::new(self.has_standbys);
+        let extension = Extension::new(self.has_standbys, serial);
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }

@@ -8,7 +8,7 @@ mod status;
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices::{News, Serials, configured};
+use crate::devices::{News, configured};
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{Routes, Wire};
@@ -20,7 +20,6 @@ use feederwide_controller::{ForecastError, ForecastRecord};
 use feederwide_host::{Host, Output};
 use feederwide_model::{BusId, HostId, Instant};
 use handle::Request;
-use std::collections::BTreeSet;
 use std::io;
 use tokio::sync::mpsc;
 
@@ -38,9 +37,6 @@ pub(crate) struct Engine {
     wire: Wire,
     store: Store,
     devices: Devices,
-    serials: Serials,
-    /// The shards whose devices it has left, until it or another host is known to run them.
-    left: BTreeSet<HostId>,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -56,8 +52,8 @@ impl Engine {
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
-        let (mut devices, serials) = (Devices::default(), Serials::default());
-        devices.load(extensions.driver.or_else(|| configured(&bundle, &serials)), &bundle);
+        let mut devices = Devices::default();
+        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let config = bundle.host_config(devices.timing())?;
@@ -77,8 +73,6 @@ impl Engine {
             wire,
             store,
             devices,
-            serials,
-            left: BTreeSet::new(),
             event_log: EventLog::default(),
             observer,
             requests,
@@ -127,24 +121,10 @@ impl Engine {
                 break;
             }
         }
-        self.forget_serials();
         if let Some(observer) = &mut self.observer {
             observer.flush();
         }
         self.store.submit();
-    }
-
-    /// A standby is not restarted when a device is replaced, so it keeps no serials of a shard that another host runs.
-    fn forget_serials(&mut self) {
-        let Some(own) = self.bundle.part.failover.as_ref().map(|plan| plan.host) else { return };
-        let is_run_elsewhere = |&home: &HostId| {
-            home != own && self.host.holder(home, clock::now()).is_some_and(|holder| holder != own)
-        };
-        for home in self.left.extract_if(.., is_run_elsewhere) {
-            self.serials
-                .borrow_mut()
-                .retain(|&(device, ..), _| self.devices.shard_of(device).is_some_and(|its| its != home));
-        }
     }
 
     fn carry_out_all(&mut self) {
@@ -162,7 +142,9 @@ impl Engine {
                 self.wire.transmit_to_host(clock::now(), host, datagram.into(), train)
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
-            Output::Request { asker, device, request } => self.devices.request(asker, device, request),
+            Output::Request { asker, device, request } => {
+                self.devices.request(asker, device, request, self.host.serial_of(asker, device))
+            }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {
                 self.event_log.note_device(device, problem, clock::now())
@@ -177,17 +159,13 @@ impl Engine {
             Output::Started(home, epoch) => {
                 tracing::info!(shard = home.0, epoch = epoch.0, "starting a shard's controllers");
                 self.devices.start(home);
-                self.left.remove(&home);
                 self.note_lease(home, true);
             }
             Output::Stopped(home) => {
                 tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
                 self.note_lease(home, false);
             }
-            Output::LeftDevices(home) => {
-                self.devices.stop(home);
-                self.left.insert(home);
-            }
+            Output::LeftDevices(home) => self.devices.stop(home),
             Output::LeftUnsupplied => self.devices.leave_unsupplied(),
         }
     }
@@ -251,7 +229,7 @@ impl Engine {
         ensure!(is_possible, "failed to reload: a new links.listen or data_dir needs a restart");
         let is_same_fleet = bundle.part.fleet == self.bundle.part.fleet;
         ensure!(is_same_fleet, "failed to reload: a bundle that was provisioned anew needs a restart");
-        let driver = extensions.driver.or_else(|| configured(&bundle, &self.serials));
+        let driver = extensions.driver.or_else(|| configured(&bundle));
         let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         ensure!(
             !self.host.is_newer_than(&config),

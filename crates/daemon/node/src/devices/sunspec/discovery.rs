@@ -28,7 +28,7 @@ pub(super) async fn list_models(connection: &Connection) -> Result<AsyncDevice<C
     client.device(0).await.map_err(|error| Fault::Discovery(error.to_string()))
 }
 
-/// The device's serial number, unless it gives none. Nothing else tells two of one make apart.
+/// The device's serial number, unless it gives none and none is expected.
 pub(super) async fn identify(
     found: &AsyncDevice<Connection>,
     expected: Option<&str>,
@@ -40,7 +40,7 @@ pub(super) async fn identify(
     };
     match expected {
         Some(expected) if expected != serial => Err(Fault::Stranger { serial, expected: expected.into() }),
-        _ => Ok(Some(serial).filter(|serial| !serial.is_empty())),
+        _ => Ok(Some(serial).filter(|serial| expected.is_some() || !serial.is_empty())),
     }
 }
 

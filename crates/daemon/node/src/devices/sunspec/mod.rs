@@ -31,7 +31,7 @@ use super::{Answers, Driver, Extension, Requests};
 use crate::{SunSpecConfig, clock};
 use controls::Controls;
 use feederwide_host::Now;
-use feederwide_model::{Curve, Device, DeviceId, DeviceTiming, Site};
+use feederwide_model::{Curve, Device, DeviceTiming, Site};
 use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
 use gateway::{Gateways, REQUEST_TIME, Route};
 use measuring::Sensors;
@@ -39,31 +39,20 @@ use modbus::{Connection, Snapshot, Writer};
 use service::Service;
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::net::SocketAddr;
-use std::rc::Rc;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-/// The first serial number that each device has given, at each address and unit. They outlast reloads.
-pub(crate) type Serials = Rc<RefCell<HashMap<(DeviceId, SocketAddr, u8), Arc<OnceLock<String>>>>>;
-
 /// The driver of all of a node's shards.
 pub(super) struct SunSpec {
     config: SunSpecConfig,
     gateways: RefCell<Gateways>,
-    serials: Serials,
 }
 
 impl SunSpec {
-    pub fn new(config: SunSpecConfig, serials: Serials) -> Self {
-        Self {
-            gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(),
-            config,
-            serials,
-        }
+    pub fn new(config: SunSpecConfig) -> Self {
+        Self { gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(), config }
     }
 }
 
@@ -87,16 +76,7 @@ impl Driver for SunSpec {
                 let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
                 let target = Target { device, fallback_curve: Curve::fallback(site, &device) };
                 let visits = Visits::new(target, gateways.route(unit.address, unit.unit));
-                let serial = match unit.serial.clone() {
-                    Some(serial) => Arc::new(serial.into()),
-                    None => self
-                        .serials
-                        .borrow_mut()
-                        .entry((device.id, unit.address, unit.unit))
-                        .or_default()
-                        .clone(),
-                };
-                let visits = Visits { serial, ..visits };
+                let visits = Visits { serial: unit.serial.clone(), ..visits };
                 tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
             }
             for stepper in site.steppers() {
@@ -132,8 +112,8 @@ struct Target {
 struct Visits {
     target: Target,
     route: Route,
-    /// The one in the bundle, or else the first that it gave.
-    serial: Arc<OnceLock<String>>,
+    /// The one in the bundle, which counts before any that it has given.
+    serial: Option<String>,
     open: Option<Opened>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
@@ -146,6 +126,7 @@ struct Opened {
     connection: Connection,
     controls: Controls,
     sensors: Sensors,
+    serial: Option<String>,
     /// What its discovery would take if all the units of its gateway were visited at once.
     reading_time: Duration,
 }
@@ -155,7 +136,7 @@ impl Visits {
         Self {
             target,
             route,
-            serial: Arc::default(),
+            serial: None,
             open: None,
             began: clock::read(),
             expected: Snapshot::new(),
@@ -181,7 +162,7 @@ impl Visits {
         let work = async {
             let opened = match self.open.take() {
                 Some(opened) => opened,
-                None => self.connect().await?,
+                None => self.connect(extension.serial.as_deref()).await?,
             };
             // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
             let outcome =
@@ -196,25 +177,22 @@ impl Visits {
         work.await.map_err(|fault| Failure { cause: fault.cause(), writes })
     }
 
-    async fn connect(&mut self) -> Result<Opened, Fault> {
-        let (target, expected) = (&self.target, self.serial.get().map(String::as_str));
+    async fn connect(&mut self, given: Option<&str>) -> Result<Opened, Fault> {
+        let (target, expected) = (&self.target, self.serial.as_deref().or(given));
         let discover = |connection: Connection| async move {
             let found = discovery::list_models(&connection).await?;
             let serial = discovery::identify(&found, expected).await?;
             let controls = discovery::discover(&found, target).await?;
             let (sensors, reading_time) = (Sensors::of(&found.models), connection.busy().await);
-            Ok((Opened { connection, controls, sensors, reading_time }, serial))
+            Ok(Opened { connection, controls, sensors, serial, reading_time })
         };
-        let (opened, serial) = self.route.open(discover).await?;
-        if let Some(serial) = serial {
-            self.serial.get_or_init(|| serial);
-        }
+        let opened = self.route.open(discover).await?;
         Ok(Opened { reading_time: opened.reading_time.mul_f64(self.route.crowd()), ..opened })
     }
 
     async fn carry_out(
         &mut self,
-        Opened { connection, controls, sensors, reading_time }: &Opened,
+        Opened { connection, controls, sensors, serial, reading_time }: &Opened,
         request: Request,
         extension: &Extension,
         writes: &mut Writes,
@@ -243,7 +221,8 @@ impl Visits {
         self.expected = connection.snapshot(&controls.watched()).await?;
         let mut reading = controls.read(connection).await?;
         self.service.confine(&self.target.device, &mut reading, self.began.instant);
-        Ok(Reading { terminals, reading_time: *reading_time, drops_idle: self.route.drops_idle(), ..reading })
+        let (serial, drops_idle) = (serial.clone(), self.route.drops_idle());
+        Ok(Reading { terminals, reading_time: *reading_time, drops_idle, serial, ..reading })
     }
 }
 
@@ -261,7 +240,7 @@ enum Fault {
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
     #[error(
-        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, correct any `serial` in node.toml, and restart the node"
+        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, give its unit `serial = {serial:?}` in node.toml, and restart the node"
     )]
     Stranger { serial: String, expected: String },
     #[error("cannot be driven safely: it lacks {0}")]

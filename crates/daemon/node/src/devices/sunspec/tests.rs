@@ -553,13 +553,13 @@ async fn without_standbys_a_live_lease_is_enough_for_a_setpoint() {
     let request =
         Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
     unit.read().await.unwrap();
-    assert!(unit.answer(request, &Extension::new(false)).await.unwrap().contents.is_whole);
+    assert!(unit.answer(request, &Extension::new(false, None)).await.unwrap().contents.is_whole);
 }
 
 #[tokio::test]
 async fn but_it_waits_for_news_of_a_second_copy() {
     let mut rig = Rig::new().await;
-    let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::new(false));
+    let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::new(false, None));
     let request =
         Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
     let began = clock::now();
@@ -599,13 +599,15 @@ async fn another_device_at_the_same_address_is_not_driven() {
     let end = rig.served().words.len() - 2;
     rig.served().words.splice(end..end, [1, 66].into_iter().chain([0; 66]));
     let serial = end + 2 + usize::from(sunspec::models::model1::Model1::SN.offset);
-    let (mut named, mut unnamed) = (
-        Visits { serial: std::sync::Arc::new("A2".to_owned().into()), ..rig.unit(DEVICE, 1) },
-        rig.unit(DEVICE, 1),
-    );
+    let (mut named, mut unnamed) =
+        (Visits { serial: Some("A2".into()), ..rig.unit(DEVICE, 1) }, rig.unit(DEVICE, 1));
+    rig.served().words[serial] = u16::from_be_bytes(*b"A1");
+    let first = Extension::new(false, unnamed.read().await.unwrap().serial.as_deref());
     for (given, expected) in [(b"A1", [false, true]), (b"A2", [true, false]), (b"A1", [false, true])] {
         rig.served().words[serial] = u16::from_be_bytes(*given);
-        assert_eq!([named.read().await.is_ok(), unnamed.read().await.is_ok()], expected);
+        let answers =
+            [named.answer(Request::Read, &first).await, unnamed.answer(Request::Read, &first).await];
+        assert_eq!(answers.map(|answer| answer.is_ok()), expected);
     }
 }
 

@@ -140,6 +140,7 @@ impl Fleet {
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
             earlier_caps: Vec::new(),
+            serials: Default::default(),
         });
         let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
         let settings = Settings {

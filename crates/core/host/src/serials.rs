@@ -1,0 +1,80 @@
+//! Remembering which device has answered for each number, across restarts, reloads and takeovers.
+//!
+//! From a device alone, a swap of addresses looks like a replacement. So only a serial number in the settings lets
+//! another device in.
+
+use crate::bus::Bus;
+use crate::{Asker, BusConfig, FormerSite, Host, Output, Tap};
+use feederwide_controller::Serials;
+use feederwide_model::{DeviceId, Instant};
+use std::collections::BTreeSet;
+
+impl Bus {
+    /// Whether `config` names another device than the one that last answered.
+    pub fn is_replaced(&self, device: DeviceId, config: &BusConfig) -> bool {
+        config.serials.0.get(&device).is_some_and(|named| self.serials.0.get(&device) != Some(named))
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// The serial number that a device must give to this asker, unless the settings name one.
+    pub fn serial_of(&self, asker: Asker, device: DeviceId) -> Option<&str> {
+        let own = self.place_of(asker.bus).map(|place| &self.buses[place].serials);
+        own.unwrap_or(&self.former_serials).0.get(&device).map(String::as_str)
+    }
+
+    /// The device in this `position` of the bus at `place` has answered.
+    pub(crate) fn note_serial(&mut self, place: usize, position: usize, serial: &str) {
+        let Bus { config, serials, .. } = &mut self.buses[place];
+        let device = config.site.devices[position].id;
+        if serials.0.insert(device, serial.into()).as_deref() != Some(serial) {
+            self.unsaved_serials.insert(config.site.bus);
+            self.review_due = self.last_step.instant;
+        }
+    }
+
+    /// Before a reload, which may move devices or switch their buses out.
+    pub(crate) fn gather_serials(&mut self) {
+        self.former_serials.0.extend(self.buses.iter().flat_map(|bus| bus.serials.0.clone()));
+    }
+
+    /// After it. Those of devices that have left the host are forgotten.
+    pub(crate) fn share_out_serials(&mut self, former_sites: &[FormerSite]) {
+        for Bus { config, serials, .. } in &mut self.buses {
+            let known = config.site.devices.iter().filter_map(|device| {
+                let former = self.former_serials.0.remove(&device.id);
+                Some((device.id, serials.0.get(&device.id).cloned().or(former)?))
+            });
+            let known = Serials(known.collect());
+            if std::mem::replace(serials, known) != *serials {
+                self.unsaved_serials.insert(config.site.bus);
+            }
+        }
+        let switched_out = BTreeSet::from_iter(former_sites.iter().flat_map(|one| one.site.equipment()));
+        self.former_serials.0.retain(|device, _| switched_out.contains(device));
+    }
+
+    pub(crate) fn save_serials(&mut self, now: Instant, out: &mut Vec<Output>) {
+        for bus in std::mem::take(&mut self.unsaved_serials) {
+            let Some(place) = self.place_of(bus) else { continue };
+            self.disk.write(bus, Serials::SLOT, self.buses[place].serials.seal(bus).into(), now, out);
+            self.copy_serials(place, now);
+        }
+    }
+
+    pub(crate) fn copy_serials(&mut self, place: usize, now: Instant) {
+        let Bus { config, serials, .. } = &self.buses[place];
+        if !serials.0.is_empty() {
+            self.copy(place, Serials::SLOT, &serials.seal(config.site.bus), now);
+        }
+    }
+
+    /// Takes the holder's record for the bus at `place`.
+    pub(crate) fn store_serials(&mut self, place: usize, record: &[u8], now: Instant, out: &mut Vec<Output>) {
+        let bus = self.bus_numbers[place];
+        if let Some(serials) = Serials::open(bus, record) {
+            self.buses[place].serials = serials;
+            self.disk.write(bus, Serials::SLOT, record.into(), now, out);
+        }
+    }
+}
