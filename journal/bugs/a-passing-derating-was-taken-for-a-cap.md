@@ -20,3 +20,14 @@ Distrusting the cap of each such inverter would fail the very sessions that the 
 
 **A battery's derating was still a sure cap.** One that preferred to discharge showed 5 of its 40 kW, was lost, and recovered: 0.047 pu over, with no `proof_void`. The fix had taken the nameplate only for solar inverters.
 Now a battery's cap comes from its nameplate too, with its rated discharge (`a_derating_is_not_read_as_a_battery_s_cap`). The cost is the same: a lost battery with a lasting limit in its settings is proved both with and without it.
+
+## Found by a tester of the devices
+
+**An inverter that could not keep its `fallback_kw` still had its derating taken for a cap:** 1.087 pu, with no `proof_void`. Any `fallback_kw` below `WMax` made that count, whether or not the cap was in the device.
+Now only an equal one does, since a lower one is read back anyway (a further case of `a_derating_is_not_read_as_an_inverter_s_cap`). Such an inverter is now proved with and without its `WMax`, like one that has no cap.
+
+**A resting cap was taken for a setpoint once `WMax` changed,** since its share was counted anew. An inverter that refused writes then never lapsed, and its neighbours stayed under local control.
+Now a limit that stands at the value to which it reverts is not in force (`a_resting_cap_is_not_taken_for_a_setpoint_when_w_max_changes`). It is still counted and written anew. No cost is known.
+
+**Still open: a derating below the `fallback_kw` switches the cap off** (`known_issue_a_derating_below_the_cap_switches_that_off`), so an inverter whose node is down as that passes gives all its sun. The proof counts on its nameplate meanwhile.
+No share is right for both kinds of `WMax`. One that keeps 20 of 40 kW afterwards allows 5 kW under a `WMax` of 10, and so halves an inverter whose installer has set that for good. Nothing was tried.

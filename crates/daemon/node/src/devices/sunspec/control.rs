@@ -15,7 +15,7 @@ pub(super) const ENABLED: i32 = 1;
 
 /// The registers of a control function with a revert timer.
 pub(super) struct Control {
-    /// Its mode, and what it does when the timer runs out.
+    /// Its mode, and what it does when the timer runs out. With a `cap`, the value and the switch that it then reverts to.
     pub settings: Vec<(Register, i32)>,
     /// The timer's length in seconds.
     pub timer: Register,
@@ -104,16 +104,19 @@ impl Control {
     }
 
     pub async fn read(&self, device: &Connection) -> Result<Found<f64>, Fault> {
-        let mut has_settings = true;
-        for &(register, setting) in &self.settings {
-            has_settings &= device.read(register).await? == setting;
+        let mut found = Vec::new();
+        for &(register, _) in &self.settings {
+            found.push(device.read(register).await?);
         }
+        let has_settings = self.settings.iter().map(|(_, setting)| setting).eq(&found);
         let (timer_s, counts) = (device.read(self.timer).await?, device.read(self.value).await?);
         let is_enabled = device.read(self.enable).await? != DISABLED;
+        // It may rest at a cap that was counted for another `WMax`, or another case.
+        let is_at_cap = self.cap.is_some_and(|cap| counts == cap || found == [counts, ENABLED]);
         Ok(Found {
             timer_s,
             value: f64::from(counts) * self.levels.step,
-            is_in_force: is_enabled && Some(counts) != self.cap,
+            is_in_force: is_enabled && !is_at_cap,
             is_set_up: is_enabled && has_settings,
         })
     }

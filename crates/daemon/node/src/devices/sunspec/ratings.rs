@@ -51,10 +51,10 @@ pub(super) fn of_121(model: &Model121) -> Capability {
 }
 
 /// The most that a device injects by itself. An inverter's or a battery's settings may show a derating that will pass, so
-/// only its nameplate counts, unless its case caps it as low as they do.
+/// only its nameplate counts, unless its case caps it just where they do. A lower cap counts once it is read back.
 pub(super) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
     let set_mw = able.p_max.min(able.s_max);
-    let is_meant = device.fallback_mw.is_some_and(|cap_mw| cap_mw <= set_mw + tolerance::DEVICE_MW);
+    let is_meant = device.fallback_mw.is_some_and(|cap_mw| (cap_mw - set_mw).abs() <= tolerance::DEVICE_MW);
     if is_meant || device.kind == DeviceKind::Flex {
         return set_mw;
     }

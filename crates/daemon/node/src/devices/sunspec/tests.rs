@@ -965,10 +965,37 @@ async fn known_issue_a_device_that_has_been_off_since_its_node_started_is_counte
 async fn a_derating_is_not_read_as_an_inverter_s_cap() {
     let mut rig = Rig::new().await;
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
-    for (fallback_mw, cap_mw) in [(None, 0.01), (Some(0.006), 0.01), (Some(0.004), 0.004)] {
+    for (fallback_mw, cap_mw) in
+        [(None, 0.01), (Some(0.006), 0.01), (Some(0.004), 0.004), (Some(0.002), 0.01)]
+    {
         let reading = rig.unit(Device { fallback_mw, ..DEVICE }, 1).read().await.unwrap();
         assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(cap_mw)));
     }
+}
+
+/// One that refuses writes would be waited for without end.
+#[tokio::test]
+async fn a_resting_cap_is_not_taken_for_a_setpoint_when_w_max_changes() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
+    assert!(unit.visit(hold()).await.contents.is_in_force);
+    unit.visit(Change::Release).await;
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 8000;
+    let reading = unit.read().await.unwrap();
+    assert_eq!((reading.contents.is_in_force, reading.lacks_fallback), (false, true));
+    unit.visit(Change::Fallback).await;
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT), 25);
+}
+
+#[tokio::test]
+#[should_panic(expected = "its cap is switched off")]
+async fn known_issue_a_derating_below_the_cap_switches_that_off() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
+    unit.visit(hold()).await;
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 1000;
+    unit.visit(Change::Fallback).await;
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 1, "its cap is switched off");
 }
 
 /// `WMaxLimPct` is a share of `WMax`, so the cap rises with that.
