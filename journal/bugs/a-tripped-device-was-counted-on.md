@@ -45,3 +45,13 @@ Closing only the direction that it was told failed: the next tester found that a
 **A solar inverter that showed `InvSt` SLEEPING was counted on for reactive power,** at 0.884 pu with no `proof_void`, unless its `ConnSt` showed DISCONNECTED. So was one on standby. Now each is asleep whatever `ConnSt` shows
 (`an_inverter_that_waits_for_the_sun_gives_no_vars_whatever_its_connection_shows`). Some makes do give reactive power at night. Counting on one that had been measured to was undone:
 the next tester found that one reading at dawn was enough, and left a feeder with curves at 0.911 pu all night, with no `proof_void` (`an_inverter_is_not_counted_on_in_its_sleep_although_it_has_once_given_vars_in_it`). **Still open:** such a make is told 0 kvar whenever it sleeps, which the fix has caused (`known_issue_a_sleeping_inverter_that_would_give_vars...`). Trying each one out would break limits with every make that does not.
+
+## Found by a later tester of the devices
+
+**An inverter that waited to reconnect was counted on for its sun,** at 0.848 pu with no `proof_void`. It showed DISCONNECTED with STANDBY or STARTING, which was taken for sleep.
+It is now treated as a battery on standby is: 5 s under a setpoint void the proof, and the next session tells it 0 (`an_inverter_that_waits_to_reconnect_is_not_counted_on_for_its_sun`).
+Holding it at 0 for longer might keep it from ever waking, so every other session counts on it again, and is void, as in the known issue. The cost is one session's sun for an inverter that wakes late.
+
+**A battery with a curve never counted as told to wake for reactive power,** at 0.933 pu. The least that the curve asks for at any voltage was taken, which is 0. Now its proved point counts (`a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_on_for_them`).
+
+**A battery that shows only `St` of model 701 was counted on after it went from ON to OFF,** at 1.080 pu. That point now stands in for `InvSt` where a device has no other state (`a_battery_that_shows_only_that_it_is_on_or_off_is_believed`).

@@ -15,6 +15,8 @@ use crate::devices::{Answers, News};
 use crate::{SunSpecMeter, clock};
 use feederwide_model::{DeviceTiming, METER_INTERVAL, Measurement, Power, Terminals};
 use std::convert::Infallible;
+use sunspec::EnumValue;
+use sunspec::models::model701::InvSt;
 use sunspec::models::{Models, model101::Model101, model121::Model121, model201::Model201};
 use sunspec::models::{model701::Model701, model702::Model702};
 use sunspec::{Model, ModelAddr, Point, Value};
@@ -80,7 +82,7 @@ fn place<M: Model>(at: ModelAddr<M>) -> (u16, u16) {
 }
 
 /// Where a device keeps its real and reactive power, its voltage, its nominal voltage, and its [`State`].
-pub(super) struct Sensors([Option<Quantity>; 7]);
+pub(super) struct Sensors([Option<Quantity>; 8]);
 
 impl Sensors {
     pub fn of(models: &Models) -> Self {
@@ -94,15 +96,17 @@ impl Sensors {
         let nominal = rated.or(Quantity::of(m121, Model121::V_REF, Model121::V_REF_SF));
         let [volts, nominal] = [volts, nominal].map(|quantity| quantity.map(Quantity::unsigned));
         let (inverter, connection) = (Quantity::state(new, New::INV_ST), Quantity::state(new, New::CONN_ST));
-        let older = Quantity::state(old, Old::ST);
-        Self([watts, vars, volts, nominal, inverter, connection, older])
+        let (older, is_on) = (Quantity::state(old, Old::ST), Quantity::state(new, New::ST));
+        Self([watts, vars, volts, nominal, inverter, connection, older, is_on])
     }
 
     /// A device that cannot measure can still be driven, so no failure here is a fault.
     pub async fn read(&self, device: &Connection) -> Option<(Option<Terminals>, State)> {
         self.0[0]?;
         let [watts, vars, volts, nominal, states @ ..] = read(device, self.0).await.ok()?;
-        let [inverter, connection, older] = states.map(|state| state.map(|state| state as u16));
+        let [inverter, connection, older, is_on] = states.map(|state| state.map(|state| state as u16));
+        let plain = is_on.map(|is_on| if is_on == 0 { InvSt::Off } else { InvSt::Running }.to_repr());
+        let inverter = inverter.or(plain.filter(|_| older.is_none()));
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,
             q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,

@@ -18,7 +18,7 @@ const WAKING_TIME: Duration = Duration::from_secs(5);
 /// Each point is absent unless the device implements it.
 #[derive(Clone, Copy)]
 pub(super) struct State {
-    /// `InvSt` of model 701.
+    /// `InvSt` of model 701. For a device with neither that nor an `older` state, what the `St` of model 701 amounts to.
     pub inverter: Option<u16>,
     /// Its `ConnSt`.
     pub connection: Option<u16>,
@@ -32,7 +32,7 @@ enum Mode {
     Working,
     /// An inverter that waits for the sun. A limit of 0 might keep it from waking, so only its reactive power is not counted on.
     Asleep,
-    /// A battery or a load that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
+    /// A battery, a load or a disconnected inverter that may rest like this until it is told more than 0. It is counted on unless it then fails to wake.
     Resting,
     /// It has a fault, or is off or disconnected.
     Out,
@@ -73,6 +73,11 @@ impl Service {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
             (_, Some(St::Off)) if is_solar => Mode::Asleep,
+            (Some(InvSt::Starting | InvSt::Standby), _) | (_, Some(St::Starting | St::Standby))
+                if is_disconnected =>
+            {
+                Mode::Resting
+            }
             _ if is_waiting && !is_solar => Mode::Resting,
             _ if is_waiting => Mode::Asleep,
             _ if is_disconnected => Mode::Out,
@@ -104,16 +109,16 @@ impl Service {
         if is_out && failed != Some(Side::Taking) {
             able.p_max = 0.0;
         }
-        if is_out || (self.mode == Mode::Asleep && device.q_per_p.is_none()) {
+        let is_asleep = device.kind == DeviceKind::Solar && self.mode != Mode::Working;
+        if is_out || (is_asleep && device.q_per_p.is_none()) {
             (able.q_min, able.q_max) = (0.0, 0.0);
         }
     }
 }
 
-/// Which way a setpoint goes, if at every voltage it asks for enough to wake a device. Real power comes first.
+/// Which way a setpoint goes, if its proved point asks for enough to wake a device. Real power comes first.
 fn waking_side(device: &Device, Values { p, curve }: Values) -> Option<Side> {
-    let [first, .., last] = curve.map_or([0.0; 4], |curve| curve.0.map(|corner| corner.q));
-    let q = 0.0_f64.max(first.min(last)).min(first.max(last));
+    let q = curve.map_or(0.0, |curve| curve.0[1].q);
     let enough = WAKING_SHARE * device.s_max_mva;
     let side = match p.abs() > enough.min(q.abs()) {
         true if p < 0.0 => Side::Taking,

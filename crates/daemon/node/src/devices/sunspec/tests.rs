@@ -769,6 +769,19 @@ async fn a_battery_that_is_switched_off_is_counted_on_for_nothing() {
 }
 
 #[tokio::test]
+async fn a_battery_that_shows_only_that_it_is_on_or_off_is_believed() {
+    use sunspec::models::model701::Model701;
+    let (mut rig, points) = Rig::with_states().await;
+    let operating = points[2] - at(0, Model701::W) + at(0, Model701::ST);
+    let mut unit = rig.unit(BATTERY, 1);
+    rig.set(points, &[ABSENT, 1, 0, ABSENT]);
+    for (is_on, is_counted_on) in [(0, true), (1, true), (0, false), (1, true)] {
+        rig.served().words[operating] = is_on;
+        assert_eq!(unit.read().await.unwrap().resolution.capability.p_max > 0.0, is_counted_on);
+    }
+}
+
+#[tokio::test]
 async fn the_older_state_counts_if_model_701_lacks_its_own() {
     let (off, sleeping, fault) = (1, 2, 7);
     for (device, inverter, older, expected) in [
@@ -807,6 +820,46 @@ async fn a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told() {
         try_out([3, 1, 0], true),
         try_out([0, 0, 0], true),
     );
+}
+
+#[tokio::test]
+async fn an_inverter_that_waits_to_reconnect_is_not_counted_on_for_its_sun() {
+    let try_out = |state: [u16; 3], is_counted_on: bool| async move {
+        let gives = |reading: Reading| reading.resolution.capability.p_max > 0.0;
+        let (mut rig, points) = Rig::with_states().await;
+        let mut unit = rig.unit(DEVICE, 1);
+        rig.set(points, &[3, 1, 1000]);
+        unit.visit(Change::Mark(30)).await;
+        rig.set(points, &state);
+        unit.visit(Change::Hold(Session(1), Power { p: 0.005, q: 0.0 }.into(), None)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(gives(unit.read().await.unwrap()), is_counted_on, "{state:?}");
+        unit.visit(Change::Hold(Session(2), Power::default().into(), None)).await;
+        assert!(gives(unit.read().await.unwrap()), "it may need more than 0 to wake: {state:?}");
+    };
+    let (sleeping, starting, standby) = (1, 2, 7);
+    tokio::join!(
+        try_out([starting, 0, 0], false),
+        try_out([standby, 0, 0], false),
+        try_out([standby, 1, 0], true),
+        try_out([sleeping, 0, 0], true),
+    );
+}
+
+#[tokio::test]
+async fn a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_on_for_them() {
+    let try_out = |q: f64, is_counted_on: bool| async move {
+        let (mut rig, points) = Rig::with_states().await;
+        let battery = Device { control: ControlMode::Curve, ..BATTERY };
+        let mut unit = rig.unit(battery, 1);
+        rig.set(points, &[7, 1, 0]);
+        unit.visit(Change::Mark(30)).await;
+        let setpoint = Setpoint::from(Power { p: 0.0, q }).with_curve(&battery, 1.0, 0.1);
+        unit.visit(Change::Hold(Session(1), setpoint, None)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(unit.read().await.unwrap().resolution.capability.q_max > 0.0, is_counted_on, "{q}");
+    };
+    tokio::join!(try_out(0.003, false), try_out(0.0, true));
 }
 
 #[tokio::test]
