@@ -147,19 +147,24 @@ impl Args {
         for path in &self.readings {
             sun.read(path, fs::File::open(path).with_context(|| path.display().to_string())?)?;
         }
+        // A standby's readings begin at its takeover, and the silent home may have seen more sun before that.
+        let mut unseen = BTreeSet::new();
         if self.history {
             let answers = fleet.names().zip(fleet.devices()).zip(histories(clients, sun.since_unix_s())?);
             let read = |((name, own), csv): ((&str, BTreeSet<_>), Result<String>)| {
                 let is_own = |device| own.contains(&device);
                 let outcome = csv
                     .and_then(|csv| Ok(sun.read_only(Path::new("history.csv"), csv.as_bytes(), is_own)?));
-                outcome.err().map(|error| format!("{name}: {}", error.root_cause()))
+                let error = outcome.err()?;
+                unseen.extend(own);
+                Some(format!("{name}: {}", error.root_cause()))
             };
             if let problems @ [first, ..] = &Vec::from_iter(answers.filter_map(read))[..] {
                 say!("{} hosts gave no history, such as {first}.", problems.len())?;
             }
         }
-        let planned = sun.ranges();
+        let mut planned = sun.ranges();
+        planned.retain(|device, _| !unseen.contains(device));
         for row in rows {
             if let Some(range) = row.device.and_then(|device| planned.get(&device)) {
                 (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));

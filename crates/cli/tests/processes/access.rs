@@ -134,6 +134,24 @@ fn a_hosts_history_counts_only_for_its_own_plants() {
 }
 
 #[test]
+fn a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history() {
+    for silent in [0, 1] {
+        let bench = Bench::new(1);
+        let hosts = bench.provision(3, "--links lan --failover");
+        let devices = bench.read("case/devices.csv");
+        let plants =
+            devices.lines().filter(|row| row.contains("solar")).filter_map(|row| row.split(',').next());
+        let rows = Vec::from_iter(plants.map(|plant| format!("{},{plant},0\n", unix_s() - 60.0)));
+        for host in &hosts[silent..] {
+            pose_as(host, "", "unix_s,device,p_kw\n".to_owned() + &rows.concat());
+        }
+        let said = publish_with_history(&bench);
+        let are_all_planned = said.contains(&format!("{} solar plants are planned", rows.len()));
+        assert_eq!(are_all_planned, silent == 0, "{said}");
+    }
+}
+
+#[test]
 fn the_history_of_a_host_with_a_wrong_clock_is_not_used() {
     for date in ["Date: Sat, 01 Jan 2000 00:00:00 GMT\r\n", "Date: Fri, 01 Jan 2100 00:00:00 GMT\r\n"] {
         let bench = Bench::new(1);

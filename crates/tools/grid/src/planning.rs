@@ -101,7 +101,7 @@ impl HighSun {
     /// The ranges to plan for, of the devices that have a reading.
     pub fn ranges(self) -> BTreeMap<DeviceId, DeviceRange> {
         let planned = |((device, clear), share): ((_, DeviceRange), Option<f64>)| {
-            Some((device, with_sun(clear, share? * clear.p_ref)))
+            Some((device, planned_for(clear, share?)))
         };
         self.clear.into_iter().zip(self.highest).filter_map(planned).collect()
     }
@@ -116,11 +116,18 @@ impl Conditions {
         readings.into_iter().for_each(|reading| reading.raise(&mut highest));
         for ((range, highest), (_, device)) in self.ranges.iter_mut().zip(highest).zip(network.devices()) {
             if device.kind == DeviceKind::Solar {
-                *range = with_sun(*range, highest.unwrap_or(1.0) * range.p_ref);
+                *range = planned_for(*range, highest.unwrap_or(1.0));
             }
         }
         self
     }
+}
+
+/// The range for this share of the `clear` sky. A plant whose limit on export would then seem to be only its sun keeps the
+/// clear sky, since it could otherwise go uncapped.
+fn planned_for(clear: DeviceRange, share: f64) -> DeviceRange {
+    let planned = with_sun(clear, share * clear.p_ref);
+    if clear.p_max < clear.p_ref && planned.p_max == planned.p_ref { clear } else { planned }
 }
 
 /// A solar plant's range if it has this much sun. A bound that was below its sun, such as a limit on export, stays.
@@ -161,6 +168,19 @@ mod tests {
         };
         assert_eq!([sun_kw(-0.02, 0.0), sun_kw(-1.0, 0.0), sun_kw(1.9, 1.99)], [32.0; 3]);
         assert_eq!(sun_kw(1.0, 2.0), 1.0);
+    }
+
+    #[test]
+    fn a_limit_on_export_outlasts_a_cloud() {
+        let planned = |p_kw: f64| {
+            let clear = DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 10.0 };
+            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
+            sun.read(Path::new("readings.csv"), format!("unix_s,device,p_kw\n0,7,{p_kw}\n").as_bytes())
+                .unwrap();
+            let range = sun.ranges()[&DeviceId(7)];
+            (range.p_ref, range.p_max)
+        };
+        assert_eq!([planned(8.0), planned(20.0)], [(40.0, 10.0), (20.0, 10.0)]);
     }
 
     #[test]
