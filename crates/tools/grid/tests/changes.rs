@@ -213,3 +213,65 @@ fn switches_must_agree_with_the_lines() {
         "{error}"
     );
 }
+
+#[test]
+fn a_lines_margin_and_prices_go_with_it_and_come_back() {
+    let folder = two_feeders();
+    let limits = "bus,v_margin_pu,i_margin_share,i_excess_price\n,,0.01,\n2,0.005,0.3,\n3,,0.2,7\n";
+    fs::write(folder.path().join("limits.csv"), limits).unwrap();
+    let before = Case::read(folder.path()).unwrap();
+    let after = make(&switching(&[1], &[2]), &folder);
+    let of = |bus| after.sites().iter().find(|site| site.bus == BusId(bus)).unwrap().softness;
+    assert_eq!((of(2).current.margin, of(2).current.excess_price, of(2).voltage.margin), (0.2, 7.0, 0.005));
+    assert_eq!(of(3).current, of(1).current);
+    assert_eq!(make(&switching(&[2], &[1]), &folder).network(), before.network());
+
+    fs::write(folder.path().join("limits.csv"), "bus,i_margin_share\n0,0.02\n2,0.02\n3,0.02\n").unwrap();
+    let tied = make(&switching(&[1], &[3]), &folder);
+    assert_eq!(tied.sites().iter().find(|site| site.bus == BusId(3)).unwrap().softness.current.margin, 0.02);
+}
+
+#[test]
+fn a_made_up_rating_grows_with_what_its_line_feeds_and_a_true_one_does_not() {
+    let rating = |case: Case| case.sites().iter().find(|site| site.bus == BusId(11)).unwrap().line.unwrap();
+    let solar = "device=8 bus=11 kind=solar s_max_kva=90 cost_p=-15 cost_pp=1 cost_qq=1";
+    let edit = |folder: &TempDir, from, to| {
+        let path = folder.path().join("buses.csv");
+        fs::write(&path, fs::read_to_string(&path).unwrap().replacen(from, to, 1)).unwrap();
+    };
+    let rated = |change: Change| {
+        let folder = two_feeders();
+        edit(&folder, "11,10,0.11", "11,10,0");
+        (rating(make(&Change { rates_reactances: true, ..change }, &folder)).i_max_pu.unwrap(), folder)
+    };
+    let adding = Change { add_devices: row(solar), ..Change::default() };
+    assert!(rated(adding.clone()).0 > 0.1);
+
+    let (least, folder) = rated(Change::default());
+    assert_eq!(least, 0.001);
+    let transferred = rating(make(&switching(&[1], &[2]), &folder)).i_max_pu;
+    assert!(transferred > Some(0.02), "{transferred:?}");
+    assert_eq!(rating(make(&switching(&[2], &[1]), &folder)).i_max_pu, transferred);
+    assert!(rating(make(&adding, &folder)).i_max_pu > Some(0.1));
+
+    let (_, folder) = rated(Change::default());
+    edit(&folder, "0.1,0.001,", "0.1,0.05,");
+    assert_eq!(rating(make(&adding, &folder)).i_max_pu, Some(0.05));
+}
+
+#[test]
+fn room_for_loads_that_jump_reaches_a_new_bus_and_is_not_taken_into_a_transfer() {
+    let folder = two_feeders();
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,jump_headroom,jump_down_pu,jump_up_pu\n0,,,,,1,1,,,\n\
+        1,0,0.1,0.1,,0.9,1.1,,,\n2,1,0.1,0.1,,0.9,1.1,,,\n3,2,0.1,0.1,,0.903,1.094,0.5,0.002,0.004\n10,,,,,1,1,,,\n11,10,0.1,0.1,,0.9,1.1,,,\n";
+    fs::write(folder.path().join("buses.csv"), buses).unwrap();
+    let add_buses = row("bus=4 parent=3 r_pu=0.1 x_pu=0.1 v_min_pu=0.9 v_max_pu=1.1");
+    let case = make(&Change { add_buses, ..Change::default() }, &folder);
+    let [parent, new] = [3, 4].map(|bus| case.sites().iter().find(|site| site.bus == BusId(bus)).unwrap());
+    assert!((new.v_min_pu - 0.903).abs() + (new.v_max_pu - 1.094).abs() < 1e-9, "{new:?}");
+    assert_eq!(new.jumps, parent.jumps);
+
+    let refusal = switching(&[1], &[2]).draft(folder.path()).err().unwrap().to_string();
+    assert!(refusal.contains("loads that jump"), "{refusal}");
+    make(&switching(&[1], &[]), &folder);
+}

@@ -13,7 +13,7 @@ use super::{
     BUSES, CONNECTION, Case, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS, PROVISIONAL, SESSIONS,
 };
 use crate::{InputError, Network};
-use feederwide_model::{BusId, DeviceId};
+use feederwide_model::{BusId, DeviceId, Jumps};
 use refeed::{Described, refeed};
 use sheet::{Sheet, parse_id};
 use std::collections::BTreeSet;
@@ -22,13 +22,17 @@ use std::path::Path;
 use tempfile::TempDir;
 
 /// What `buses.csv` and `switches.csv` both say of a line.
-const LINE_COLUMNS: [&str; 4] = ["r_pu", "x_pu", "i_max_pu", "phases"];
+const LINE_COLUMNS: [&str; 5] = ["r_pu", "x_pu", "i_max_pu", MADE_UP, "phases"];
+
+/// What `limits.csv` says of the line that feeds a bus. `switches.csv` keeps it for one that is out of service.
+const LINE_LIMITS: [&str; 3] = ["i_margin_share", "i_margin_price", "i_excess_price"];
+
+/// The safe rating that a reactance was given. An `i_max_pu` that differs from it is a true one.
+const MADE_UP: &str = "made_up_i_max_pu";
 
 /// What to do to a case. The steps are taken in the order of these fields.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Change {
-    /// Whether to give each of the [unrated reactances](Case::unrated_reactances) its safe rating.
-    pub rates_reactances: bool,
     /// Switches to open.
     pub open: Vec<u64>,
     /// Switches to close.
@@ -41,6 +45,8 @@ pub struct Change {
     pub add_buses: Vec<Fields>,
     /// New rows of `devices.csv`. In the case's own forecasts, such a device can inject no real power.
     pub add_devices: Vec<Fields>,
+    /// Whether to give each of the [unrated reactances](Case::unrated_reactances) its safe rating. Later changes keep it safe.
+    pub rates_reactances: bool,
 }
 
 /// A changed case that has been checked, and has not yet taken the place of the old one.
@@ -68,11 +74,9 @@ impl Change {
         let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
         let moves_shunts =
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
+        files.unrate_reactances();
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
-        }
-        for line in old.unrated_reactances().iter().filter(|_| self.rates_reactances) {
-            files.buses.set(files.buses.rows_with("bus", line.bus.0)[0], "i_max_pu", line.safe_rating_pu);
         }
         files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
@@ -83,12 +87,10 @@ impl Change {
         }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
-        let copy = TempDir::new().map_err(DraftError::Copy)?;
-        files.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
-        let case = Case::read(copy.path()).map_err(|error| {
-            let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
-            InputError { file, problem: format!("after the change, {}", error.problem), ..error }
-        })?;
+        let mut case = files.check(folder)?;
+        if files.rate_reactances(&case, self.rates_reactances) {
+            case = files.check(folder)?;
+        }
         Ok(Draft { case, files })
     }
 }
@@ -132,6 +134,41 @@ impl Files {
             .try_for_each(|sheet| sheet.write(folder))
     }
 
+    /// Reads a copy, and tells of any error as one in `folder`.
+    fn check(&self, folder: &Path) -> Result<Case, DraftError> {
+        let copy = TempDir::new().map_err(DraftError::Copy)?;
+        self.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
+        Ok(Case::read(copy.path()).map_err(|error| {
+            let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
+            InputError { file, problem: format!("after the change, {}", error.problem), ..error }
+        })?)
+    }
+
+    fn unrate_reactances(&mut self) {
+        for row in Vec::from_iter(self.buses.rows_that_have(MADE_UP)) {
+            if self.buses.number(row, "i_max_pu") == self.buses.number(row, MADE_UP) {
+                self.buses.set(row, "i_max_pu", "");
+            }
+        }
+    }
+
+    /// Rates `all` the unrated reactances of `case`, or those that were rated before. Returns whether there were any.
+    /// No rating falls, since that would alter a bus for nothing.
+    fn rate_reactances(&mut self, case: &Case, all: bool) -> bool {
+        let mut has_rated = false;
+        for line in case.unrated_reactances() {
+            let row = self.buses.rows_with("bus", line.bus.0)[0];
+            if let Some(before) = self.buses.number(row, MADE_UP).or(all.then_some(0.0)) {
+                let is_enough = before >= (1.0 - 1e-6) * line.safe_rating_pu;
+                for column in ["i_max_pu", MADE_UP] {
+                    self.buses.set(row, column, if is_enough { before } else { line.safe_rating_pu });
+                }
+                has_rated = true;
+            }
+        }
+        has_rated
+    }
+
     /// `whole` has the buses without supply too.
     fn switch(&mut self, case: &Case, whole: &Network, change: &Change) -> Result<(), String> {
         let mut switches = case.switches().to_vec();
@@ -146,17 +183,36 @@ impl Files {
         }
         let (old_buses, regulated) = (self.buses.clone(), self.regulated_buses());
         let row_of = |bus: BusId| old_buses.rows_with("bus", bus.0)[0];
+        let old_limits = self.limits.clone();
+        let limits_of = |bus: BusId| {
+            let row = old_limits.rows_with("bus", bus.0).pop();
+            row.map_or(LINE_LIMITS.map(|column| (column.to_owned(), String::new())).into(), |row| {
+                old_limits.fields(row, LINE_LIMITS)
+            })
+        };
         for (bus, (parent, described)) in refeed(whole, &switches)? {
             if regulated.contains(&bus) {
                 return Err(format!(
                     "bus {bus} is fed through a transformer or a regulator, and cannot be fed in another way"
                 ));
             }
-            let line = match described {
-                Described::AtBus(other) => line_in(&old_buses, row_of(other)),
-                Described::AtSwitch(row) => line_in(&self.switches, row),
+            let jumps = case.sites().iter().filter_map(|site| site.jumps.as_ref());
+            if jumps.flat_map(|jumps| jumps.pushes_pu).any(|push| push > Jumps::NEGLIGIBLE_PU) {
+                return Err(format!(
+                    "bus {bus} cannot be fed in another way, since the limits leave room for loads that jump. Import the circuit again as it will be"
+                ));
+            }
+            let (line, limits) = match described {
+                Described::AtBus(other) => (old_buses.fields(row_of(other), LINE_COLUMNS), limits_of(other)),
+                Described::AtSwitch(row) => {
+                    // An import gives every bus its own row. The source's is for no line, so it is the usual one.
+                    let (mut limits, own) =
+                        (limits_of(whole.sites()[0].bus), self.switches.fields(row, LINE_LIMITS));
+                    limits.extend(own.into_iter().filter(|(_, cell)| !cell.is_empty()));
+                    (self.switches.fields(row, LINE_COLUMNS), limits)
+                }
             };
-            let (row, old_line) = (row_of(bus), line_in(&old_buses, row_of(bus)));
+            let (row, old_line) = (row_of(bus), old_buses.fields(row_of(bus), LINE_COLUMNS));
             let [needed, offered] = [&old_line, &line].map(|line| parse_id(&line["phases"]).unwrap_or(0));
             if needed != offered {
                 return Err(format!(
@@ -168,9 +224,16 @@ impl Files {
             let old_ends = [bus, BusId(parse_id(old_buses.get(row, "parent")).expect("it is no source"))];
             for row in (0..switches.len()).filter(|&row| switches[row].joins(old_ends)) {
                 self.switches.set_all(row, &old_line);
+                self.switches.set_all(row, &limits_of(bus));
             }
             self.buses.set(row, "parent", parent);
             self.buses.set_all(row, &line);
+            if limits != limits_of(bus) {
+                if old_limits.rows_with("bus", bus.0).is_empty() {
+                    self.limits.add([("bus", bus)]);
+                }
+                self.limits.set_all(self.limits.rows_with("bus", bus.0)[0], &limits);
+            }
         }
         Ok(())
     }
@@ -229,6 +292,9 @@ impl Files {
         if let Some(row) = row.filter(|_| self.buses.has_column("referral")) {
             fields.entry("referral".to_owned()).or_insert(self.buses.get(row, "referral").to_owned());
         }
+        if let Some(row) = row {
+            room::for_jumps(&self.buses, row, &mut fields);
+        }
         add_row(&mut self.buses, &fields, &[&BUSES.1[..], &PHASE_COLUMNS].concat())
     }
 
@@ -261,8 +327,4 @@ fn add_row(sheet: &mut Sheet, fields: &Fields, known: &[&str]) -> Result<(), Str
     }
     sheet.add(fields);
     Ok(())
-}
-
-fn line_in(sheet: &Sheet, row: usize) -> Fields {
-    LINE_COLUMNS.map(|column| (column.to_owned(), sheet.get(row, column).to_owned())).into()
 }

@@ -1,6 +1,6 @@
 //! Sizing the [room for shunts](crate::shunts) again, since it depends on which bus feeds which.
 
-use super::sheet::{Sheet, parse_id};
+use super::sheet::{Fields, Sheet, finite, parse_id};
 use crate::shunts::{Bus, narrowed};
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ const OWN_LIMITS: [&str; 3] = ["own_v_min_pu", "own_v_max_pu", "own_i_max_pu"];
 pub(super) fn remove(buses: &mut Sheet, switches: &Sheet) -> Result<(), String> {
     for (row, limits) in with_room(buses, switches, OWN_LIMITS)? {
         for ((column, own), limit) in LIMITS.into_iter().zip(OWN_LIMITS).zip(limits) {
-            if number(buses, row, column).is_some_and(|now| (now - limit).abs() <= 1e-9 * limit.min(now)) {
+            if buses.number(row, column).is_some_and(|now| (now - limit).abs() <= 1e-9 * limit.min(now)) {
                 buses.set(row, column, buses.get(row, own).to_owned());
             }
         }
@@ -25,12 +25,28 @@ pub(super) fn add(buses: &mut Sheet, switches: &Sheet) -> Result<(), String> {
     for (row, limits) in with_room(buses, switches, LIMITS)? {
         for ((column, own), limit) in LIMITS.into_iter().zip(OWN_LIMITS).zip(limits) {
             buses.set(row, own, buses.get(row, column).to_owned());
-            if number(buses, row, column).is_some_and(|now| now != limit) {
+            if buses.number(row, column).is_some_and(|now| now != limit) {
                 buses.set(row, column, limit);
             }
         }
     }
     Ok(())
+}
+
+/// Gives a `new` bus the room for OpenDSS's loads that jump. They push it as far as they push its `parent`.
+pub(super) fn for_jumps(buses: &Sheet, parent: usize, new: &mut Fields) {
+    let Some(headroom) = buses.number(parent, "jump_headroom").filter(|_| !new.contains_key("jump_headroom"))
+    else {
+        return;
+    };
+    new.extend(buses.fields(parent, ["jump_headroom", "jump_down_pu", "jump_up_pu"]));
+    for (limit, push, inwards) in [("v_min_pu", "jump_down_pu", 1.0), ("v_max_pu", "jump_up_pu", -1.0)] {
+        if let Some((given, push)) =
+            new.get(limit).and_then(|cell| finite(cell)).zip(buses.number(parent, push))
+        {
+            new.insert(limit.to_owned(), (given + inwards * (1.0 + headroom) * push).to_string());
+        }
+    }
 }
 
 /// Each row, with the limits of these columns narrowed. A case without such shunts has none.
@@ -46,8 +62,8 @@ fn with_room(sheet: &Sheet, switches: &Sheet, columns: [&str; 3]) -> Result<Vec<
     let (mut rows, mut buses, mut pending) = (Vec::new(), Vec::new(), vec![(None, None)]);
     while let Some((id, parent)) = pending.pop() {
         for row in children.remove(&id).unwrap_or_default() {
-            let line = ["r_pu", "x_pu"].map(|column| number(sheet, row, column).unwrap_or(0.0));
-            let limits = columns.map(|column| number(sheet, row, column).unwrap_or(f64::INFINITY));
+            let line = ["r_pu", "x_pu"].map(|column| sheet.number(row, column).unwrap_or(0.0));
+            let limits = columns.map(|column| sheet.number(row, column).unwrap_or(f64::INFINITY));
             let (bus, mut swing) = (parse_id(sheet.get(row, "bus")), swing(sheet, row)?);
             // Shunts that come and go must not cancel, since their buses may have no supply.
             for power in moved.get(&bus).into_iter().flatten() {
@@ -81,7 +97,7 @@ fn moved_charging(switches: &Sheet) -> BTreeMap<Option<u64>, Vec<[f64; 2]>> {
             joined.map(|is_joined| f64::from(is_joined) / if joined == [true; 2] { 2.0 } else { 1.0 })
         });
         let [g, b] =
-            ["charging_g_pu", "charging_b_pu"].map(|column| number(switches, rows[0], column).unwrap_or(0.0));
+            ["charging_g_pu", "charging_b_pu"].map(|column| switches.number(rows[0], column).unwrap_or(0.0));
         for (end, more) in [0, 1].map(|at| (ends[at], now[at] - before[at])) {
             moved.entry(end).or_default().push([more * g, -more * b]);
         }
@@ -94,12 +110,4 @@ fn swing(sheet: &Sheet, row: usize) -> Result<[f64; 4], String> {
     let numbers: Option<Vec<_>> = cell.split_whitespace().map(finite).collect();
     let swing = if cell.is_empty() { Some([0.0; 4]) } else { numbers.and_then(|all| all.try_into().ok()) };
     swing.ok_or(format!("{SWING} of bus {bus} is `{cell}`, but must be four numbers"))
-}
-
-fn number(sheet: &Sheet, row: usize, column: &str) -> Option<f64> {
-    finite(sheet.get(row, column))
-}
-
-fn finite(text: &str) -> Option<f64> {
-    text.parse().ok().filter(|number: &f64| number.is_finite())
 }

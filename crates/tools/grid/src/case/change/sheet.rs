@@ -55,6 +55,14 @@ impl Sheet {
         self.position(column).map_or("", |at| &self.rows[row][at])
     }
 
+    pub fn number(&self, row: usize, column: &str) -> Option<f64> {
+        finite(self.get(row, column))
+    }
+
+    pub fn fields<const N: usize>(&self, row: usize, columns: [&str; N]) -> Fields {
+        columns.map(|column| (column.to_owned(), self.get(row, column).to_owned())).into()
+    }
+
     /// Adds the column if need be.
     pub fn set(&mut self, row: usize, column: &str, value: impl ToString) {
         let at = self.position(column).unwrap_or_else(|| {
@@ -89,6 +97,10 @@ impl Sheet {
     fn position(&self, column: &str) -> Option<usize> {
         self.header.iter().position(|own| own == column)
     }
+}
+
+pub(super) fn finite(text: &str) -> Option<f64> {
+    text.parse().ok().filter(|number: &f64| number.is_finite())
 }
 
 /// As everywhere in a case, `7.0` counts as 7.
