@@ -422,6 +422,33 @@ def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(
         from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", battery))
 
 
+def test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_plants_load_it(circuit):
+    grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
+    quiet = lambda *more: circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", *more, then="setkvbase c kvll=4.16")
+    shop = lambda kw: {"profiles": {("load", "kw"): pd.DataFrame({"shop": [0.1, kw]})}, "step_min": 5, "sessions": 2}
+    from_opendss(quiet(), **shop(0.2))
+    with pytest.raises(ImportMismatch, match="under the loads of session 2"):
+        from_opendss(quiet(), **shop(400))
+    with pytest.raises(ImportMismatch, match="with only the devices on 1"):
+        from_opendss(quiet(*(f"new pvsystem.on{phase} bus1=c.{phase}.4 phases=1 kv=2.4 kva=300 pmpp=300" for phase in "123")))
+
+
+def test_the_rating_of_a_neutral_is_not_given_up_unasked(circuit):
+    master = circuit(STATION, FOUR_WIRES)
+    from_opendss(master)
+    with pytest.raises(ImportMismatch, match="Line.on: .*neutral"):
+        from_opendss(master, ratings=True)
+    with pytest.warns(ImportMismatch, match="neutral"):
+        from_opendss(master, ratings=True, accept=["neutrals"])
+
+
+def test_a_plant_with_a_limit_on_export_never_goes_uncapped(circuit):
+    plants = [f"new pvsystem.{name} bus1=a kv=12.47 kva=100 pmpp=100 %pmpp={share}" for name, share in [("limited", 30), ("free", 100)]]
+    case = from_opendss(circuit(*plants))
+    case.add_curves_and_margins()
+    assert list(case.devices["control"]) == ["fixed", "curve"]
+
+
 def test_a_rating_holds_while_a_load_is_on_another_law_inside_the_band(circuit, tmp_path):
     shop = "new load.shop bus1=b kv=0.48 kw=100 kvar=60\nnew pvsystem.roof bus1=b kv=0.48 kva=400 pmpp=400 irradiance=0"
     master = circuit("new transformer.shop buses=[a b] conns=[delta wye] kvs=[12.47 0.48] kvas=[100 100] xhl=8 %loadloss=6", shop)

@@ -403,7 +403,7 @@ def test_a_matpower_case_keeps_its_numbers_and_an_unrated_reactance_gets_a_safe_
     with pytest.warns(feederwide.ImportMismatch, match="ext_grid 0 has limits"):
         case = feederwide.from_pandapower(feederwide.read_matpower(tmp_path / "lane.mat"), accept=["ext_grid 0"])
     buses, current = case.buses.set_index("bus"), case.power_flow().set_index("bus").at[5, "i_pu"]
-    assert buses.loc[7, ["r_pu", "i_max_pu", "v_max_pu"]].tolist() == pytest.approx([0.01 * 1.05**2, 3 / 1.05, 1.1 * 1.05])
+    assert buses.loc[7, ["r_pu", "i_max_pu", "v_max_pu"]].tolist() == pytest.approx([0.01 * 1.05**2, 3 / 1.1 / 1.05, 1.1 * 1.05])
     assert 2 * current < buses.at[5, "i_max_pu"] < 3 * current and "feeds bus 5" in note(case, "unrated")
     assert case.forecast[["p_min_kw", "p_max_kw"]].values[-1] == pytest.approx([50, 350])
 
@@ -463,3 +463,24 @@ def test_a_matpower_program_is_run_only_if_it_is_trusted(tmp_path, monkeypatch):
         with pytest.raises(InputError, match=problem):
             feederwide.read_matpower(tmp_path / "lane.m", **options)
         assert (tmp_path / "ran").exists() == bool(options)
+
+
+def test_a_plant_with_a_limit_on_export_never_goes_uncapped(tmp_path):
+    net = lane()
+    pp.create_sgen(net, 2, 0.09, sn_mva=0.1, max_p_mw=0.03, controllable=True)
+    pp.create_sgen(net, 2, 0.09, sn_mva=0.1, max_p_mw=0.1, controllable=True)
+    case = feederwide.from_pandapower(net)
+    case.add_curves_and_margins()
+    simulation = feederwide.Simulation(case, tmp_path)
+    simulation.advance(60)
+    limited, free = simulation.orders["p_kw"]
+    assert limited <= 30 and free > 99
+
+
+def test_a_rating_that_was_made_up_grows_with_a_new_plant(command, tmp_path):
+    net = lane()
+    net.line.loc[1, ["r_ohm_per_km", "max_i_ka"]] = 0.0, np.nan
+    feederwide.from_pandapower(net).write(tmp_path)
+    before = feederwide.Case.read(tmp_path).buses["i_max_pu"][2]
+    command("change", tmp_path, "--add-device", "device=0,bus=2,kind=solar,s_max_kva=90,cost_p=-15,cost_pp=1,cost_qq=1")
+    assert before < 0.09 < feederwide.Case.read(tmp_path).buses["i_max_pu"][2]

@@ -110,8 +110,11 @@ class Case:
         """Prepares the case for real weather (docs/study/weather.md), and says so in `notes`. Call it again after adding much solar power.
 
         Solar inverters and batteries get volt-var curves, and `limits` is replaced by margins that suit the network.
-        `machines` marks the devices that are no inverters, and so keep fixed setpoints. So do those at a bus with a `referral`.
+        `machines` marks the devices that are no inverters, and so keep fixed setpoints. So do those at a bus with a `referral`,
+        and those with an `export_limit_kw`.
         """
+        if "export_limit_kw" in self.devices:  # an inverter with a curve may go uncapped
+            machines = machines | self.devices["export_limit_kw"].notna()
         if "referral" in self.buses:  # a curve would be in the case's voltages, but an inverter measures real ones
             machines = machines | self.devices["bus"].isin(self.buses["bus"][(self.buses["referral"] - 1).abs() > 1e-4])
         self.devices["control"] = ((self.devices["kind"] == "flex") | machines).map({True: "fixed", False: "curve"})

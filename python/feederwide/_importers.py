@@ -16,6 +16,7 @@ from ._pandapower.case import Import
 from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks
 from ._series import Profiles, Window, session_hours
 from .opendss.comparison import compare as compare_with_opendss
+from .opendss.comparison import compare_sessions
 from .opendss.room import leave_room, record_sizes
 from .opendss.shapes import follow_series, powers_in_sessions
 
@@ -164,6 +165,8 @@ def from_opendss(
     mismatches = Mismatches(accept)
     drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window, mismatches)
     case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn, mismatches) + compare_with_opendss(case, imported, mismatches)
+    if shapes or profiles:
+        case.notes += compare_sessions(case, imported, drawn, master, load_scale, mismatches)
     mismatches.settle()
     if shapes or profiles:
         follow_series(case, imported.customers, drawn, window.hours)

@@ -49,9 +49,10 @@ class Import:
         forecast = pd.DataFrame([*self._load_rows(), *devices], columns=FORECAST_COLUMNS).assign(session=1)
         switches, coordinates = switch_table(self.model, self.buses), coordinate_table(net, self.buses)
         unused = [] if unbalanced else ["connection"]
+        limited = ["export_limit_kw"] if any("export_limit_kw" in row for row in devices) else []
         self.case = Case(
             table,
-            pd.DataFrame(devices, columns=DEVICE_COLUMNS).astype({"device": "Int64", "element": "Int64"}).drop(columns=unused),
+            pd.DataFrame(devices, columns=DEVICE_COLUMNS + limited).astype({"device": "Int64", "element": "Int64"}).drop(columns=unused),
             pd.DataFrame({"session": [1], "energy_price": 0.0, "loss_price": loss_price}),
             forecast.astype({"device": "Int64"}).drop(columns=unused),
             switches=switches if len(switches) else None,
@@ -171,7 +172,8 @@ class Import:
             cells = case.forecast["device"].eq(device).fillna(False) & (case.forecast["session"] == 1), ["p_min_kw", "p_max_kw"]
             case.forecast.loc[cells] = case.forecast.loc[cells].clip(*_native.bearable_kw(unit.capacity_kwh, unit.soc))
         if ratings := case._checked().safe_ratings():
-            case.buses["i_max_pu"] = case.buses["i_max_pu"].fillna(case.buses["bus"].map(ratings))
+            case.buses["made_up_i_max_pu"] = case.buses["bus"].map(ratings)
+            case.buses["i_max_pu"] = case.buses["i_max_pu"].fillna(case.buses["made_up_i_max_pu"])
             note = "unrated lines with next to no resistance got a rating that their current cannot reach"
             case.notes = [f"{note} ({len(ratings)} in all, such as the one that feeds bus {min(ratings)})", *case.notes]
         return case

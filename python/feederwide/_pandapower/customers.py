@@ -74,6 +74,8 @@ class Customer:
     def device_row(self) -> dict[str, Any]:
         row = {"bus": self.bus, "kind": self.kind, "s_max_kva": self.s_max, "q_per_p": np.nan if self.has_free_q else 0.0}
         row |= typical_costs(self.kind, self.s_max) | {"capacity_kwh": self.capacity_kwh, "soc": self.soc, "connection": self.connection}
+        if self.kind == "solar" and not self.is_reactive_part and self.p_max < self.s_max:
+            row["export_limit_kw"] = self.p_max
         return row | {"element_type": self.table, "element": self.element} | self.own_range()
 
 

@@ -38,6 +38,7 @@ def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any
     ppc = {table: np.array(mpc[table], float, ndmin=2) for table in ["bus", "gen", "branch"]}
     check_convertible(file, ppc)
     check_no_limit_is_lost(file, ppc)
+    limit_currents(ppc)
     ppc["bus"][:, BASE_KV] = ppc["bus"][:, BASE_KV].max() or 1
     ppc["gen"][:, MBASE] = np.nan  # the converter would take it for a rating
     loaded = ppc["bus"][ppc["bus"][:, [PD, QD]].any(axis=1)]
@@ -45,6 +46,17 @@ def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any
     net = from_ppc(ppc | {"baseMVA": mpc["baseMVA"]})
     create_loads(net, loaded[:, BUS_I].astype(int), loaded[:, PD], loaded[:, QD])
     return net
+
+
+def limit_currents(ppc: dict[str, Any]) -> None:
+    """MATPOWER's `RATE_A` limits a power, and the converter's a current. That must keep the power at the highest voltage of either end."""
+    from pandapower.pypower.idx_brch import F_BUS, RATE_A, T_BUS
+    from pandapower.pypower.idx_bus import BUS_I, BUS_TYPE, REF, VMAX
+    from pandapower.pypower.idx_gen import GEN_BUS, VG
+
+    held = {row[GEN_BUS]: row[VG] for row in ppc["gen"][::-1]}
+    highest = {row[BUS_I]: held.get(row[BUS_I], 1) if row[BUS_TYPE] == REF else row[VMAX] for row in ppc["bus"]}
+    ppc["branch"][:, RATE_A] /= [max(1, *(highest.get(bus, 1) for bus in row[[F_BUS, T_BUS]])) for row in ppc["branch"]]
 
 
 def check_convertible(file: str | os.PathLike[str], ppc: dict[str, Any]) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import matrix_cell
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, consumption, some, with_circuit
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, some, with_circuit
 from .customers import Customer, notes_on_devices, place_customers, read_customers
 from .elements import NETWORK_CLASSES
 from .grounding import settle_zero_sequence
@@ -22,6 +22,8 @@ from .steppers import HELD_CONTROLS, notes_on_controls, read_steppers
 OTHER_CLASSES = ("swtcontrol", "fuse", "recloser", "relay", "monitor", "energymeter", "sensor")
 KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONTROLS + OTHER_CLASSES
 FILES = ("buses.csv", "devices.csv", "sessions.csv", "forecast.csv", "steppers.csv", "coordinates.csv")
+# The share of its rating that an inverter absorbs at the end of a volt-var curve.
+VOLT_VAR_SHARE = 0.44
 RATED_CLASSES = {True: ("transformer", "line"), "transformers": ("transformer",), False: ()}
 
 
@@ -45,6 +47,7 @@ class Imported:
     """With the load models that the case has. None if OpenDSS found no power flow."""
     extremes: dict[str, Snapshot]
     """The same with the devices at the ends of their ranges, if the tree only approximates the circuit."""
+    is_exact: bool
     mismatches: list[tuple[str, str]]
     """The elements that the case does not do justice to, each with its problem."""
 
@@ -66,6 +69,7 @@ def read_circuit(circuit, master, band, rated, steppers):
             raise UnsupportedElement(f"{name} is not supported")
     customers, source, notes = read_customers(circuit), read_source(circuit.engine), list(notes_on_left_out(circuit))
     circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
+    neutrals = list(rated_neutrals(circuit)) if "line" in rated else []
     network = Network(circuit, {customer.bus for customer in customers})
     tree, customers = network.tree, list(place_customers(customers, network.bus_of))
     settle_zero_sequence(tree, customers)
@@ -85,7 +89,19 @@ def read_circuit(circuit, master, band, rated, steppers):
     if places := list(read_coordinates(circuit.engine, tree)):
         write(out, "coordinates.csv", "bus x y", places)
     notes += [*network.notes(), *notes_on_devices(customers)]
-    return Imported(tree, customers, notes, solved, extremes, list(network.mismatches(rated))), out
+    return Imported(tree, customers, notes, solved, extremes, network.is_exact, [*network.mismatches(rated), *neutrals]), out
+
+
+def rated_neutrals(circuit):
+    """The mismatch, if there is one, of the rated lines whose neutral carries the sum of several phases. A case limits only each of those."""
+    names = []
+    for _, name in circuit.each("line"):
+        ends = conductors(circuit.engine)
+        neutrals = sum(not end[1] or end in circuit.neutrals for end in ends)
+        if neutrals and len(ends) - neutrals > 2 and circuit.engine.CktElement.NormalAmps() > 0:
+            names.append(name)
+    if names:
+        yield "neutrals", f"{some(names)}: a case cannot keep the rating of its neutral, which can carry more than any phase. Rate only the transformers"
 
 
 def add_load_models(circuit, customers, no_load, band):
@@ -107,7 +123,10 @@ def snapshot(circuit):
 
 
 def at_extremes(circuit, customers):
-    """Idle devices hide an error, so they are tried in full sun, and batteries at full power both ways."""
+    """Idle devices hide an error, so they are tried in full sun, and batteries at full power both ways.
+
+    Equal ones on different phases hide it too, so those of each connection are then tried alone, also with reactive power.
+    """
     batteries = {customer.name: customer.device["most_kw"] for customer in customers if "most_kw" in (customer.device or {})}
     at_power = lambda sign: [f"edit {name} %reserve=0 %stored=50 dispmode=external kW={sign * kw}" for name, kw in batteries.items()]
     sunny = [f"edit {name} irradiance=1" for _, name in circuit.each("pvsystem")]
@@ -115,6 +134,23 @@ def at_extremes(circuit, customers):
         circuit.engine.Text.Commands(commands)
         if commands and (solved := snapshot(circuit)):
             yield state, solved
+    devices = [customer for customer in customers if customer.device]
+    for connection in sorted({device.connections[0] for device in devices if len(device.legs) == 1}):
+        circuit.engine.Text.Commands([f"edit {device.name} enabled={device.connections == [connection]}" for device in devices])
+        for state, share in {"in full sun": 0, "absorbing reactive power": VOLT_VAR_SHARE}.items():
+            circuit.engine.Text.Commands([f"edit {device.name} kvar={-share * device.device['s_max_kva']}" for device in devices])
+            if solved := snapshot(circuit):
+                yield f"with only the devices on {connection}, {state}", solved
+
+
+def under_loads(circuit, loads):
+    """For each set of `loads`, by name, the voltages with those at constant power and with no devices."""
+    circuit.engine.Text.Commands([f"disable {name}" for _, name in circuit.each(*DEVICE_CLASSES)])
+    solved = []
+    for powers in loads:
+        circuit.engine.Text.Commands([f"edit {name} status=fixed kW={power.real or 1e-12} kvar={power.imag}" for name, power in powers.items()])
+        solved.append(circuit.solve() and circuit.voltages())
+    return solved
 
 
 def notes_on_left_out(circuit):
@@ -176,7 +212,7 @@ def write_customers(out, customers):
             digits = 6 - int(np.floor(np.log10(max(abs(drawn), 1e-3))))  # the last ones are the noise of OpenDSS's iteration
             power = {"p_kw": round(drawn.real, digits) + 0.0, "q_kvar": round(drawn.imag, digits) + 0.0}
             loads.append(row | power | {"connection": connection, "p_exponent": p_exponent, "q_exponent": q_exponent})
-    limits = " ".join(column for column in ("q_min_kvar", "q_max_kvar") if any(column in device for device in devices))
+    limits = " ".join(column for column in ("q_min_kvar", "q_max_kvar", "export_limit_kw") if any(column in device for device in devices))
     write(out, "devices.csv", f"device bus connection kind s_max_kva q_per_p {limits} cost_p cost_pp cost_qq capacity_kwh soc name", devices)
     write(out, "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
     write(out, "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw p_exponent q_exponent", loads + devices)

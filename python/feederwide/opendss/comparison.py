@@ -1,11 +1,13 @@
 """An imported case's power flow against OpenDSS's, with the devices injecting the same in both."""
 
+import copy
 from itertools import combinations
 
 import numpy as np
 import pandas as pd
 
-from .circuit import some
+from .case import under_loads
+from .circuit import some, with_circuit
 
 TOOL = "OpenDSS with the file's load models"
 CHARGING_MARGIN = 1.25
@@ -30,6 +32,31 @@ def compare(case, imported, mismatches):
     if len(limits) and (idle := own_voltages(case, {})):
         notes += notes_on_overloads(loadings(tree, idle, limits))
     return notes
+
+
+def compare_sessions(case, imported, drawn, master, load_scale, mismatches):
+    """The same under the loads of the sessions, if the tree only approximates the circuit. `case` still has the snapshot's.
+
+    The error grows with the loads and their unbalance, so the sessions are those in which a connection has most, or stands out most.
+    """
+    loads = [customer for customer in imported.customers if not customer.device]
+    if imported.is_exact or not loads:
+        return []
+    legs = [(load.number, leg, drawn[load.name.lower()] / len(load.connections)) for load in loads for leg in load.connections]
+    buses, connections, powers = (np.array(column) for column in zip(*legs))
+    totals = np.array([powers[connections == connection].sum(axis=0) for connection in sorted(set(connections))])
+    sessions = sorted({*abs(totals).argmax(axis=1), *abs(totals - totals.mean(axis=0)).argmax(axis=1)})
+    states = [{load.name: drawn[load.name.lower()][session] for load in loads} for session in sessions]
+    loaded, worst = copy.copy(case), []
+    for session, theirs in zip(sessions, with_circuit(master, load_scale, lambda circuit: under_loads(circuit, states))):
+        rows = pd.DataFrame({"session": 1, "bus": buses, "connection": connections, "p_kw": powers[:, session].real, "q_kvar": powers[:, session].imag})
+        loaded.forecast = pd.concat([rows, case.forecast[case.forecast["device"].notna()]], ignore_index=True)
+        if (found := differences(imported.tree, own_voltages(loaded, {}), theirs)) is not None:
+            worst.append((found.abs().max(), session, found))
+    if not worst:
+        return []
+    _, session, found = max(worst, key=lambda one: one[0])
+    return [mismatches.compare_voltages(found, f"OpenDSS under the loads of session {session + 1}")]
 
 
 def own_voltages(case, injections):

@@ -63,6 +63,8 @@ def describe_device(engine, kind):
     if kind == "storage":
         return cells | battery(engine, kva)
     available = min(kva, solar_kw(engine) if kind == "pvsystem" else generator_kw(engine))
+    if kind == "pvsystem" and number(engine, "%Pmpp") < 100 and (limit := number(engine, "%Pmpp") / 100 * number(engine, "Pmpp")) < kva:
+        cells["export_limit_kw"] = limit
     return cells | {"p_kw": available, "p_min_kw": 0, "p_max_kw": available}
 
 

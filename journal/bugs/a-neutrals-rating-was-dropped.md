@@ -1,0 +1,13 @@
+# A neutral's rating was dropped
+
+Found by a tester of the clients and connectors.
+
+**How it showed.** With `ratings=True`, a commit put 172 A into the neutral of a cable of 100 A. One phase exported while the others imported. The import had raised nothing.
+
+**Cause.** A case limits the current of each phase, and not their sum.
+
+**Fix.** A rated line with a neutral and several phases raises `ImportMismatch`, which `neutrals` accepts. Keeping the limit through the phases' own would have left each a third of its rating.
+
+**Cost.** Such a circuit no longer imports with `ratings=True` alone. The default, which rates only transformers, is as it was.
+
+**Test.** `test_the_rating_of_a_neutral_is_not_given_up_unasked`.

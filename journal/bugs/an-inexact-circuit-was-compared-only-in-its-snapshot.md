@@ -1,0 +1,13 @@
+# An inexact circuit was compared only in its snapshot
+
+Found by a tester of the clients and connectors.
+
+**How it showed.** A four-wire feeder with a neutral earthed at every pole was imported as within 0.00087 pu of OpenDSS. Under its own loadshapes it was 0.01 pu off, and a commit 0.0042 pu over the limit.
+
+**Cause.** The error grows with the current in the neutral. The comparison used the snapshot's light and even loads, and moved all the devices together.
+
+**Fix.** Such a circuit is also compared under the loads of the sessions in which a connection has most or stands out most, and with each connection's devices alone, with and without reactive power. These are samples, and no bound.
+
+**Cost.** More such circuits raise `ImportMismatch`, some for a state that no commit would reach. Their import runs OpenDSS once more.
+
+**Test.** `test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_plants_load_it`.
