@@ -177,6 +177,7 @@ impl DeviceVisits {
             (self.shed_read, self.shed_written) = (None, None);
         }
         (self.goal, self.needs_reading) = (goal, true);
+        self.reporter.status.was_found_following = false;
     }
 
     pub fn probe(&mut self) {
@@ -608,6 +609,13 @@ impl DeviceVisits {
         let problem = match (state, self.goal) {
             (DeviceState::Following, Goal::Hold(_, Setpoint { p, q, .. })) => {
                 (!self.resolution.capability.allows(Power { p, q })).then(|| DERATED.into())
+            }
+            // Its real power may be a lifted cap, which need not fit the circle.
+            (DeviceState::Following, Goal::Keep(Values { p, curve })) => {
+                self.reporter.status.was_found_following = true;
+                let parts =
+                    [Power { p, q: 0.0 }, Power { p: 0.0, q: curve.map_or(0.0, |curve| curve.0[1].q) }];
+                parts.iter().any(|&part| !self.resolution.capability.allows(part)).then(|| DERATED.into())
             }
             (DeviceState::Following, _) => None,
             _ => unfit,

@@ -65,6 +65,9 @@ pub struct DeviceStatus {
     /// machine whose clocks stood still.
     #[serde(default)]
     pub drops_idle_connections: Option<bool>,
+    /// Whether it was found with a setpoint from before this incarnation, and has had no order since.
+    #[serde(default)]
+    pub was_found_following: bool,
     /// The visits that went wrong in this incarnation.
     pub failures: u64,
 }

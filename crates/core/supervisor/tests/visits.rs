@@ -726,6 +726,19 @@ fn a_limit_that_falls_below_the_setpoint_is_a_problem_but_the_setpoint_is_kept_u
     }
 }
 
+#[test]
+fn a_trip_under_a_setpoint_that_was_only_found_is_a_problem_too() {
+    let (mut bench, mut successor) = (Bench::following().0, Incarnation::new());
+    let was_found = |own: &Incarnation| own.supervisor.statuses(own.now)[0].was_found_following;
+    bench.run(&mut successor, 60.0);
+    assert!(successor.problem().is_empty() && was_found(&successor));
+    bench.capability = Capability { p_max: 0.0, ..Capability::default() };
+    bench.run(&mut successor, 60.0);
+    assert!(successor.problem().contains("out of service"));
+    bench.release(&mut successor);
+    assert!(!was_found(&successor));
+}
+
 /// The controller has that cap from its disk.
 #[test]
 fn the_cap_is_unknown_once_another_device_answers() {

@@ -124,7 +124,10 @@ impl BusStatus {
         status.curtailed_kw = curtailed.map(|kw| kw.max(0.0)).reduce(f64::add);
 
         let hold_up = status.held_up_by.filter(|_| site.equipment().next().is_some());
-        let deviation = status.devices.iter().find_map(|device| deviation(status.applied.as_ref()?, device));
+        let deviation = status.devices.iter().find_map(|device| match &status.applied {
+            Some(applied) => deviation(applied, device),
+            None => deviation_from_found(device),
+        });
         status.proof_void = hold_up.map(|hold_up| hold_up.to_string()).or(deviation);
         if let Some(why) = &status.proof_void {
             status.controller.reason.get_or_insert(format!("the proof is void at bus {}: {why}", site.bus));
@@ -173,6 +176,14 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
     }
 }
 
+/// The same at a bus that does not know its setpoints, but keeps up those that it has found.
+fn deviation_from_found(status: &DeviceStatus) -> Option<String> {
+    let DeviceStatus { device, state, problem, was_found_following, .. } = status;
+    let why = problem.as_deref().or((*state != DeviceState::Following).then_some("it has dropped that"));
+    why.filter(|_| *was_found_following)
+        .map(|why| format!("device {device} may not be following its setpoint: {why}"))
+}
+
 /// The sums and the extremes over some buses. Each is absent if none of them has such a figure.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Powers {
@@ -215,6 +226,28 @@ impl Powers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_setpoint_that_was_only_found_voids_the_proof_once_it_is_not_followed() {
+        let is_void = |state, problem: Option<&str>, was_found_following| {
+            let problem = problem.map(String::from);
+            deviation_from_found(&DeviceStatus {
+                state,
+                problem,
+                was_found_following,
+                ..DeviceStatus::default()
+            })
+            .is_some()
+        };
+        assert!(
+            is_void(DeviceState::Released, None, true)
+                && is_void(DeviceState::Following, Some("a trip"), true)
+        );
+        assert!(
+            !is_void(DeviceState::Following, None, true)
+                && !is_void(DeviceState::Lapsed, Some("lost"), false)
+        );
+    }
 
     /// As when its writes wait for the lease.
     #[test]

@@ -1,0 +1,14 @@
+# A setpoint that was only found was not watched
+
+Found by a tester of the devices.
+
+**How it showed.** A node came back with an empty disk, or with its whole tree, and kept up the setpoint that it found. The battery then tripped, or restarted. The feeder stood at 0.844 pu, and nothing showed a `problem` or `proof_void`.
+
+**Cause.** Only an ordered setpoint was held against the device's limits, and only a bus with an `applied` session looked for deviations.
+
+**Fix.** A setpoint that was found is held against them too. The device shows `was_found_following` until its next order, and meanwhile voids the proof if it has a problem or no longer follows.
+
+**Cost.** A device's status has one more field. An uncapped inverter that is derated in that time voids the proof, even if it has too little sun to notice, since the node knows only its cap.
+A cap that was shed before the restart still stays as it was found, which is below what was committed.
+
+**Tests.** `a_trip_under_a_setpoint_that_was_only_found_is_a_problem_too` and `a_setpoint_that_was_only_found_voids_the_proof_once_it_is_not_followed`.
