@@ -32,10 +32,30 @@ Nothing can know of a limit that changes while a device is silent.
 
 A review of those fixes found that they had caused two more, each 0.083 pu under the limit with no `proof_void`.
 
-**A left-out load was proved at a limit that no longer held,** once it came back from a trip, its limit rose, or it was replaced. It has no setpoint to hold it there. Now its bus shows `proof_void` whenever such a limit
-has cut its consumption (checked in `a_battery_that_is_left_out_takes_no_more_than_it_has_published`). The limits can then still be broken, but not silently. They are not proved for both ends, as an inverter's are:
-the solver sees only one end, so a cold battery would fail every session in which a lower voltage limit binds.
+**A left-out load was proved at a limit that no longer held,** once it came back from a trip, its limit rose, or it was replaced. It has no setpoint to hold it there. At first its bus only showed `proof_void` whenever such a limit
+had cut its consumption. [See below](#a-limit-that-passes).
 
 **A load that gives 0 for `WChaRteMaxRtg`** was held to take nothing. Now a nameplate of 0 means that it has no rate of charge (`a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power`).
 
 The tester of the saved limits found that a restart with a changed bus drops them too, together with the iterate that holds them: 0.021 pu over. A reload keeps them. Taking them from the old iterate by the devices' numbers would mend that, and has not been tried (`known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits`).
+
+## A limit that passes
+
+**Fix.** On a balanced feeder the limits are now proved for both ends of such a load, as for an inverter's caps. The solver makes room for only one end, so by itself that would fail every session in which a lower voltage limit binds.
+It therefore begins at the published limit. After 15 s it turns to the preferred consumption, unless the load's prices call for less injection, and after 35 s it does so in any case if the tree is not deep (`iteration/cut_loads.rs`).
+
+**Tests.** `a_load_that_is_left_out_may_take_all_that_it_prefers_once_its_limit_rises`, `...although_its_line_exports_while_it_is_limited` and `a_load_that_is_left_out_may_also_keep_to_its_limit`.
+
+**Cost.** Ten generated feeders of 60 buses ran three sessions from noon and three from 19:00. One or three loads preferred 80% of their ratings, and published at most 30%.
+
+| loads | committed before | of those, beyond a limit once the loads rose | committed now | of those, beyond a limit |
+| --- | --- | --- | --- | --- |
+| one | 58 of 60 | 2 | 58 | 0 |
+| three | 58 of 60 | 16 | 44 | 0 |
+
+With three, 8 of the sessions that now fail had broken a limit, and 6 had not. The proof for several devices at once is loose (`known_issue_several_loads_that_are_left_out...`). Best effort fails there too.
+The evening's sessions took 2.8 s on average with one load, and 8.5 s with three, against 1.8 s. Curves may be switched off meanwhile, as for an unknown cap.
+
+**Still open: unbalanced feeders.** The same fix was tried there, and undone. At noon one such load failed 10 of 30 sessions, and three failed all 30, although every one of the former commits had kept its limits at both ends.
+Their proof covers a disc around both ends, for which the solver leaves no room. One tripped load would have stopped its tree, so they still prove only the published limit, and show `proof_void` (`known_issue_on_an_unbalanced_feeder_a_load_that_is_left_out...`).
+Telling such a load the little that it can take was not done either: that is outside its forecast's range, and one that shows OFF while it is idle would never run again.

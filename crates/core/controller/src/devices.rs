@@ -12,9 +12,10 @@
 //! the session is solved without one, and the limits are proved with the case's too, and with each that it had before.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
-//! So is the consumption of one that is left out, by the limits that it last published. Nothing holds it there once those
-//! rise, so its bus shows that the proof is unsure. A limit on its injection, as from a derating or a trip, may pass too,
-//! and the limits are proved both with it and without.
+//! Nothing holds one that is left out to the limits that it last published, and a derating or a trip may pass. So the
+//! network's limits are proved both with those and without. The solver sees only the end at which it injects most, unless
+//! the session is late and the device is a load. On an unbalanced feeder a load is proved only at its limit, and its bus
+//! shows that the proof is unsure: the proof for both ends is so loose there that safe sessions would often fail.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
 //! answer is rounded before the vote. The certificate gets the range without that, so the cost is still measured
@@ -87,7 +88,7 @@ pub struct OtherCap {
     /// Its place among its bus's devices.
     pub device: usize,
     /// The cap that it was last seen to keep. If none is known, it was solved without one.
-    /// There is none either if a limit that may pass has cut its consumption.
+    /// There is none either if a limit that may pass has cut its consumption, and it was proved only at that.
     pub cap_mw: Option<f64>,
 }
 
@@ -98,7 +99,7 @@ pub(crate) enum Driving {
     Driven,
     /// Their hosts only show the setpoints, and so have never told of a device's condition.
     Advisory,
-    /// They are driven, and one is left out whose cap is unknown.
+    /// They are driven, and one is left out that may or may not keep a cap or a published limit.
     WithUnknownCap,
 }
 
@@ -135,6 +136,8 @@ struct State {
     cap_mw: Option<f64>,
     /// Its published limits, when it was last ready.
     capability: Capability,
+    /// Whether this session solves for the consumption that it prefers, and only proves what those limits leave of it.
+    is_solved_uncut: bool,
 }
 
 /// One bus's part of a session's problem, as its devices' conditions have shaped it.
@@ -148,7 +151,10 @@ pub(crate) struct Problem {
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
     /// For each of those whose cap is unsure, its place and how much less it injects under each lower cap that it may keep.
+    /// For each whose published limits cut its consumption, how much less it injects at the end that is not solved for.
     pub shortfalls: Vec<(usize, Power)>,
+    /// The places of the latter, where they are solved at those limits.
+    pub cut_loads: Vec<usize>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
     /// `None` for a device that gets no setpoint.
@@ -231,12 +237,18 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
+            state.is_solved_uncut = false;
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
             stepper.begin_session(unproved);
             self.needs_probe |= stepper.is_probing;
         }
+    }
+
+    /// For the rest of the session, solves for the other end of one of the [`cut_loads`](Problem::cut_loads).
+    pub fn solve_uncut(&mut self, device: usize) {
+        self.states[device].is_solved_uncut = true;
     }
 
     /// Whether the host is to be asked for a probe now.
@@ -284,7 +296,7 @@ impl Devices {
             }
         }
         let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut has_unknown_fallback, mut shortfalls) = (false, Vec::new());
+        let (mut has_unknown_fallback, mut shortfalls, mut cut_loads) = (false, Vec::new(), Vec::new());
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
@@ -302,16 +314,34 @@ impl Devices {
                 *device = as_seen;
             }
             has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
-            let preferred = device.fallback(*range).p;
-            (*device, *range) =
-                usable.map_or_else(|| state.fixed_at_fallback(*device, *range), |(_, able, _)| able);
-            if usable.is_none() && range.p_min - preferred > tolerance::DEVICE_MW {
-                other_caps.push(OtherCap { device: place, cap_mw: None });
+            (*device, *range) = usable.map_or_else(|| device.fixed_at_fallback(*range), |(_, able, _)| able);
+            if let Some(cut) = state.cut_consumption(*device, *range).filter(|_| usable.is_none()) {
+                let [less, more] = [cut, *range].map(|end| device.fallback(end));
+                let span = Power { p: less.p - more.p, q: less.q - more.q };
+                if site.wiring.is_some() {
+                    other_caps.push(OtherCap { device: place, cap_mw: None });
+                    *range = cut;
+                } else if state.is_solved_uncut {
+                    shortfalls.push((place, Power { p: -span.p, q: -span.q }));
+                } else {
+                    shortfalls.push((place, span));
+                    cut_loads.push(place);
+                    *range = cut;
+                }
             }
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
-        Problem { site, forecast, narrowed, other_caps, shortfalls, has_unknown_fallback, resolutions }
+        Problem {
+            site,
+            forecast,
+            narrowed,
+            other_caps,
+            shortfalls,
+            cut_loads,
+            has_unknown_fallback,
+            resolutions,
+        }
     }
 
     /// The steps from the cap of the device in this `place` down to the limit that it has published. If its cap is
@@ -333,12 +363,11 @@ impl Devices {
 }
 
 impl State {
-    /// As [`Device::fixed_at_fallback`], but it takes no more than it can.
-    fn fixed_at_fallback(&self, device: Device, range: DeviceRange) -> (Device, DeviceRange) {
-        let (fixed, range) = device.fixed_at_fallback(range);
+    /// What its limits leave of the range of a device that is [fixed](Device::fixed_at_fallback) to take more than it can.
+    fn cut_consumption(&self, fixed: Device, range: DeviceRange) -> Option<DeviceRange> {
         let able = self.capability.confine(fixed, DeviceRange { p_max: 0.0, ..range });
-        let p = if range.p_min < 0.0 { able.map_or(0.0, |(_, able)| able.p_min) } else { range.p_min };
-        (fixed, DeviceRange { p_min: p, p_max: p, ..range })
+        let p = able.map_or(0.0, |(_, able)| able.p_min);
+        (p - range.p_min > tolerance::DEVICE_MW).then_some(DeviceRange { p_min: p, p_max: p, ..range })
     }
 
     fn resolution(&self) -> Option<Resolution> {
@@ -467,7 +496,7 @@ mod tests {
         (site, forecast)
     }
 
-    /// What a battery is proved to inject that prefers to charge at 25 kW, and has published a limit of 5 kW.
+    /// The most that a battery is proved to inject that prefers to charge at 25 kW, and has published a limit of 5 kW.
     fn injection_of_limited_battery(p_max: f64, upset: impl FnOnce(&mut Devices, &Site)) -> f64 {
         let (site, forecast) =
             with_one(DeviceKind::Battery, DeviceRange { p_ref: -0.025, p_min: -0.04, p_max });
@@ -478,9 +507,9 @@ mod tests {
         let problem = devices.problem(&site, &forecast);
         assert!(problem.leaves_out(0) && !problem.has_unknown_fallback);
         let p = problem.injections(&[Power::default()], None)[0].p;
-        let is_unsure = problem.other_caps == [OtherCap { device: 0, cap_mw: None }];
-        assert_eq!(is_unsure, p > -0.025, "a limit that may rise must void the proof");
-        p
+        let less: f64 = problem.shortfalls.iter().map(|(_, less)| less.p).sum();
+        assert!((p.min(p - less) + 0.025).abs() < 1e-12, "its limit may rise");
+        p.max(p - less)
     }
 
     #[test]
@@ -489,6 +518,7 @@ mod tests {
         let lose =
             |devices: &mut Devices, _: &Site| _ = devices.set_condition(0, DeviceCondition::OutOfReach);
         assert_eq!(injection_of_limited_battery(0.04, lose), -0.005);
+        assert!((injection_of_limited_battery(-0.01, |all, _| all.solve_uncut(0)) + 0.005).abs() < 1e-12);
     }
 
     /// The most and the least that an inverter is proved to inject that has 30 kW of sun, and may go down to 1 kW.

@@ -13,6 +13,7 @@
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
+mod cut_loads;
 mod peer;
 mod warm_start;
 
@@ -102,6 +103,8 @@ pub(crate) struct Iteration {
     has_switched: bool,
     /// How often this session's multipliers have been reset for a further try.
     further_tries: usize,
+    /// How often this session has looked for loads to solve at their other end.
+    load_reviews: usize,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
@@ -141,6 +144,7 @@ impl Iteration {
             scenarios: Scenarios::new(now),
             has_switched: false,
             further_tries: 0,
+            load_reviews: 0,
             is_slow: false,
             may_be_slow: false,
             unproved: 0,
@@ -202,7 +206,7 @@ impl Iteration {
                 self.drop_fruitless_iterate(site, now);
             }
             self.choose_start(site, &forecast, now);
-            (self.started_at, self.further_tries) = (now, 0);
+            (self.started_at, self.further_tries, self.load_reviews) = (now, 0, 0);
         }
         self.session = session;
         self.start_on(site, forecast, now);
@@ -350,6 +354,7 @@ impl Iteration {
         self.switch_if_due(urgency, now);
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
+        let review_at = self.review_cut_loads_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);
@@ -387,6 +392,7 @@ impl Iteration {
             .chain(retreat_at)
             .chain(narrowing_at)
             .chain(second_try_at)
+            .chain(review_at)
             .filter(|due| *due > now);
         (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())
     }
@@ -490,7 +496,7 @@ impl Iteration {
         self.needs_step |= self.solver.set_last_call(is_last_call);
     }
 
-    /// Whether the limits must be proved under more than one cap of some device.
+    /// Whether the limits must be proved under more than one cap or limit of some device.
     pub fn has_unknown_cap(&self) -> bool {
         self.problem.as_ref().is_some_and(|problem| !problem.shortfalls.is_empty())
     }

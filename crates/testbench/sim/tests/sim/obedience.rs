@@ -2,14 +2,16 @@
 
 use crate::Verdict::Applied;
 use crate::{
-    at_bus, breaches, changed, checked, endings, passed, record_of, script, verdicts, with_plant, with_script,
+    at_bus, breaches, changed, checked, endings, passed, problem_of, record_of, script, verdicts, with_plant,
+    with_script,
 };
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Capability, Charge, DeviceId, Resolution};
+use feederwide_model::{Capability, Charge, DeviceId, DeviceKind, DeviceRange, Power, Resolution};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, Trial, trial};
+use std::convert::identity;
 
 pub fn case_of(files: [&str; 4]) -> Case {
     let folder = tempfile::tempdir().unwrap();
@@ -321,5 +323,73 @@ fn small_three_phase_inverters_without_reactive_power_can_be_curtailed() {
             spec.devices.iter_mut().for_each(|device| device.q_per_p = device.q_per_p.or(Some(0.0)));
         });
         assert_eq!(endings(&case, &Options::default()), [Applied], "seed {seed}");
+    }
+}
+
+/// Every device publishes this limit on its consumption.
+fn taking_at_most(limit_mw: f64) -> Options {
+    let capability = Capability { p_min: -limit_mw, ..Capability::default() };
+    let resolution = Resolution { capability, ..Resolution::default() };
+    Options { devices: DeviceOptions { resolution, ..DeviceOptions::default() }, ..Options::default() }
+}
+
+/// Device 1 must take 10 kW or more and prefers 60 kW, but publishes a limit of 5 kW, so it is left out. Every session is
+/// committed, and keeps the limits whichever it takes.
+fn assert_both_ends_hold(other_device: &str, rows: &str, shape: fn(Case) -> Case) {
+    let devices = format!(
+        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n{other_device}\n1,2,flex,70,0,55,3000,100"
+    );
+    let case = |p_max_kw| shape(small_case(None, &devices, &format!("{rows}\n2,1,-60,,-70,{p_max_kw}")));
+    let record = record_of(&case(-10), &taking_at_most(0.005));
+    assert_eq!(record.setpoints.len(), 3);
+    let is_unsure = record.assumed.iter().all(|row| row.fallback_mw.is_some());
+    assert_eq!(is_unsure, case(0).sites()[2].wiring.is_some(), "a proof for one end must be void");
+    for (row, p) in record.setpoints.iter().flat_map(|row| [(row, -0.005), (row, -0.06)]) {
+        let injections = [Power { p: row.setpoint.p, q: row.setpoint.q }, Power { p, q: 0.0 }];
+        let found = problem_of(&case(0), row.session.0).assess(&injections);
+        assert!(found.worst_excess <= 1.0, "at {p} MW: {found}");
+    }
+}
+
+#[test]
+fn a_load_that_is_left_out_may_take_all_that_it_prefers_once_its_limit_rises() {
+    assert_both_ends_hold("0,2,battery,70,0,300,150,30", "2,,5,1,,\n2,0,0,,0,70", identity);
+}
+
+#[test]
+fn a_load_that_is_left_out_may_take_all_although_its_line_exports_while_it_is_limited() {
+    assert_both_ends_hold("0,2,battery,70,0,300,150,30", "2,,-8,1,,\n2,0,0,,0,70", identity);
+}
+
+#[test]
+fn a_load_that_is_left_out_may_also_keep_to_its_limit() {
+    assert_both_ends_hold("0,2,solar,70,0,-15,150,30", "2,,1,1,,\n2,0,65,,0,65", identity);
+}
+
+#[test]
+#[should_panic(expected = "at -0.06 MW")]
+fn known_issue_on_an_unbalanced_feeder_a_load_that_is_left_out_is_proved_only_at_its_limit() {
+    assert_both_ends_hold("0,2,battery,70,0,300,150,30", "2,,5,1,,\n2,0,0,,0,70", |case| case.unbalanced(1));
+}
+
+/// The setpoints for their published limits would also keep the network's if they took all that they prefer.
+#[test]
+#[should_panic(expected = "three loads")]
+fn known_issue_several_loads_that_are_left_out_under_a_limit_can_fail_safe_sessions() {
+    let recipe = Recipe { buses: 60, depth: 10, sessions: 1, start_hour: 12.0, seed: 8, ..Recipe::default() };
+    let case = generate(&recipe).unwrap();
+    let devices = case.network().devices().iter().enumerate().rev();
+    let loads = devices.filter(|(_, (_, device))| device.kind != DeviceKind::Solar);
+    let loads = Vec::from_iter(loads.map(|(index, (_, device))| (index, device.most_p())).take(3));
+    let limit_mw = 0.3 * loads.iter().map(|&(_, most)| most).fold(f64::MAX, f64::min);
+    for (count, name) in [(1, "one load"), (3, "three loads")] {
+        let case = changed(case.clone(), [1], |conditions| {
+            conditions.ranges.iter_mut().for_each(|range| range.p_max = range.p_max.max(0.0));
+            for &(index, most) in &loads[..count] {
+                conditions.ranges[index] =
+                    DeviceRange { p_ref: -0.8 * most, p_min: -most, p_max: -0.5 * most };
+            }
+        });
+        assert!(!record_of(&case, &taking_at_most(limit_mw)).setpoints.is_empty(), "{name}");
     }
 }
