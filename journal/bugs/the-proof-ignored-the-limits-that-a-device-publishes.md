@@ -37,7 +37,8 @@ had cut its consumption. [See below](#a-limit-that-passes).
 
 **A load that gives 0 for `WChaRteMaxRtg`** was held to take nothing. Now a nameplate of 0 means that it has no rate of charge (`a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power`).
 
-The tester of the saved limits found that a restart with a changed bus drops them too, together with the iterate that holds them: 0.021 pu over. A reload keeps them. Taking them from the old iterate by the devices' numbers would mend that, and has not been tried (`known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits`).
+The tester of the saved limits found that a restart with a changed bus dropped them too, together with the iterate that holds them: 0.021 pu over. Now each is saved with its device's number, kind and rating,
+and taken from the old iterate by those (`published_limits_outlast_a_restart_with_a_change_of_the_bus...`). That changed the saved record.
 
 ## A limit that passes
 

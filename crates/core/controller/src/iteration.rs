@@ -25,7 +25,9 @@ use crate::scenarios::Scenarios;
 use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Capability, Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
+use feederwide_model::{
+    Capability, Device, DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Port, Position, SessionId, Site,
+};
 use feederwide_solver::{Message, Method, Solver};
 use peer::IteratePeer;
 use serde::{Deserialize, Serialize};
@@ -55,11 +57,29 @@ pub(crate) struct Checkpoint<'a> {
     /// And its cap, as it was last read back.
     caps_mw: Vec<Option<f64>>,
     /// And the limits that it last published.
-    capabilities: Vec<Capability>,
+    published: Vec<Published>,
     steppers: Vec<Course>,
 }
 
+/// A device's limits, with enough to know it again after its site has changed.
+#[derive(Serialize, Deserialize)]
+struct Published {
+    id: DeviceId,
+    /// One of another kind or rating has replaced it.
+    make: (DeviceKind, f64),
+    capability: Capability,
+}
+
 impl Checkpoint<'_> {
+    /// The limits that the devices in these places of `site` last published, whichever site it is for.
+    pub fn capabilities_in(&self, site: &Site) -> Vec<(usize, Capability)> {
+        let of = |(place, device): (usize, &Device)| {
+            let is_it = |one: &&Published| (one.id, one.make) == (device.id, (device.kind, device.s_max_mva));
+            Some((place, self.published.iter().find(is_it)?.capability))
+        };
+        site.devices.iter().enumerate().filter_map(of).collect()
+    }
+
     pub fn is_from_before_a_change_of(&self, site: &Site) -> bool {
         self.site != Fingerprint::of(site)
     }
@@ -120,6 +140,7 @@ impl Iteration {
         site: &Site,
         method: Method,
         saved: Option<Checkpoint>,
+        capabilities: Vec<(usize, Capability)>,
         links: &mut [Link],
         now: Instant,
     ) -> Self {
@@ -150,22 +171,27 @@ impl Iteration {
             unproved: 0,
             fruitless: 0,
         };
+        for (device, capability) in capabilities {
+            iteration.devices.recall_capability(device, capability);
+        }
         if let Some(saved) = saved {
             if saved.method == method {
                 (iteration.solver, iteration.resumed) = (saved.solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
             iteration.devices.restore(&saved.left_out, &saved.caps_mw, &saved.steppers);
-            for (device, &capability) in saved.capabilities.iter().enumerate() {
-                iteration.devices.recall_capability(device, capability);
-            }
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
         iteration
     }
 
-    pub fn checkpoint(&self) -> Option<Checkpoint<'_>> {
+    pub fn checkpoint(&self, site: &Site) -> Option<Checkpoint<'_>> {
         let forecast = Cow::Borrowed(self.forecast.as_ref()?);
+        let published = site.devices.iter().zip(self.capabilities()).map(|(device, capability)| Published {
+            id: device.id,
+            make: (device.kind, device.s_max_mva),
+            capability,
+        });
         Some(Checkpoint {
             method: self.method,
             site: self.site,
@@ -174,7 +200,7 @@ impl Iteration {
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),
             caps_mw: self.caps(),
-            capabilities: self.capabilities(),
+            published: published.collect(),
             steppers: self.devices.courses(),
         })
     }

@@ -116,11 +116,12 @@ impl Controller {
             .collect();
 
         let records = Records::of_bus(site.bus);
-        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
+        let Saved { checkpoint, capabilities, agreement: votes, corrupt_records } =
+            Saved::read(saved, &site, &records);
         let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
-        let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
+        let iteration = Iteration::boot(&site, method, checkpoint, capabilities, &mut links, now);
         let is_iterate_before_change = header.is_some_and(|saved| saved.session.issued_ms() < revision);
         let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
@@ -430,7 +431,7 @@ impl Controller {
             return Some(due);
         }
         self.checkpoint_due = None;
-        let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
+        let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint(&self.site)?);
         let record = self.records.seal(
             ITERATE_SLOT,
             &SavedIterate {

@@ -4,7 +4,7 @@ use crate::iteration::Checkpoint;
 use crate::store::{ERASED_RECORD, ITERATE_SLOT, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{Slot, voting};
-use feederwide_model::{Fingerprint, SessionId, Site};
+use feederwide_model::{Capability, Fingerprint, SessionId, Site};
 use serde::{Deserialize, Serialize};
 
 /// What [`ITERATE_SLOT`] holds.
@@ -28,6 +28,8 @@ impl SavedIterate<'_> {
 #[derive(Default)]
 pub(super) struct Saved {
     pub checkpoint: Option<SavedIterate<'static>>,
+    /// By the devices' places. These outlast a change of the site, which the rest of a checkpoint does not.
+    pub capabilities: Vec<(usize, Capability)>,
     pub agreement: Vec<voting::Record>,
     pub corrupt_records: u32,
 }
@@ -38,8 +40,13 @@ impl Saved {
         for (slot, bytes) in slots.into_iter().filter(|(_, bytes)| bytes != ERASED_RECORD) {
             if slot == ITERATE_SLOT {
                 match records.open::<SavedIterate>(slot, &bytes) {
-                    Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => {}
-                    Some(checkpoint) if checkpoint.fits(site) => saved.checkpoint = Some(checkpoint),
+                    Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => {
+                        saved.capabilities = checkpoint.iterate.capabilities_in(site);
+                    }
+                    Some(checkpoint) if checkpoint.fits(site) => {
+                        saved.capabilities = checkpoint.iterate.capabilities_in(site);
+                        saved.checkpoint = Some(checkpoint);
+                    }
                     _ => saved.corrupt_records += 1,
                 }
             } else if let Some(record) = records.open(slot, &bytes) {
@@ -77,6 +84,6 @@ mod tests {
             let meaning = meaning.unwrap_or_else(|| panic!("{slot:?} of bus {bus} can no longer be read"));
             digest.update(meaning.unwrap().to_string().as_bytes());
         }
-        assert_eq!(&digest.finalize().to_hex()[..16], "c36f9d1550d8d5c7");
+        assert_eq!(&digest.finalize().to_hex()[..16], "4c186f89e583c89b");
     }
 }

@@ -232,31 +232,41 @@ fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
     );
 }
 
-fn restart_with_published_limits(is_changed: bool) {
+/// Whether a bus still knows the limits of its first device after restarts with this `change`, and no forecast between.
+fn recalls_published_limits(change: impl FnOnce(&mut feederwide_model::Site)) -> bool {
     use feederwide_model::{Capability, Resolution};
     let mut feeder = Feeder::after(1);
     let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
     let capability = Capability { p_min: -0.005, ..Capability::default() };
     let ready =
         feederwide_controller::DeviceCondition::Ready(Resolution { capability, ..Resolution::default() });
-    feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
+    let id = feeder.buses[bus].config.site.devices[0].id;
     feeder.buses[bus].controller.on_device_condition(feeder.now, 0, ready);
     feeder.run(5.0);
-    if is_changed {
-        feeder.buses[bus].config.site.v_max_pu += 0.001;
-    }
+    change(&mut feeder.buses[bus].config.site);
     feeder.restart(bus);
-    let recalled = feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able);
-    assert_eq!(recalled, Some(capability), "its limits are forgotten");
+    feeder.run(5.0);
+    feeder.restart(bus);
+    for device in 0..feeder.buses[bus].config.site.devices.len() {
+        feeder.buses[bus].controller.on_device_cap(feeder.now, device, Some(0.008));
+    }
+    let recalled = feeder.buses[bus].controller.device_caps().filter(|&(.., able)| able == capability);
+    let recalled = Vec::from_iter(recalled.map(|(id, ..)| id));
+    assert!(recalled.iter().all(|&of| of == id), "another device has got them");
+    !recalled.is_empty()
 }
 
 #[test]
 fn the_limits_that_a_device_has_published_outlast_a_restart() {
-    restart_with_published_limits(false);
+    assert!(recalls_published_limits(|_| {}));
 }
 
 #[test]
-#[should_panic(expected = "its limits are forgotten")]
-fn known_issue_a_restart_with_a_change_of_the_bus_forgets_the_published_limits() {
-    restart_with_published_limits(true);
+fn published_limits_outlast_a_restart_with_a_change_of_the_bus_unless_the_device_is_replaced() {
+    use feederwide_model::{Device, DeviceId};
+    assert!(recalls_published_limits(|site| site.v_max_pu += 0.001));
+    assert!(recalls_published_limits(|site| {
+        site.devices.insert(0, Device { id: DeviceId(999), ..site.devices[0] })
+    }));
+    assert!(!recalls_published_limits(|site| site.devices[0].s_max_mva *= 2.0));
 }
