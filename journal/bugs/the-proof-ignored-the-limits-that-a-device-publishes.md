@@ -40,6 +40,13 @@ had cut its consumption. [See below](#a-limit-that-passes).
 The tester of the saved limits found that a restart with a changed bus dropped them too, together with the iterate that holds them: 0.021 pu over. Now each is saved with its device's number, kind and rating,
 and taken from the old iterate by those (`published_limits_outlast_a_restart_with_a_change_of_the_bus...`). That changed the saved record.
 
+## A device that answers but is left out
+
+A tester of the devices found that one which refuses writes, or is too slow, was still counted on at its fallback after a trip or a derating: 0.04 to 0.10 pu beyond the limit in every session, with no `proof_void`.
+The limits reached the controller only inside the news that a device was ready. Now the supervisor also tells them at the end of each visit that has read a device and leaves it out
+(`the_limits_of_a_device_that_answers_but_is_left_out_are_still_told`, `the_limits_of_a_device_that_cannot_be_driven_are_taken_and_saved`).
+It is then proved both with and without them, as a lost one is. The cost is the same: a session that cannot keep the limits either way now fails.
+
 ## A limit that passes
 
 **Fix.** On a balanced feeder the limits are now proved for both ends of such a load, as for an inverter's caps. The solver makes room for only one end, so by itself that would fail every session in which a lower voltage limit binds.

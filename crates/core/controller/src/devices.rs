@@ -134,7 +134,7 @@ struct State {
     is_left_out: bool,
     /// The most that it injects without a setpoint, if that is known.
     cap_mw: Option<f64>,
-    /// Its published limits, when it was last ready.
+    /// Its published limits, when it last answered.
     capability: Capability,
     /// Whether this session solves for the consumption that it prefers, and only proves what those limits leave of it.
     is_solved_uncut: bool,
@@ -223,7 +223,7 @@ impl Devices {
         self.states.iter().map(|state| state.capability).collect()
     }
 
-    /// Takes up the limits that a device published to a former incarnation.
+    /// Takes up limits that have not come with a condition, as from a former incarnation.
     pub fn recall_capability(&mut self, device: usize, capability: Capability) {
         self.states.get_mut(device).into_iter().for_each(|state| state.capability = capability);
     }

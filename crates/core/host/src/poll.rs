@@ -229,6 +229,9 @@ impl<T: Tap> Host<T> {
                 Supervised::Cap(position, cap_mw) => {
                     self.tell_controller(place, |own| own.on_device_cap(now, position, cap_mw))
                 }
+                Supervised::Limits(position, limits) => {
+                    self.tell_controller(place, |own| own.on_device_limits(now, position, limits))
+                }
                 // A controller that boots later has the devices probed.
                 Supervised::Condition(position, condition) => {
                     self.tell_controller(place, |own| own.on_device_condition(now, position, condition))

@@ -287,6 +287,7 @@ impl DeviceVisits {
         self.recognise(&reading, turn);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
         self.reporter.tell_cap(reading.cap_mw, turn.out);
+        self.reporter.fresh_limits = Some(reading.resolution.capability);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {

@@ -32,7 +32,7 @@ pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, Order, Ticket};
-use feederwide_model::{Device, DeviceTiming, Instant, Overload, Stepper};
+use feederwide_model::{Capability, Device, DeviceTiming, Instant, Overload, Stepper};
 use lapse::Lapse;
 use std::time::Duration;
 use stepper::StepperVisits;
@@ -50,6 +50,8 @@ pub enum Output {
     Condition(usize, DeviceCondition),
     /// Tell the controller the most that a device injects without a setpoint, or that this is no longer known.
     Cap(usize, Option<f64>),
+    /// Tell the controller the limits that a device publishes, although it is not ready. Those of one that is are in its condition.
+    Limits(usize, Capability),
     /// Log that a device has begun to have a problem, or is well again.
     Problem(usize, Option<String>),
 }

@@ -2,7 +2,7 @@
 
 use crate::Output;
 use feederwide_controller::DeviceCondition;
-use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Terminals};
+use feederwide_model::{Capability, DeviceId, Instant, KW_PER_MW, Position, Terminals};
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
@@ -90,6 +90,8 @@ pub(crate) struct Reporter {
     pub told: Option<DeviceCondition>,
     /// The device's cap, as the controller was last told it.
     cap_mw: Option<f64>,
+    /// The limits of the last reading, until a visit has ended with them.
+    pub fresh_limits: Option<Capability>,
     visited_at: Instant,
 }
 
@@ -100,11 +102,14 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             cap_mw: None,
+            fresh_limits: None,
             visited_at: now,
         }
     }
 
     pub fn tell(&mut self, condition: DeviceCondition, out: &mut Vec<Output>) {
+        let limits = self.fresh_limits.take().filter(|_| condition == DeviceCondition::OutOfReach);
+        out.extend(limits.map(|limits| Output::Limits(self.position, limits)));
         if self.told.replace(condition) != Some(condition) {
             // The controller may have started since.
             out.extend(self.cap_mw.map(|cap_mw| Output::Cap(self.position, Some(cap_mw))));

@@ -153,7 +153,11 @@ impl World {
                         "no return in {next:#?}"
                     );
                 }
-                Output::Extend(..) | Output::Cap(..) | Output::Condition(..) | Output::Problem(..) => {}
+                Output::Extend(..)
+                | Output::Cap(..)
+                | Output::Limits(..)
+                | Output::Condition(..)
+                | Output::Problem(..) => {}
             }
         }
         Some(next)

@@ -38,6 +38,7 @@ struct Incarnation {
     condition: DeviceCondition,
     extended: Option<Instant>,
     cap_mw: Option<f64>,
+    limits: Option<Capability>,
 }
 
 #[derive(Default)]
@@ -82,6 +83,7 @@ impl Incarnation {
             condition: DeviceCondition::Unknown,
             extended: None,
             cap_mw: None,
+            limits: None,
         }
     }
 
@@ -222,6 +224,7 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Extend(_, until) => own.extended = Some(until),
             Output::Condition(_, condition) => own.condition = condition,
             Output::Cap(_, cap_mw) => own.cap_mw = cap_mw,
+            Output::Limits(_, limits) => own.limits = Some(limits),
             Output::Problem(..) => {}
         }
     }
@@ -479,6 +482,25 @@ fn a_device_that_refuses_a_value_is_not_counted_on_until_it_takes_that_value() {
     (bench.refusal, bench.modes) = (None, Vec::new());
     bench.run(&mut own, 11.0);
     assert!(own.is_counted_on() && own.problem().is_empty() && bench.modes.is_empty());
+}
+
+#[test]
+fn the_limits_of_a_device_that_answers_but_is_left_out_are_still_told() {
+    let slow = || {
+        let (mut bench, own) = Bench::following();
+        bench.reading_time = Duration::from_secs(20);
+        (bench, own)
+    };
+    let refusal = || Cause::Faulty("refused".into());
+    let rested = Bench::after_refusal(|change| matches!(change, Change::Hold(..)), refusal());
+    let locked = (Bench { refusal: Some((|_| true, refusal())), ..Bench::default() }, Incarnation::new());
+    for (mut bench, mut own) in [slow(), rested, locked] {
+        for p_max in [0.0, 5.0] {
+            bench.capability.p_max = p_max;
+            bench.run(&mut own, 60.0);
+            assert_eq!((own.is_counted_on(), own.limits), (false, Some(bench.capability)));
+        }
+    }
 }
 
 #[test]

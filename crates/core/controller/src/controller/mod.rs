@@ -277,6 +277,14 @@ impl Controller {
         }
     }
 
+    /// Takes the limits that a device publishes which answers, but cannot be driven.
+    pub fn on_device_limits(&mut self, now: Instant, device: usize, capability: Capability) {
+        if self.iteration.capabilities().get(device) != Some(&capability) {
+            self.iteration.recall_capability(&self.site, device, capability);
+            self.checkpoint_due = Some(now);
+        }
+    }
+
     /// Takes, at the boot, a cap that an earlier case gave a device, which may keep that for as long as its own is unknown.
     /// That it is if the disk is from before the last change: the device may have been given this one meanwhile.
     pub fn on_earlier_cap(&mut self, device: usize, cap_mw: f64) {

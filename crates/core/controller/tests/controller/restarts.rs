@@ -270,3 +270,16 @@ fn published_limits_outlast_a_restart_with_a_change_of_the_bus_unless_the_device
     }));
     assert!(!recalls_published_limits(|site| site.devices[0].s_max_mva *= 2.0));
 }
+
+#[test]
+fn the_limits_of_a_device_that_cannot_be_driven_are_taken_and_saved() {
+    let mut feeder = Feeder::after(1);
+    let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
+    let tripped = feederwide_model::Capability { p_min: 0.0, p_max: 0.0, ..Default::default() };
+    feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
+    feeder.run(5.0);
+    feeder.buses[bus].controller.on_device_limits(feeder.now, 0, tripped);
+    feeder.run(5.0);
+    feeder.restart(bus);
+    assert_eq!(feeder.buses[bus].controller.device_caps().next().map(|(.., able)| able), Some(tripped));
+}
