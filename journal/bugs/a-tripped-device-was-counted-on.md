@@ -12,17 +12,17 @@ Told 0, it also keeps to the proof when it comes back. An inverter that is aslee
 **Cost.** A device that comes back gives nothing until the next commit. A session that needs it now fails.
 
 **What cannot be mended.** A device that is off and disconnected gives zeros, and so does a make that fills the points that it lacks with zeros. Both measure no power once they are told 0.
-Trusting the zeros would keep the second at 0 for good, so they count only once the device has shown another state since its controller started.
+Trusting the zeros would keep the second at 0 for good, so they count only once the device has shown another state.
 
 **What that had left.** An inverter whose forecast's range does not reach down to 0 is left out once it has tripped, and so was proved only at its sun. So was one that tripped and was then lost.
 Either may come back at any time, so the limits are now [proved for both](a-passing-derating-was-taken-for-a-cap.md).
 
-**Tests.** `a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing`, `known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on` and `a_tripped_inverter_that_may_not...`.
+**Tests.** `a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing`, `known_issue_a_device_that_has_never_been_seen_to_run...` and `a_tripped_inverter_that_may_not...`.
 
 ## Found by the tester of that fix
 
 **A healthy device was held at 0 for good,** which the fix had caused. It showed `InvSt` RUNNING, and 0 for a `ConnSt` that it lacks, and either point vouched for a zero in the other. Now each vouches only for itself
-(`one_point_of_state_does_not_vouch_for_a_zero_in_the_other`). The cost is that a solar inverter that has shown RUNNING and DISCONNECTED since its controller started is counted on, as in the known issue. A battery or load like that is treated as on standby.
+(`one_point_of_state_does_not_vouch_for_a_zero_in_the_other`). The cost is that a solar inverter that has shown only ever RUNNING and DISCONNECTED is counted on, as in the known issue. A battery or load like that is treated as on standby.
 
 **A trip after the commit showed nothing,** with the feeder at 0.899 pu, since only the next problem read the narrowed limits. [Holding each setpoint against them](the-proof-ignored-the-limits-that-a-device-publishes.md) had mended that
 meanwhile. The problem now says that the device may be out of service (`a_trip_under_a_setpoint_is_a_problem_to_the_supervisor`).
@@ -55,3 +55,10 @@ Holding it at 0 for longer might keep it from ever waking, so every other sessio
 **A battery with a curve never counted as told to wake for reactive power,** at 0.933 pu. The least that the curve asks for at any voltage was taken, which is 0. Now its proved point counts (`a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_on_for_them`).
 
 **A battery that shows only `St` of model 701 was counted on after it went from ON to OFF,** at 1.080 pu. That point now stands in for `InvSt` where a device has no other state (`a_battery_that_shows_only_that_it_is_on_or_off_is_believed`).
+
+## A pause made a node forget that a battery was off
+
+A tester of the devices paused a host with standbys for 20 s. It had seen a battery run and then be switched off, and had told it 0. Afterwards every session counted on it: 1.080 pu, with no `proof_void`.
+Only the driver's task knew which points had shown a state, and each start of a shard makes that anew. Now the host saves this beside the serial numbers, and copies it to its standbys, so it outlasts reloads, restarts and takeovers too
+(`a_device_that_is_switched_off_is_still_known_to_be_after_a_restart_and_a_takeover`). It holds only for the same serial (`what_a_device_has_shown_before_vouches_for_its_zeros...`).
+The cost is for a device without a serial that is replaced by another without one, which fills these points with zeros. That is taken to be off until it gets a new number in the case.

@@ -84,6 +84,27 @@ fn a_standby_that_has_handed_a_shard_back_accepts_a_device_that_has_been_replace
     assert!(fleet.accepts_inverter(2), "the standby expects the former device");
 }
 
+/// Its state is all zeros, as if it had none.
+#[test]
+fn a_device_that_is_switched_off_is_still_known_to_be_after_a_restart_and_a_takeover() {
+    let fleet = Chain::with_standbys();
+    let wait_until_seen_off = |host: usize, when: &str| {
+        wait_until(&format!("it is seen to be off {when}"), || {
+            let buses = fleet.hosts[host].buses();
+            let problem = buses.iter().find(|bus| bus["bus"] == 1).map(|bus| &bus["devices"][0]["problem"]);
+            problem.and_then(Value::as_str).is_some_and(|text| text.contains("out of service"))
+        })
+    };
+    fleet.inverters.set_mood(0, "running");
+    fleet.run_session(2, &[0, 1, 2]);
+    fleet.inverters.set_mood(0, "off");
+    wait_until_seen_off(1, "at first");
+    fleet.hosts[1].restart();
+    wait_until_seen_off(1, "after a restart");
+    fleet.hosts[1].kill();
+    wait_until_seen_off(2, "after a takeover");
+}
+
 #[test]
 fn a_standby_knows_the_serials_that_the_home_has_read() {
     let fleet = Chain::with_standbys();

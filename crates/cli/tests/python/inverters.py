@@ -149,7 +149,7 @@ class VoltVar:
 class Inverter:
     """Moods: `well`; `gone`, off the network; `replaced`, with another serial; `refusing` writes; `ignoring` them; `stuck`, refusing with a dead
     timer; `garbling` the length of its answers; `coarse`, counting in whole kvar from then on; `deaf` to requests to adopt a
-    curve; and `stalling-N`, which
+    curve; `running` and `off`, which it shows in model 701; and `stalling-N`, which
     carries out the next write of a setpoint N seconds late, as a gateway's queue would, and is then well."""
 
     def __init__(self, host, flavour):
@@ -166,6 +166,7 @@ class Inverter:
     def image(self):
         curves = self.volt_var.model.get_mb() if self.volt_var else b""
         self.measured.W.value = int(min(SUN_W, 1000 * self.look().get("p", math.inf))) // 100
+        self.measured.W.value *= self.mood != "off"
         return words(self.head + self.controls.get_mb() + curves + self.measured.get_mb() + b"\xff\xff\0\0")
 
     async def listen(self):
@@ -181,6 +182,8 @@ class Inverter:
         if mood == "replaced":
             stranger = b"SunS" + model(1, {"Mn": "Test", "Md": "other", "SN": "2"}).get_mb()
             self.head = stranger + self.head[len(stranger) :]
+        if mood in ("running", "off"):
+            self.measured.InvSt.value, self.measured.ConnSt.value, self.measured.Var.value = (3, 1, -50) if mood == "running" else (0, 0, 0)
         if mood == "coarse":
             self.controls.points["VarSet_SF"].value = 3
             self.controls.points["VarSet"].sf_value = None

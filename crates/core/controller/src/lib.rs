@@ -52,7 +52,7 @@ pub use followed::Followed;
 pub use forecast::ForecastError;
 pub use forecasts::{ForecastKind, ForecastRecord, Forecasts};
 pub use meter::MeterState;
-pub use serials::Serials;
+pub use serials::{Serials, ShownStates};
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
 pub use store::{ERASED_RECORD, ITERATE_SLOT, RECORD_VERSION};

@@ -10,17 +10,26 @@ use std::collections::BTreeMap;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Serials(pub BTreeMap<DeviceId, String>);
 
+/// Which of its two points of state a device has ever given anything but 0 in. Only in those does a 0 mean that it is off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShownStates {
+    /// Whether it runs.
+    pub inverter: bool,
+    /// Whether it is connected.
+    pub connection: bool,
+}
+
 impl Serials {
     /// Where a host keeps them.
     pub const SLOT: Slot = Slot(ITERATE_SLOT.0 + 5);
 
-    /// What to save for `bus` in [`SLOT`](Self::SLOT).
-    pub fn seal(&self, bus: BusId) -> Vec<u8> {
-        Records::of_bus(bus).seal(Self::SLOT, self)
+    /// What to save for `bus` in [`SLOT`](Self::SLOT), with the states that the same devices have `shown`.
+    pub fn seal(&self, shown: &BTreeMap<DeviceId, ShownStates>, bus: BusId) -> Vec<u8> {
+        Records::of_bus(bus).seal(Self::SLOT, &(self, shown))
     }
 
     /// Reads what [`seal`](Self::seal) gave, unless it is damaged.
-    pub fn open(bus: BusId, record: &[u8]) -> Option<Self> {
+    pub fn open(bus: BusId, record: &[u8]) -> Option<(Self, BTreeMap<DeviceId, ShownStates>)> {
         Records::of_bus(bus).open(Self::SLOT, record)
     }
 }

@@ -7,7 +7,7 @@ use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Serials,
-    Slot,
+    ShownStates, Slot,
 };
 use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
@@ -34,6 +34,8 @@ pub(crate) struct Bus {
     pub followed: Followed,
     /// As its devices last gave them, to this host or another holder.
     pub serials: Serials,
+    /// Likewise.
+    pub shown: BTreeMap<DeviceId, ShownStates>,
     pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
@@ -72,9 +74,12 @@ impl Bus {
             records.remove(&Followed::SLOT).and_then(|record| Followed::open(config.site.bus, &record));
         let serials =
             records.remove(&Serials::SLOT).and_then(|record| Serials::open(config.site.bus, &record));
+        let (serials, mut shown) = serials.unwrap_or_default();
+        shown.retain(|id, _| config.site.devices.iter().any(|device| device.id == *id));
         Self {
             config,
-            serials: serials.unwrap_or_default(),
+            serials,
+            shown,
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
             held: held.unwrap_or_default(),

@@ -14,7 +14,7 @@ use feederwide_controller::{
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
-use feederwide_supervisor::{Answer, Reading, Supervisor};
+use feederwide_supervisor::{Answer, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One run of one machine's process.
@@ -92,7 +92,7 @@ impl<T: Tap> Host<T> {
             .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
         let serials =
             saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Serials::SLOT)?));
-        let former_serials = Serials(serials.flat_map(|serials| serials.0).collect());
+        let former_serials = Serials(serials.flat_map(|(serials, _)| serials.0).collect());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -252,8 +252,8 @@ impl<T: Tap> Host<T> {
             return;
         };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
-            if let Ok(Reading { serial: Some(serial), .. }) = &answer {
-                self.note_serial(place, asker.position, serial);
+            if let Ok(reading) = &answer {
+                self.note_identity(place, asker.position, reading);
             }
             self.tell_supervisor(place, |supervisor| supervisor.on_answer(asker.position, answer));
         }

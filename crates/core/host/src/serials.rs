@@ -1,12 +1,13 @@
-//! Remembering which device has answered for each number, across restarts, reloads and takeovers.
+//! Remembering which device has answered for each number, and which states it has shown, across restarts, reloads and takeovers.
 //!
 //! From a device alone, a swap of addresses looks like a replacement. So only a serial number in the settings lets
 //! another device in.
 
 use crate::bus::Bus;
 use crate::{Asker, BusConfig, FormerSite, Host, Output, Tap};
-use feederwide_controller::Serials;
+use feederwide_controller::{Serials, ShownStates};
 use feederwide_model::{DeviceId, Instant};
+use feederwide_supervisor::Reading;
 use std::collections::BTreeSet;
 
 impl Bus {
@@ -23,11 +24,19 @@ impl<T: Tap> Host<T> {
         own.unwrap_or(&self.former_serials).0.get(&device).map(String::as_str)
     }
 
-    /// The device in this `position` of the bus at `place` has answered.
-    pub(crate) fn note_serial(&mut self, place: usize, position: usize, serial: &str) {
-        let Bus { config, serials, .. } = &mut self.buses[place];
-        let device = config.site.devices[position].id;
-        if serials.0.insert(device, serial.into()).as_deref() != Some(serial) {
+    /// The points of state that the device with that number is known to have.
+    pub fn states_shown_by(&self, asker: Asker, device: DeviceId) -> ShownStates {
+        let shown = self.place_of(asker.bus).and_then(|place| self.buses[place].shown.get(&device));
+        shown.copied().unwrap_or_default()
+    }
+
+    /// The device or stepper in this `position` of the bus at `place` has answered.
+    pub(crate) fn note_identity(&mut self, place: usize, position: usize, reading: &Reading) {
+        let Bus { config, serials, shown, .. } = &mut self.buses[place];
+        let Some(device) = config.site.devices.get(position).map(|device| device.id) else { return };
+        let is_new = |serial: &String| serials.0.insert(device, serial.clone()).as_ref() != Some(serial);
+        let has_changed = shown.insert(device, reading.shown).unwrap_or_default() != reading.shown;
+        if reading.serial.as_ref().is_some_and(is_new) || has_changed {
             self.unsaved_serials.insert(config.site.bus);
             self.review_due = self.last_step.instant;
         }
@@ -40,13 +49,15 @@ impl<T: Tap> Host<T> {
 
     /// After it. Those of devices that have left the host are forgotten.
     pub(crate) fn share_out_serials(&mut self, former_sites: &[FormerSite]) {
-        for Bus { config, serials, .. } in &mut self.buses {
+        for Bus { config, serials, shown, .. } in &mut self.buses {
+            let before = shown.len();
+            shown.retain(|id, _| config.site.devices.iter().any(|device| device.id == *id));
             let known = config.site.devices.iter().filter_map(|device| {
                 let former = self.former_serials.0.remove(&device.id);
                 Some((device.id, serials.0.get(&device.id).cloned().or(former)?))
             });
             let known = Serials(known.collect());
-            if std::mem::replace(serials, known) != *serials {
+            if std::mem::replace(serials, known) != *serials || shown.len() < before {
                 self.unsaved_serials.insert(config.site.bus);
             }
         }
@@ -57,23 +68,24 @@ impl<T: Tap> Host<T> {
     pub(crate) fn save_serials(&mut self, now: Instant, out: &mut Vec<Output>) {
         for bus in std::mem::take(&mut self.unsaved_serials) {
             let Some(place) = self.place_of(bus) else { continue };
-            self.disk.write(bus, Serials::SLOT, self.buses[place].serials.seal(bus).into(), now, out);
+            let Bus { serials, shown, .. } = &self.buses[place];
+            self.disk.write(bus, Serials::SLOT, serials.seal(shown, bus).into(), now, out);
             self.copy_serials(place, now);
         }
     }
 
     pub(crate) fn copy_serials(&mut self, place: usize, now: Instant) {
-        let Bus { config, serials, .. } = &self.buses[place];
-        if !serials.0.is_empty() {
-            self.copy(place, Serials::SLOT, &serials.seal(config.site.bus), now);
+        let Bus { config, serials, shown, .. } = &self.buses[place];
+        if !serials.0.is_empty() || shown.values().any(|&states| states != ShownStates::default()) {
+            self.copy(place, Serials::SLOT, &serials.seal(shown, config.site.bus), now);
         }
     }
 
     /// Takes the holder's record for the bus at `place`.
     pub(crate) fn store_serials(&mut self, place: usize, record: &[u8], now: Instant, out: &mut Vec<Output>) {
         let bus = self.bus_numbers[place];
-        if let Some(serials) = Serials::open(bus, record) {
-            self.buses[place].serials = serials;
+        if let Some((serials, shown)) = Serials::open(bus, record) {
+            (self.buses[place].serials, self.buses[place].shown) = (serials, shown);
             self.disk.write(bus, Serials::SLOT, record.into(), now, out);
         }
     }

@@ -8,6 +8,7 @@ mod sunspec;
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig, clock};
+use feederwide_controller::ShownStates;
 use feederwide_failover::Lease;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, Instant, Measurement, Site};
 use feederwide_supervisor::{Answer, Request};
@@ -53,6 +54,8 @@ pub struct Extension {
     until: watch::Sender<Option<Instant>>,
     /// The serial number that its device has given before.
     serial: Option<String>,
+    /// And the points of state that it has shown.
+    shown: ShownStates,
     /// Without standbys the lease may hang on one neighbour, whose death must not keep a commit from every device here.
     /// So it is enough to listen for as long as a live one would take to tell of a second copy.
     is_content_with_silence: bool,
@@ -64,6 +67,10 @@ impl Extension {
 
     pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
         Self { is_content_with_silence: !has_standbys, serial: serial.map(Into::into), ..Self::default() }
+    }
+
+    pub(crate) fn with_shown(self, shown: ShownStates) -> Self {
+        Self { shown, ..self }
     }
 
     /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the

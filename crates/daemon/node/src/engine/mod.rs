@@ -143,7 +143,9 @@ impl Engine {
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => {
-                self.devices.request(asker, device, request, self.host.serial_of(asker, device))
+                let (serial, shown) =
+                    (self.host.serial_of(asker, device), self.host.states_shown_by(asker, device));
+                self.devices.request(asker, device, request, serial, shown)
             }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {

@@ -197,6 +197,9 @@ impl Visits {
         extension: &Extension,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
+        if *serial == extension.serial {
+            self.service.recall(extension.shown);
+        }
         let mut terminals = None;
         if let Request::Write { change, timer_s, until } = request {
             connection.forget().await;
@@ -222,7 +225,14 @@ impl Visits {
         let mut reading = controls.read(connection).await?;
         self.service.confine(&self.target.device, &mut reading, self.began.instant);
         let (serial, drops_idle) = (serial.clone(), self.route.drops_idle());
-        Ok(Reading { terminals, reading_time: *reading_time, drops_idle, serial, ..reading })
+        Ok(Reading {
+            terminals,
+            reading_time: *reading_time,
+            drops_idle,
+            serial,
+            shown: self.service.shown,
+            ..reading
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It is not left out, since it would then be proved at its fallback. It is told 0, which is true whether or not it comes back.
 
+use feederwide_controller::ShownStates;
 use feederwide_model::{Device, DeviceKind, Instant, Terminals};
 use feederwide_supervisor::{Reading, Values};
 use std::time::Duration;
@@ -50,20 +51,25 @@ enum Side {
 pub(super) struct Service {
     mode: Mode,
     /// Zeros mean "off" and "disconnected". But some makes give them for any point that they lack, and would never be used.
-    has_shown_inverter: bool,
-    has_shown_connection: bool,
+    pub shown: ShownStates,
     /// Since when it has rested under a setpoint that should wake it, and which way that goes.
     roused: Option<(Instant, Side)>,
 }
 
 impl Service {
+    /// Takes up what the same device has shown to former drivers.
+    pub fn recall(&mut self, shown: ShownStates) {
+        self.shown.inverter |= shown.inverter;
+        self.shown.connection |= shown.connection;
+    }
+
     pub fn note(&mut self, device: &Device, state: State, terminals: Option<Terminals>) {
-        self.has_shown_inverter |= state.inverter > Some(0);
-        self.has_shown_connection |= state.connection > Some(0);
-        let inverter = state.inverter.filter(|_| self.has_shown_inverter).map(InvSt::from_repr);
+        self.shown.inverter |= state.inverter > Some(0);
+        self.shown.connection |= state.connection > Some(0);
+        let inverter = state.inverter.filter(|_| self.shown.inverter).map(InvSt::from_repr);
         let older = state.older.filter(|_| inverter.is_none()).map(St::from_repr);
         let may_be_disconnected = state.connection.map(ConnSt::from_repr) == Some(ConnSt::Disconnected);
-        let is_disconnected = may_be_disconnected && self.has_shown_connection;
+        let is_disconnected = may_be_disconnected && self.shown.connection;
         let is_busy =
             terminals.is_some_and(|at| at.power.p.hypot(at.power.q) > IDLE_SHARE * device.s_max_mva);
         let is_solar = device.kind == DeviceKind::Solar;

@@ -762,6 +762,24 @@ async fn one_point_of_state_does_not_vouch_for_a_zero_in_the_other() {
 }
 
 #[tokio::test]
+async fn what_a_device_has_shown_before_vouches_for_its_zeros_but_not_for_its_successor_s() {
+    let (mut rig, points) = Rig::with_states().await;
+    rig.set(points, &[3, 1, 0]);
+    let shown = rig.unit(BATTERY, 1).read().await.unwrap().shown;
+    rig.set(points, &[0; 3]);
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [1, 66].into_iter().chain([0; 66]));
+    let serial = end + 2 + usize::from(sunspec::models::model1::Model1::SN.offset);
+    rig.served().words[serial] = u16::from_be_bytes(*b"A2");
+    for (former, is_off) in [("A2", true), ("A1", false)] {
+        let mut unit = Visits { serial: Some("A2".into()), ..rig.unit(BATTERY, 1) };
+        let extension = Extension::new(false, Some(former)).with_shown(shown);
+        let reading = unit.answer(Request::Read, &extension).await.unwrap();
+        assert_eq!((reading.resolution.capability.p_max == 0.0, reading.shown == shown), (is_off, is_off));
+    }
+}
+
+#[tokio::test]
 async fn a_battery_that_is_switched_off_is_counted_on_for_nothing() {
     let states = [[3, ABSENT, 0], [0, ABSENT, 0]];
     assert_eq!(is_counted_on(BATTERY, &states).await, [false; 2]);
@@ -1006,7 +1024,7 @@ async fn a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing(
 
 #[tokio::test]
 #[should_panic(expected = "it is taken for one without these points")]
-async fn known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on() {
+async fn known_issue_a_device_that_has_never_been_seen_to_run_is_counted_on_while_it_is_off() {
     assert_eq!(
         is_counted_on(DEVICE, &[[0; 3]]).await,
         [false; 2],
