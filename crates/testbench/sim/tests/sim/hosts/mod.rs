@@ -646,18 +646,19 @@ fn a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end() {
 /// The standby gives it the home's mark and values again, while the home is not looking. Every step checks the second promise.
 #[test]
 fn a_device_that_restarts_during_a_takeover_is_still_waited_out() {
-    let mut fleet = with_standbys();
+    let mut fleet = with_a_lonely_site(29); // with a longer timer, hosts share no marks
+    fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
     fleet.machines[2].is_cut = true;
     fleet.machines[2].out_of_reach.insert(2);
-    (0..4).for_each(|_| fleet.restart_device(2)); // the mark that follows this timer is the home's
+    (0..3).for_each(|_| fleet.restart_device(2)); // the mark that follows this timer is the home's
     fleet.run_for(15);
     fleet.machines[2].out_of_reach.clear();
     fleet.run_for(20);
     [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
     fleet.run_for(20);
-    fleet.publish(2, fleet.wall());
+    fleet.publish(3, fleet.wall());
     fleet.run_for(100);
-    assert_eq!(fleet.held(0..5), [Some(1)]);
+    assert_eq!(fleet.held(0..5), [Some(2)]);
 }
 
 #[test]
