@@ -1,12 +1,29 @@
 # A paused holder finds its mark again
 
-Found by a tester of the fixes to the holdover. It is open.
+Found by a tester of the fixes to the holdover.
 
 **Seen.** A home was paused with its clocks while it held the lease. Its shard was started five times elsewhere, with no commit, and it woke cut off. It renewed the setpoint, the holder lost that device, and the next commit was applied beside it. That breaks promise 2.
 
-**Cause.** A mark is the length of the revert timer, and there are five by default. After five starts the device has the home's mark and values again, and the home's clocks show no gap.
+**Cause.** A mark is the length of the revert timer, and all hosts went through the same five. After five starts the device had the home's mark and values again, and the home's clocks showed no gap.
+It read just what it would after no pause at all, when it is right to renew.
 
-**Why it is not mended.** The home reads just what it would after no pause at all, when it is right to renew. More marks only raise the count, and shorten the timer.
-A successor could trust no mark once five holders have passed since it last heard some candidate, but that needs a count of holders which outlasts lost disks. That was not built.
+**Fix.** With standbys, each of a shard's candidates has marks of its own, by its rank: 30 and 26 s at the home, 29 and 25 s at the first standby, and so on. It has two, so that every start still changes the mark.
+They go by the remainder of the length by four, so hosts whose timers differ share none either. That needs nothing on a disk or in a message.
 
-**Test.** `known_issue_a_paused_holder_takes_its_mark_for_unbroken_once_the_marks_have_come_round`.
+**What was not built.** A successor could count the holders since it last heard each candidate, and trust no mark after five. But it would then only wait 500 s, and that bounds a holdover only if nobody else renews the setpoint.
+Here the successors do, so the paused host can begin its six minutes at any time. The count would also have to outlast lost disks.
+
+**Cost.** The default's shortest mark was 26 s. It is now 25, 24 and 23 s under the three standbys, so a device may survive their deaths for up to 3 s less. A home is on 26 s after every second start, and not every fifth.
+A machine that replaces a paused one has the same two marks, and brings that one's back after two to four starts, where it took five.
+
+**Tests.** `hosts::a_paused_holder_never_finds_its_mark_again` in the simulator, and `no_other_host_brings_a_paused_holder_s_mark_round` and `every_start_changes_the_mark_and_no_two_candidates_share_one` in the supervisor.
+
+## What is left
+
+In each case the woken host reads what it would after no pause.
+
+- A timer of under 30 s cannot spare eight lengths, since a device must survive a takeover on the shortest. All hosts then share two to four marks, as before.
+  The test is `known_issue_with_a_short_revert_timer_a_paused_holder_finds_its_mark_again`.
+- Another machine can get the paused one's rank: its replacement, or another standby if a host of the group is retired meanwhile. The test is `known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round`.
+- A new holder can be paused between reading a device and marking it. If its predecessor's mark has come round when it wakes, it marks the device and holds over. The true holder undoes that within a second, unless it has lost the device.
+  To count a mark only once the lease has been confirmed again would drop the setpoints in a split that begins just then, which needs no pause.

@@ -211,6 +211,11 @@ impl Failover {
         }
     }
 
+    /// This host's place among those that can run a shard.
+    pub fn rank(&self, shard: HostId) -> Option<usize> {
+        self.seat(shard)?.member.group().rank_of(self.own.host)
+    }
+
     /// The host that holds a shard's lease, as far as this one can tell.
     pub fn holder(&self, shard: HostId, now: Instant) -> Option<HostId> {
         self.seat(shard)?.member.holder(now)

@@ -57,6 +57,7 @@ impl Shard {
                 Terms {
                     formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER),
                     others_timing: failover.others_device_timing(self.home),
+                    rank: failover.rank(self.home),
                     ..terms
                 }
             }

@@ -269,7 +269,7 @@ impl DeviceVisits {
             }
         }
         let was_marked = self.mark_s == Some(self.timer_s);
-        let shows_successor = was_marked && contents.timer_s == mark_after(self.timer_s, self.timing);
+        let shows_successor = was_marked && contents.timer_s == mark_after(self.timer_s, self.timing, None);
         let is_new_successor = shows_successor && !self.is_marked_over;
         self.is_marked_over =
             (self.is_marked_over || shows_successor) && self.mark_s != Some(contents.timer_s);
@@ -373,7 +373,7 @@ impl DeviceVisits {
         let holds_goal = match self.goal {
             Goal::Keep(values) => {
                 // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
-                let is_half_marked = reading.odd_timer_s == Some(mark_after(self.timer_s, self.timing))
+                let is_half_marked = reading.odd_timer_s == Some(mark_after(self.timer_s, self.timing, None))
                     && self.mark_s != Some(self.timer_s);
                 reading.holds(values) || (is_half_marked && reading.has_values(values))
             }
@@ -387,14 +387,14 @@ impl DeviceVisits {
 
     /// The first of the changes that the device needs. Only what is in force is released, so a device that refuses
     /// writes meets a release once it has reverted.
-    fn needed_change(&self, reading: &Reading) -> Option<Change> {
+    fn needed_change(&self, reading: &Reading, terms: Terms) -> Option<Change> {
         let Contents { timer_s, is_in_force, .. } = reading.contents;
         match self.goal {
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark_s != Some(timer_s) => {
                 // A successor is overtaken in its turn, so that it can see that.
                 let own = self.mark_s.filter(|_| !self.is_marked_over);
-                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing))))
+                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing, terms.rank))))
             }
             Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(
                 session,
@@ -423,7 +423,7 @@ impl DeviceVisits {
     /// Writes, or ends the visit. `done` is the write that `reading` came from.
     fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
         let (now, terms) = (turn.now, turn.terms);
-        let (needed, follows) = (self.needed_change(reading), self.follows(reading));
+        let (needed, follows) = (self.needed_change(reading, terms), self.follows(reading));
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);

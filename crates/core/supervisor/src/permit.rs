@@ -35,6 +35,8 @@ pub struct Terms {
     pub is_holdover: bool,
     /// The longest timings of the other hosts that can hold the lease. A device may still have such a timer.
     pub others_timing: DeviceTiming,
+    /// With standbys: this host's place among those that can hold the lease, which decides the marks that it may use.
+    pub rank: Option<usize>,
 }
 
 const PAST: Instant = Instant::from_micros(0);
@@ -53,6 +55,7 @@ impl Terms {
         formers_renew_until: PAST,
         is_holdover: false,
         others_timing: DeviceTiming::NONE,
+        rank: None,
     };
 
     /// From when no write of a former incarnation can still land, once that is known.
@@ -61,12 +64,26 @@ impl Terms {
     }
 }
 
+/// A home and its standbys.
+const MOST_CANDIDATES: i32 = 4;
+
+/// A shorter timer cannot spare two marks for each of those.
+const LEAST_SHARED_REVERT_S: i32 = 30;
+
 /// The mark for a device whose timer has this length. Marks count down from the revert time and start again: 30, 29, 28,
 /// 27, 26, 30. Only after a whole round of successors can a former holder find its own.
-pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming) -> i32 {
+///
+/// A host with a `rank` takes only every fourth: 30 and 26 at the home, 29 and 25 at the first standby, and so on. So no
+/// other host ever brings its mark back, however long it is paused, and whatever their timers are.
+pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming, rank: Option<usize>) -> i32 {
     let revert_s = timing.revert.as_secs() as i32;
-    let least_s = revert_s + 1 - (revert_s / 6).max(2);
-    if (least_s + 1..=revert_s).contains(&found_s) { found_s - 1 } else { revert_s }
+    let rank = rank.filter(|_| revert_s >= LEAST_SHARED_REVERT_S);
+    let count = (revert_s / 6).max(rank.map_or(2, |_| 2 * MOST_CANDIDATES));
+    let is_own = |mark_s: &i32| {
+        rank.is_none_or(|rank| (mark_s + rank as i32 - LEAST_SHARED_REVERT_S) % MOST_CANDIDATES == 0)
+    };
+    let marks = (revert_s + 1 - count..=revert_s).rev().filter(is_own);
+    marks.clone().find(|&mark_s| mark_s < found_s).or(marks.max()).unwrap_or(revert_s)
 }
 
 /// The evidence that no successor has touched one device.
@@ -103,5 +120,23 @@ impl Permit {
         let is_explained =
             |(_, found_at): (_, Option<Instant>)| found_at.is_none_or(|at| at < terms.confirmed_at);
         now < terms.change_until && self.seen.is_some_and(is_explained)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_start_changes_the_mark_and_no_two_candidates_share_one() {
+        let mut ranks = std::collections::BTreeMap::new();
+        for (revert_s, rank) in (30..100).flat_map(|revert_s| (0..4).map(move |rank| (revert_s, rank))) {
+            let timing = DeviceTiming { revert: Duration::from_secs(revert_s as u64), ..Default::default() };
+            for found_s in 0..110 {
+                let mark_s = mark_after(found_s, timing, Some(rank));
+                assert!(mark_s != found_s && (revert_s * 3 / 4 + 1..=revert_s).contains(&mark_s));
+                assert_eq!(*ranks.entry(mark_s).or_insert(rank), rank);
+            }
+        }
     }
 }

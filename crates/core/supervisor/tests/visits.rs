@@ -28,6 +28,7 @@ struct Incarnation {
     is_cut_off: bool,
     /// Without any, it renews whether or not it has the lease.
     has_standbys: bool,
+    rank: Option<usize>,
     /// Whether it has lost the lease, and keeps up what it finds with its mark.
     holds_over: bool,
     /// A request that the device has not answered, and when it times out.
@@ -76,6 +77,7 @@ impl Incarnation {
             confirmed_at: now,
             is_cut_off: false,
             has_standbys: true,
+            rank: None,
             holds_over: false,
             unanswered: None,
             confirmed: None,
@@ -124,6 +126,7 @@ impl Incarnation {
             confirmed_at,
             former_until,
             all_heard_since,
+            rank: self.rank,
             ..Terms::RENEW_ONLY
         }
     }
@@ -792,12 +795,25 @@ fn an_earlier_mark_counts_only_with_the_values_that_it_was_left_with() {
     }
 }
 
+/// A home is paused with its clocks, while hosts of these ranks start in turn and give the device the same values.
+fn wake_after(ranks: &[usize]) {
+    let (mut bench, mut own) = (Bench::default(), Incarnation { rank: Some(0), ..Incarnation::new() });
+    bench.change_over(&mut own, 1);
+    for &rank in ranks {
+        bench.change_over(&mut Incarnation { rank: Some(rank), ..Incarnation::new() }, 1);
+    }
+    assert!(!is_held_over(&mut bench, &mut own), "the last successor has marked it");
+}
+
+#[test]
+fn no_other_host_brings_a_paused_holder_s_mark_round() {
+    (1..=10).for_each(|starts| wake_after(&[1, 1, 2, 3, 1, 3, 3, 2, 2, 1][..starts]));
+}
+
 #[test]
 #[should_panic(expected = "the last successor has marked it")]
-fn known_issue_a_paused_holder_takes_its_mark_for_unbroken_once_the_marks_have_come_round() {
-    let (mut bench, mut own) = Bench::following();
-    (0..5).for_each(|_| bench.change_over(&mut Incarnation::new(), 1));
-    assert!(!is_held_over(&mut bench, &mut own), "the last successor has marked it");
+fn known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round() {
+    wake_after(&[1, 0, 1, 0]);
 }
 
 #[test]

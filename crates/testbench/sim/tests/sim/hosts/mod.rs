@@ -661,6 +661,39 @@ fn a_device_that_restarts_during_a_takeover_is_still_waited_out() {
     assert_eq!(fleet.held(0..5), [Some(2)]);
 }
 
+/// The home wakes cut off, after its shard has been started so often elsewhere, and the holder then loses the device.
+/// Every step of the fleet checks the second promise.
+fn wake_a_home_after_starts_elsewhere(mut fleet: Fleet, starts: usize) {
+    fleet.machines[2].is_cut = true;
+    for start in 0..starts {
+        let runs_it = |&machine: &usize| fleet.statuses(machine).iter().any(|status| status.bus == BusId(2));
+        if start > 0 {
+            let holder = [0, 1, 3, 4].into_iter().find(runs_it).unwrap();
+            fleet.start(holder);
+        }
+        fleet.pause(2, 25);
+        fleet.machines[2].wall_lag_s += 25.0;
+    }
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.run_for(20);
+    fleet.publish(3, fleet.wall());
+    fleet.run_for(100);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+}
+
+#[test]
+fn a_paused_holder_never_finds_its_mark_again() {
+    (1..=10).for_each(|starts| wake_a_home_after_starts_elsewhere(with_standbys(), starts));
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_with_a_short_revert_timer_a_paused_holder_finds_its_mark_again() {
+    let mut fleet = with_a_lonely_site(24);
+    fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
+    wake_a_home_after_starts_elsewhere(fleet, 4);
+}
+
 #[test]
 #[should_panic(expected = "the setpoints are kept")]
 fn known_issue_a_split_just_after_a_takeover_drops_the_setpoints() {
