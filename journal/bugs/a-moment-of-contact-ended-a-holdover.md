@@ -22,12 +22,29 @@ The second took the values from the last read, and so none if that had failed, w
 
 **Tests.** `hosts::a_lease_that_is_regained_for_a_moment_does_not_end_a_holdover` and `nor_does_a_rival_that_is_heard_for_a_moment` in the simulator. `a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end` guards promise 2.
 
+## A split during a handback
+
+The tester of that fix found that nobody held over after a handback until the new holder had marked the devices. It reads each, has its lease confirmed, and then writes. A split that came first dropped the shard's setpoints.
+
+**Fix.** A host that hands a shard over now holds over, as if its lease had run out. Writes that it has under way are ended before the datagram leaves that gives the lease up. One that yields to a higher epoch still stops at once.
+It makes no renewal in an ordinary handback, since a holdover's first is due after 15 s or so.
+
+That was not enough for slow devices, since a rival that had been heard for 5.75 s ended the holdover before its first mark. So each message also lists the shards whose devices its sender is still marking, and such a rival does not count yet.
+A device that fails is not waited for, or one that is lost would keep its predecessor for the whole six minutes.
+
+**Cost.** Another byte in each message between hosts. After a handback, a release is confirmed up to 2 s later, as after a takeover from a silent host.
+A device that the new holder cannot mark is waited out about 6 s longer, or as much longer as the other marks take. If the former holder falls silent in that time, the wait is the whole 500 s.
+
+**Tests.** `hosts::a_split_during_a_handback_drops_no_setpoint` and `nor_does_it_if_the_devices_are_slow`. `a_home_waits_for_the_standby_to_leave_a_device_that_only_that_reaches` guards promise 2.
+
 ## What is left
 
-After a handback, or a takeover from a dead host, nobody holds over until the new holder has marked the devices. It reads each, has its lease confirmed, and then writes.
+After a host has died, nobody holds over until its standby has marked the devices.
 
-If the split comes first, it cannot keep up the mark that it found. In another run its machine is paused with its clocks as it gains the lease, a successor marks the device, and it wakes cut off and reads that mark. It sees the same in both.
-To renew is right in the first. In the second it breaks promise 2, since a successor that has marked a device waits for no holdover.
-
-A predecessor that hands back could hold over until it finds the new mark. That was not built: it would have to drop its writes and go on renewing at once, and every handback would then delay a release as a silent host does.
+If the split comes first, the standby cannot keep up the mark that it found. In another run its machine is paused with its clocks as it gains the lease, a successor marks the device, and it wakes cut off and reads that mark. It sees the same in both.
+To renew is right in the first. In the second it breaks promise 2, since a successor that has marked a device waits for no holdover. Nor does it help that [marks name their hosts](a-paused-holder-finds-its-mark-again.md): the successor can be the dead host, once it is back.
 The test is `known_issue_a_split_just_after_a_takeover_drops_the_setpoints`.
+
+A mark is one write for each of a device's timers. If a slow device has had only some when the new lease ends, 5 s into a split, its setpoint is not whole, and the former holder stops too.
+To go on would keep promise 2, since the timer of real power is written last. But a late renewal could then come after the other timers have run out, and leave real power without the reactive power that makes room for it. That was not built.
+The test is `known_issue_a_successor_s_mark_that_is_cut_short_ends_a_holdover`.

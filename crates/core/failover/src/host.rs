@@ -226,6 +226,11 @@ impl Failover {
         self.seat(shard)?.rival_at
     }
 
+    /// Whether this host gave up its last lease of a shard for a better host.
+    pub fn has_handed_over(&self, shard: HostId) -> bool {
+        self.seat(shard).is_some_and(|seat| seat.has_handed_over)
+    }
+
     /// Since when every other host that can run a shard is known to have left its devices to this one, if they all are.
     pub fn all_deferred_at(&self, shard: HostId, now: Instant) -> Option<Instant> {
         self.seat(shard)?.all_deferred_at(self.own.host, now)
@@ -320,6 +325,13 @@ impl Failover {
     pub fn set_settled(&mut self, shard: HostId, is_settled: bool) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
             running.is_settled = is_settled;
+        }
+    }
+
+    /// Says whether a shard that runs here has devices yet to be marked. A former holder keeps those up meanwhile.
+    pub fn set_marking(&mut self, shard: HostId, is_marking: bool) {
+        if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
+            running.is_marking = is_marking;
         }
     }
 
@@ -449,6 +461,7 @@ impl Failover {
             (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
         if self.peers.iter().any(|peer| seat.can_hand_over(peer, own, now)) {
             seat.member.release(now);
+            seat.has_handed_over = true;
         }
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
         // Hosts that start together become ready together, but hear of it a little later.
@@ -487,6 +500,11 @@ impl Failover {
                 .filter(|seat| {
                     seat.keeps_devices && process.and_then(|it| seat.member.grant_for(it)).is_some()
                 })
+                .map(Seat::home)
+                .collect(),
+            marking: run_by_both
+                .clone()
+                .filter(|seat| seat.running.as_ref().is_some_and(|running| running.is_marking))
                 .map(Seat::home)
                 .collect(),
             unclaimable: run_by_both

@@ -31,8 +31,10 @@ pub(crate) struct Seat {
     told: Option<Stage>,
     /// The last claim of another candidate that was heard in its second round, and when it first was.
     rival: Option<((Process, u32), Instant)>,
-    /// When one was last heard that had lasted for [`RIVAL_LASTS`].
+    /// When one was last heard that had lasted for [`RIVAL_LASTS`], and whose host was no longer marking the devices.
     pub rival_at: Option<Instant>,
+    /// Whether the last lease here ended by a handover.
+    pub has_handed_over: bool,
     pub keeps_devices: bool,
     /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
@@ -45,6 +47,7 @@ pub(crate) struct Seat {
 pub(crate) struct Running {
     pub epoch: Epoch,
     pub is_settled: bool,
+    pub is_marking: bool,
     /// The newest version of every record, for a candidate that has to be sent them all.
     records: BTreeMap<RecordKey, (Version, Arc<[u8]>)>,
 }
@@ -60,6 +63,7 @@ impl Seat {
             told: None,
             rival: None,
             rival_at: None,
+            has_handed_over: false,
             keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
@@ -130,7 +134,7 @@ impl Seat {
             if counts && matches!(claim.stage, Stage::Chosen(_)) && self.has_candidate(from.host) {
                 self.rival.take_if(|(known, _)| *known != (from, claim.number));
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
-                if now >= since + RIVAL_LASTS {
+                if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
                     self.rival_at = Some(now);
                 }
             }
@@ -163,7 +167,9 @@ impl Seat {
         }
         let started = held.filter(|_| self.running.is_none());
         if let Some(epoch) = started {
-            self.running = Some(Running { epoch, records: BTreeMap::new(), is_settled: false });
+            self.running =
+                Some(Running { epoch, records: BTreeMap::new(), is_settled: false, is_marking: false });
+            self.has_handed_over = false;
         }
         let stage = self.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut self.told, stage) != stage && stage.is_some() {

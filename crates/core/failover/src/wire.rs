@@ -30,6 +30,8 @@ pub(crate) struct LeaseNews {
     pub grants: Vec<(HostId, Grant)>,
     /// Those of the granted shards whose devices the sender has not left yet.
     pub kept: Vec<HostId>,
+    /// Those of the claimed shards whose devices it is still marking.
+    pub marking: Vec<HostId>,
     /// The shards that both can run, and of whose groups the sender hears too few members to gain the lease.
     pub unclaimable: Vec<HostId>,
 }

@@ -1,8 +1,8 @@
-//! With standbys: what a host does for a shard whose lease has run out, while it knows of no successor.
+//! With standbys: what a host does for a shard whose lease has run out or been handed over, until a successor has its devices.
 //!
 //! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
 //! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
-//! mark. A successor ends that by being heard for some seconds, or by marking the device. One that has neither been told
+//! mark. A successor ends that by marking the device, or by being heard once it has tried them all. One that has neither been told
 //! of the end nor marked it must wait it out before it takes the device to be at its fallback, and so it has an end.
 
 use crate::bus::Bus;
@@ -24,7 +24,7 @@ const LONGEST_HOLDOVER: Duration = Terms::LAST_RENEWAL.saturating_add(Duration::
 /// A session is shown as in doubt this long before its deadline, since wall clocks may differ by as much.
 const REPORT_LEAD: Duration = Duration::from_secs(3);
 
-/// What is left of a lease that has run out.
+/// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
 pub(crate) struct Holdover {
     confirmed_at: Instant,

@@ -82,15 +82,24 @@ impl<T: Tap> Host<T> {
         let is_settled = |&place: &usize| {
             self.buses[place].running.as_ref().is_some_and(|own| own.controller.is_settled(now))
         };
-        for shard in self.shards.iter().filter(|shard| shard.home != self.number && shard.epoch().is_some()) {
-            self.failover.set_settled(shard.home, is_check_due && shard.places.iter().all(is_settled));
+        let is_marking = |&place: &usize| {
+            self.buses[place].supervising.as_ref().is_some_and(|own| own.supervisor.is_marking())
+        };
+        for shard in
+            self.shards.iter().filter(|shard| shard.guard == Guard::Standbys && shard.epoch().is_some())
+        {
+            if shard.home != self.number {
+                self.failover.set_settled(shard.home, is_check_due && shard.places.iter().all(is_settled));
+            }
+            if is_check_due {
+                self.failover.set_marking(shard.home, shard.places.iter().any(is_marking));
+            }
         }
     }
 
     fn follow_lease(&mut self, index: usize, now: Now, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
-        let lease = self.failover.lease(shard.home, now.instant);
-        let has_stopped = shard.stop_unless_under(lease, now.instant);
+        let has_stopped = shard.stop_if_due(&self.failover, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
             for place in awaiting {
@@ -113,6 +122,12 @@ impl<T: Tap> Host<T> {
             out.extend(has_stopped.then_some(Output::LeftDevices(shard.home)));
         }
         self.end_holdover_if_due(index, now.instant, out);
+        if has_stopped {
+            // After a handover, writes may be under way. They must end before the datagram leaves that tells of it.
+            for place in self.shards[index].places.clone() {
+                self.poll_supervisor(place, now.instant, out);
+            }
+        }
         let shard = &self.shards[index];
         out.extend(started.map(|epoch| Output::Started(shard.home, epoch)));
         self.has_boots_pending |= started.is_some();

@@ -11,7 +11,7 @@
 use crate::Now;
 use crate::holdover::Holdover;
 use crate::piece::Piece;
-use feederwide_failover::{Failover, Group, Lease};
+use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
@@ -162,16 +162,18 @@ impl Shard {
         is_news
     }
 
-    /// With standbys, stops it if it runs under another lease than this. Returns whether it did.
-    pub fn stop_unless_under(&mut self, lease: Option<Lease>, now: Instant) -> bool {
+    /// With standbys, stops it if the lease that it runs under has ended. Returns whether it did.
+    pub fn stop_if_due(&mut self, failover: &Failover, now: Instant) -> bool {
+        let lease = failover.lease(self.home, now);
         let has_ended = self.guard == Guard::Standbys
             && self.epoch().is_some()
             && self.pieces[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
-            // One that was given up may have writes under way, which must not go on.
+            // One that has yielded to a higher epoch has a successor already.
             let piece = &self.pieces[0];
-            self.holdover = (!piece.has_lease(now)).then(|| Holdover::new(piece.confirmed_at()));
+            let holds_over = !piece.has_lease(now) || failover.has_handed_over(self.home);
+            self.holdover = holds_over.then(|| Holdover::new(piece.confirmed_at()));
         }
         has_ended
     }

@@ -205,6 +205,10 @@ impl DeviceVisits {
         self.is_left_out && self.lapse.may_be_held_over(now, terms)
     }
 
+    pub fn is_marking(&self) -> bool {
+        self.mark_s != Some(self.timer_s) && self.reporter.status.problem.is_none()
+    }
+
     pub fn is_marked_over(&self) -> bool {
         self.is_marked_over
     }

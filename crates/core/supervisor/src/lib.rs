@@ -183,6 +183,11 @@ impl Supervisor {
         self.may_be_held_over
     }
 
+    /// Whether a device has yet to be marked, and has had no problem.
+    pub fn is_marking(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::is_marking)
+    }
+
     /// Whether a device has been found with the mark that a successor would give it, and has not been marked again.
     pub fn is_marked_over(&self) -> bool {
         self.devices.iter().any(DeviceVisits::is_marked_over)

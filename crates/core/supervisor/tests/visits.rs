@@ -816,6 +816,15 @@ fn known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round() {
     wake_after(&[1, 0, 1, 0]);
 }
 
+/// The new holder's lease has ended between two writes of its mark.
+#[test]
+#[should_panic(expected = "the setpoint is kept")]
+fn known_issue_a_successor_s_mark_that_is_cut_short_ends_a_holdover() {
+    let (mut bench, mut own) = Bench::following();
+    (bench.is_half_marked, bench.odd_timer_s) = (true, Some(29));
+    assert!(is_held_over(&mut bench, &mut own), "the setpoint is kept");
+}
+
 #[test]
 fn an_earlier_mark_counts_although_the_last_read_before_the_new_lease_failed() {
     let (mut bench, mut own) = Bench::following();

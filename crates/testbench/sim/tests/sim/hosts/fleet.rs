@@ -8,7 +8,7 @@ use feederwide_model::{
     BusId, DeviceId, DeviceTiming, Epoch, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
 };
 use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::{Cause, Change, Failure, Request, Writes};
+use feederwide_supervisor::{Cause, Change, Failure, Reading, Request, Writes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,6 +28,9 @@ pub struct Machine {
     pub wall_lag_s: f64,
     /// If it waits as the daemon's driver does without standbys: the setpoints in hand, with when they were asked for.
     pub in_hand: Option<Vec<(Instant, Output)>>,
+    /// How long its driver takes to read a device, and the reads that it has begun.
+    pub reading_time: Duration,
+    reads: Vec<(Instant, Output)>,
     is_paused: bool,
     writes: u64,
 }
@@ -35,7 +38,32 @@ pub struct Machine {
 impl Machine {
     fn new(config: Config, disk: BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Self {
         let (host, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes) = Default::default();
-        Self { config, host, disk, is_cut, out_of_reach, lost, wall_lag_s, in_hand: None, is_paused, writes }
+        let (in_hand, reading_time, reads) = Default::default();
+        Self {
+            config,
+            host,
+            disk,
+            is_cut,
+            out_of_reach,
+            lost,
+            wall_lag_s,
+            in_hand,
+            reading_time,
+            reads,
+            is_paused,
+            writes,
+        }
+    }
+
+    /// Returns what is to be carried out now. A read is carried out as it ends.
+    fn delay_reads(&mut self, mut outputs: Vec<Output>, now: Instant) -> Vec<Output> {
+        if !self.reading_time.is_zero() && self.host.is_some() {
+            let is_read =
+                |output: &mut Output| matches!(output, Output::Request { request: Request::Read, .. });
+            self.reads.extend(outputs.extract_if(.., is_read).map(|read| (now + self.reading_time, read)));
+            outputs.extend(self.reads.extract_if(.., |(due, _)| *due <= now).map(|(_, read)| read));
+        }
+        outputs
     }
 
     /// Returns what is to be carried out now. A setpoint waits until the lease is confirmed, or for one second.
@@ -294,6 +322,7 @@ impl Fleet {
 
     fn carry_out(&mut self, machine: usize, outputs: Vec<Output>) {
         let (count, own) = (self.machines.len() as u32, &mut self.machines[machine]);
+        let outputs = own.delay_reads(outputs, self.now);
         for output in own.delay_setpoints(outputs, self.now) {
             let (now, host) = (own.clock(self.now), own.host.as_mut().unwrap());
             match output {
@@ -319,7 +348,11 @@ impl Fleet {
                         }
                         _ => is_in_reach.then(|| registers.serve(self.now, request)).flatten(),
                     };
-                    host.on_answer(asker, answer.unwrap_or(Err(Failure::silence(request))));
+                    let answer = answer.unwrap_or(Err(Failure::silence(request)));
+                    host.on_answer(
+                        asker,
+                        answer.map(|found| Reading { reading_time: own.reading_time, ..found }),
+                    );
                 }
                 Output::Report(bus, event) => self.reports.push((bus, event)),
                 _ => {}

@@ -694,6 +694,67 @@ fn known_issue_with_a_short_revert_timer_a_paused_holder_finds_its_mark_again() 
     wake_a_home_after_starts_elsewhere(fleet, 4);
 }
 
+/// The middle home restarts, and its standby has just stopped the shard in order to hand it back.
+fn hand_back(mut fleet: Fleet, reading_time: Duration) -> Fleet {
+    fleet.kill(2);
+    fleet.run_for(30);
+    let runs_it =
+        |fleet: &Fleet, machine| fleet.statuses(machine).iter().any(|status| status.bus == BusId(2));
+    let standby = (0..5).find(|&machine| runs_it(&fleet, machine)).unwrap();
+    fleet.machines[2].reading_time = reading_time;
+    fleet.start(2);
+    let end = fleet.now + Duration::from_secs(60);
+    while runs_it(&fleet, standby) {
+        assert!(fleet.now < end, "the shard is not handed back");
+        fleet.step();
+    }
+    fleet
+}
+
+fn split_during_a_handback(reading_time: Duration, steps: impl Iterator<Item = usize>) {
+    for steps in steps {
+        let mut fleet = hand_back(with_standbys(), reading_time);
+        (0..steps).for_each(|_| fleet.step());
+        cut_all(&mut fleet, true);
+        fleet.run_for(120);
+        assert_eq!(fleet.held(0..5), [Some(1)], "after {steps} steps");
+        cut_all(&mut fleet, false);
+        fleet.run_for(60);
+        fleet.run_session(2);
+        assert_eq!(fleet.held(0..5), [Some(2)], "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_split_during_a_handback_drops_no_setpoint() {
+    split_during_a_handback(Duration::ZERO, (0..10).chain((10..400).step_by(30)));
+}
+
+#[test]
+fn nor_does_it_if_the_devices_are_slow() {
+    for reading_s in [4, 7] {
+        split_during_a_handback(Duration::from_secs(reading_s), (0..1000).step_by(50));
+    }
+}
+
+/// The home cannot mark the device. Every step of the fleet checks the second promise.
+#[test]
+fn a_home_waits_for_the_standby_to_leave_a_device_that_only_that_reaches() {
+    for seconds in [0, 1, 3, 5, 6, 7, 9] {
+        let mut fleet = with_standbys();
+        fleet.kill(2);
+        fleet.machines[2].out_of_reach.insert(2);
+        let mut fleet = hand_back(fleet, Duration::ZERO);
+        fleet.publish(2, fleet.wall());
+        fleet.run_for(seconds);
+        fleet.machines[3].is_cut = true;
+        fleet.run_for(100);
+        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
+        assert!(seconds > 1 || held == (vec![Some(1)], vec![Some(1)]), "{held:?}");
+        assert!(seconds < 9 || held == (vec![Some(2)], vec![None]), "{held:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the setpoints are kept")]
 fn known_issue_a_split_just_after_a_takeover_drops_the_setpoints() {
