@@ -45,6 +45,6 @@ If the split comes first, the standby cannot keep up the mark that it found. In 
 To renew is right in the first. In the second it breaks promise 2, since a successor that has marked a device waits for no holdover. Nor does it help that [marks name their hosts](a-paused-holder-finds-its-mark-again.md): the successor can be the dead host, once it is back.
 The test is `known_issue_a_split_just_after_a_takeover_drops_the_setpoints`.
 
-A mark is one write for each of a device's timers. If a slow device has had only some when the new lease ends, 5 s into a split, its setpoint is not whole, and the former holder stops too.
+A mark is one write for each of a device's timers. If a slow device has had only some when the new lease ends, 5 s into a split, its setpoint is not whole, and the former holder stops too. It also stops if all have landed, and the new holder reads that back too late.
 To go on would keep promise 2, since the timer of real power is written last. But a late renewal could then come after the other timers have run out, and leave real power without the reactive power that makes room for it. That was not built.
 The test is `known_issue_a_successor_s_mark_that_is_cut_short_ends_a_holdover`.

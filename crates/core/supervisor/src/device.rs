@@ -87,6 +87,9 @@ pub(crate) struct DeviceVisits {
     /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
     /// holder's can then be the same.
     is_mark_blind: bool,
+    /// Since when it has been found with that mark. A successor may have chosen the same, unless our write was read back
+    /// or the lease has been confirmed since.
+    marked_at: Option<Instant>,
     /// The mark and the values with which this process last found it to be its own, under this lease or the one before.
     own: Option<(i32, Values)>,
     /// Whether the mark that follows ours has been found in its place, and ours not since.
@@ -130,6 +133,7 @@ impl DeviceVisits {
             timer_s: 0,
             mark_s: None,
             is_mark_blind: false,
+            marked_at: None,
             own: None,
             is_marked_over: false,
             renewals: Renewals::default(),
@@ -272,6 +276,9 @@ impl DeviceVisits {
                 self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
             }
         }
+        if change == Some(Change::Mark(contents.timer_s)) {
+            self.marked_at = Some(Instant::default());
+        }
         let was_marked = self.mark_s == Some(self.timer_s);
         let shows_successor = was_marked && contents.timer_s == mark_after(self.timer_s, self.timing, None);
         let is_new_successor = shows_successor && !self.is_marked_over;
@@ -347,9 +354,11 @@ impl DeviceVisits {
         let is_marked = self.mark_s == Some(timer_s);
         self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
-        let is_unbroken = turn.now < self.own_until && (is_marked || self.own == Some((timer_s, values)));
+        self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(turn.now));
+        let is_ours = self.marked_at.is_some_and(|at| at < turn.terms.confirmed_at);
+        let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((timer_s, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
-        self.own = is_own.then_some((timer_s, values));
+        self.own = (is_own && (is_ours || is_unbroken)).then_some((timer_s, values));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {

@@ -816,6 +816,24 @@ fn known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round() {
     wake_after(&[1, 0, 1, 0]);
 }
 
+/// It regains the lease for a moment, and its new mark gets no answer. A successor may then choose the same.
+#[test]
+fn a_mark_that_got_no_answer_is_one_s_own_only_if_the_lease_has_been_confirmed_since_it_was_found() {
+    for is_confirmed in [false, true] {
+        let (mut bench, mut own) = Bench::following();
+        let regained = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), own.now);
+        let earlier = std::mem::replace(&mut own.supervisor, regained);
+        own.supervisor.follow(earlier, own.now);
+        bench.refusal = Some((|change| matches!(change, Change::Mark(_)), Cause::Faulty("no answer".into())));
+        bench.run(&mut own, 1.5);
+        bench.refusal = None;
+        bench.run(&mut Incarnation::new(), 2.0);
+        own.is_cut_off = !is_confirmed;
+        bench.run(&mut own, 3.0);
+        assert_eq!(is_held_over(&mut bench, &mut own), is_confirmed);
+    }
+}
+
 /// The new holder's lease has ended between two writes of its mark.
 #[test]
 #[should_panic(expected = "the setpoint is kept")]
