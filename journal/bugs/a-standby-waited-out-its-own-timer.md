@@ -12,8 +12,13 @@ Found by a tester of the operator's tools.
 
 **Tests.** `hosts::a_standby_waits_out_the_longer_timer_of_a_home_that_hands_over`, `and_that_of_a_home_that_has_died` and `even_if_the_standby_restarts` in the simulator.
 
+## A retired host
+
+A review raised this, and a simulated fleet showed it. A host's timings were dropped with its key, so a change that retired a dead home cut the wait for its lost device short, and adjacent buses held different sessions.
+Each host that knew them now keeps them, for all its shards, until such a timer has run out. A restart meanwhile begins that time anew. It costs nothing while all timers are equal. The test is `and_that_of_a_home_that_has_been_retired`.
+
 ## What is left
 
-A standby that starts with an empty disk after the home has died knows only its bundle, and so may every other member. It sees the same whether the home had 30 s or an hour, since neither that host nor the device answers.
+A standby that starts with an empty disk after the home has died knows only its bundle, and so may every other member. It sees the same whether the home had 30 s or an hour, since neither that host nor the device answers. So does a host that gets a retired one's buses, and was in none of its groups.
 To wait for the longest timer that is allowed would stop the tree for an hour after such a loss, also where all timers are equal. The 500 s that it waits for a silent host cover smaller differences.
 The test is `known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_home`.

@@ -82,6 +82,8 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     pub(crate) has_working_disk: bool,
     device_timing_s: [u16; 2],
+    /// The timings of hosts that have been retired, and until when a device may still have them.
+    retired: BTreeMap<HostId, ([u16; 2], Instant)>,
     wall_clock: WallClock,
     booted_at: Instant,
     /// The wall clock then, in milliseconds.
@@ -109,6 +111,7 @@ impl Failover {
             rate_bit_s: None,
             has_working_disk: true,
             device_timing_s: [0; 2],
+            retired: BTreeMap::new(),
             wall_clock: WallClock::default(),
             booted_at: now,
             boot_epoch: clock_epoch,
@@ -147,6 +150,7 @@ impl Failover {
             }
             self.peers.push(peer);
         }
+        peers.iter().for_each(|gone| self.recall_device_timing(gone.host, gone.state.device_timing_s, now));
         self.rate_bit_s = config.rate_bit_s;
     }
 
@@ -185,29 +189,32 @@ impl Failover {
         self.other_candidates(shard).map(|peer| peer.up_since(now).unwrap_or(now)).max().unwrap_or_default()
     }
 
-    /// The longest timings that the other hosts which can run a shard have last told of.
+    /// The longest timings that the other hosts which can run a shard have last told of, or those lately retired.
     pub fn others_device_timing(&self, shard: HostId) -> DeviceTiming {
-        let timings = self.other_candidates(shard).map(|peer| {
-            let [revert, write_delay] = peer.state.device_timing_s.map(|s| Duration::from_secs(s.into()));
-            DeviceTiming { revert, write_delay }
-        });
-        timings.fold(DeviceTiming::NONE, DeviceTiming::max)
+        let told = self.other_candidates(shard).map(|peer| peer.state.device_timing_s);
+        told.chain(self.retired.values().map(|&(theirs, _)| theirs))
+            .map(device_timing)
+            .fold(DeviceTiming::NONE, DeviceTiming::max)
     }
 
-    /// The other candidates whose revert timer or write delay is longer than this host's, with both in seconds.
+    /// Those hosts whose revert timer or write delay is longer than this host's, with both in seconds.
     pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
         let is_longer = |theirs: [u16; 2]| theirs.iter().zip(&self.device_timing_s).any(|(a, b)| a > b);
-        let told = self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s));
-        told.filter(move |&(host, theirs)| {
-            is_longer(theirs)
-                && self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
-        })
+        let told =
+            self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s)).filter(|&(host, _)| {
+                self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
+            });
+        let retired = self.retired.iter().map(|(&host, &(theirs, _))| (host, theirs));
+        told.chain(retired).filter(move |&(_, theirs)| is_longer(theirs))
     }
 
-    /// Takes one of those from a former process, until that host is heard.
-    pub fn recall_device_timing(&mut self, host: HostId, timing_s: [u16; 2]) {
+    /// Takes one of those from a former process, until that host is heard. If it has been retired, until its timer has run out.
+    pub fn recall_device_timing(&mut self, host: HostId, timing_s: [u16; 2], now: Instant) {
         if let Some(Peer { state, .. }) = self.peers.iter_mut().find(|peer| peer.host == host) {
             state.device_timing_s = [0, 1].map(|at| state.device_timing_s[at].max(timing_s[at]));
+        } else if self.has_standbys() {
+            let timing = device_timing(timing_s);
+            self.retired.insert(host, (timing_s, now + timing.write_delay + timing.longest_hold()));
         }
     }
 
@@ -395,6 +402,7 @@ impl Failover {
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Instant {
         self.notice_stall(now);
         out.append(&mut self.stores);
+        self.retired.retain(|_, &mut (_, until)| now < until);
         // Witnesses alone are too few: a wrong clock would mislead its neighbours, and so count twice in its tree.
         if self.has_standbys() {
             let heard = self.peers.iter().filter(|peer| peer.is_heard(now));
@@ -539,4 +547,9 @@ impl Failover {
         let seat = self.seat(shard);
         self.peers.iter().filter(move |peer| seat.is_some_and(|seat| seat.has_candidate(peer.host)))
     }
+}
+
+fn device_timing(timing_s: [u16; 2]) -> DeviceTiming {
+    let [revert, write_delay] = timing_s.map(|s| Duration::from_secs(s.into()));
+    DeviceTiming { revert, write_delay }
 }

@@ -124,7 +124,7 @@ impl<T: Tap> Host<T> {
         };
         host.reload(config, now, out);
         host.recall_refills(&refills);
-        host.recall_timers(&timers);
+        host.recall_timers(&timers, now.instant);
         host
     }
 

@@ -23,9 +23,9 @@ fn open(entry: &[u8]) -> Option<(HostId, [u16; 2])> {
 }
 
 impl<T: Tap> Host<T> {
-    pub(crate) fn recall_timers(&mut self, saved: &[Record]) {
+    pub(crate) fn recall_timers(&mut self, saved: &[Record], now: Instant) {
         for (host, timing_s) in saved.iter().flat_map(|record| record.chunks(ENTRY_BYTES)).filter_map(open) {
-            self.failover.recall_device_timing(host, timing_s);
+            self.failover.recall_device_timing(host, timing_s, now);
         }
     }
 

@@ -577,6 +577,27 @@ fn even_if_the_standby_restarts() {
     commit_after_a_home_with_a_long_timer_dies(Fleet::start);
 }
 
+/// Its bus goes to its first standby, whose own device is then out of reach too.
+#[test]
+fn and_that_of_a_home_that_has_been_retired() {
+    for restarts in [false, true] {
+        let mut fleet = with_one_long_timer(300);
+        fleet.kill(2);
+        fleet.run_for(20);
+        fleet.homes[2] = 3;
+        for machine in [0, 1, 3, 4] {
+            fleet.machines[machine].out_of_reach.insert(3);
+            fleet.reload(machine, fleet.config(machine, true));
+        }
+        fleet.run_for(1);
+        [0, 1, 3, 4].into_iter().filter(|_| restarts).for_each(|machine| fleet.start(machine));
+        fleet.run_for(60);
+        fleet.run_session(4);
+        fleet.run_for(300);
+        assert_eq!((fleet.held([0, 1, 4]), fleet.held([2, 3])), (vec![Some(4)], vec![None]));
+    }
+}
+
 #[test]
 #[should_panic(expected = "hold different sessions")]
 fn known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_home() {
