@@ -427,6 +427,7 @@ def test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_p
     quiet = lambda *more: circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", *more, then="setkvbase c kvll=4.16")
     shop = lambda kw: {"profiles": {("load", "kw"): pd.DataFrame({"shop": [0.1, kw]})}, "step_min": 5, "sessions": 2}
     from_opendss(quiet(), **shop(0.2))
+    from_opendss(circuit(STATION, FOUR_WIRES, "set year=20", then="setkvbase c kvll=4.16"), **shop(400))
     with pytest.raises(ImportMismatch, match="under the loads of session 2"):
         from_opendss(quiet(), **shop(400))
     with pytest.raises(ImportMismatch, match="with only the devices on 1"):
@@ -438,6 +439,9 @@ def test_the_rating_of_a_neutral_is_not_given_up_unasked(circuit):
     from_opendss(master)
     with pytest.raises(ImportMismatch, match="Line.on: .*neutral"):
         from_opendss(master, ratings=True)
+    apart = [f"new line.{name} bus1=b.{nodes} bus2=c.{nodes} phases={phases} length=0.1" for name, nodes, phases in [("on", "1.2.3", 3), ("back", "4", 1)]]
+    with pytest.raises(ImportMismatch, match="Line.back: .*neutral"):
+        from_opendss(circuit(STATION, *apart, "new load.shop bus1=c.1.4 phases=1 kv=2.4 kw=100"), ratings=True)
     with pytest.warns(ImportMismatch, match="neutral"):
         from_opendss(master, ratings=True, accept=["neutrals"])
 
@@ -447,6 +451,8 @@ def test_a_plant_with_a_limit_on_export_never_goes_uncapped(circuit):
     case = from_opendss(circuit(*plants))
     case.add_curves_and_margins()
     assert list(case.devices["control"]) == ["fixed", "curve"]
+    sunny = from_opendss(circuit(*plants), profiles={("pvsystem", "kw"): pd.DataFrame({"limited": [90.0, 90.0]})}, step_min=5, sessions=1)
+    assert sunny.forecast.query("device == 0")["p_max_kw"].tolist() == [30]
 
 
 def test_a_rating_holds_while_a_load_is_on_another_law_inside_the_band(circuit, tmp_path):

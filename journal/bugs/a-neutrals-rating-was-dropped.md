@@ -6,7 +6,7 @@ Found by a tester of the clients and connectors.
 
 **Cause.** A case limits the current of each phase, and not their sum.
 
-**Fix.** A rated line with a neutral and several phases raises `ImportMismatch`, which `neutrals` accepts. Keeping the limit through the phases' own would have left each a third of its rating.
+**Fix.** A rated line with a neutral and several phases raises `ImportMismatch`, which `neutrals` accepts. So does a neutral that is a line of its own, which the tester of the fix found. That tester also overloaded the neutral of a geometry with `reduce=yes`; OpenDSS has no current or limit for that one, so none is lost. Keeping the limit through the phases' own would have left each a third of its rating.
 
 **Cost.** Such a circuit no longer imports with `ratings=True` alone. The default, which rates only transformers, is as it was.
 

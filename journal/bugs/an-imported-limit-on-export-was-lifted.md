@@ -13,4 +13,5 @@ Found by a tester of the clients and connectors.
 **Tests.** `test_a_plant_with_a_limit_on_export_never_goes_uncapped`, for both importers.
 
 **`publish --history` lost such a limit too,** as the same tester found. A row with 38 kW of sun and a limit of 10 became 8 and 8 under a cloud, and the plant gave 38 kW when that lifted.
-A plant that has stayed below its limit now keeps the clear sky (`a_limit_on_export_outlasts_a_cloud`).
+Such a plant is now planned with a trace more sun than its cap (`a_limit_on_export_outlasts_a_cloud`). Giving it the clear sky failed: the tester of that fix saw a dull day at 0.855 pu.
+That tester also found that a profile of an OpenDSS plant passed its `%Pmpp`. It is now cut to it.

@@ -8,6 +8,8 @@ Found by a tester of the clients and connectors.
 
 **Fix.** Such a circuit is also compared under the loads of the sessions in which a connection has most or stands out most, and with each connection's devices alone, with and without reactive power. These are samples, and no bound.
 
+At first that applied a file's load growth twice, and so refused exact circuits, as the tester of the fix found.
+
 **Cost.** More such circuits raise `ImportMismatch`, some for a state that no commit would reach. Their import runs OpenDSS once more.
 
 **Test.** `test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_plants_load_it`.

@@ -93,12 +93,12 @@ def read_circuit(circuit, master, band, rated, steppers):
 
 
 def rated_neutrals(circuit):
-    """The mismatch, if there is one, of the rated lines whose neutral carries the sum of several phases. A case limits only each of those."""
+    """The mismatch, if there is one, of the rated lines that have a neutral, unless it is beside a single phase. A case limits only the phases."""
     names = []
     for _, name in circuit.each("line"):
         ends = conductors(circuit.engine)
         neutrals = sum(not end[1] or end in circuit.neutrals for end in ends)
-        if neutrals and len(ends) - neutrals > 2 and circuit.engine.CktElement.NormalAmps() > 0:
+        if neutrals and len(ends) - neutrals != 2 and circuit.engine.CktElement.NormalAmps() > 0:
             names.append(name)
     if names:
         yield "neutrals", f"{some(names)}: a case cannot keep the rating of its neutral, which can carry more than any phase. Rate only the transformers"
@@ -145,7 +145,7 @@ def at_extremes(circuit, customers):
 
 def under_loads(circuit, loads):
     """For each set of `loads`, by name, the voltages with those at constant power and with no devices."""
-    circuit.engine.Text.Commands([f"disable {name}" for _, name in circuit.each(*DEVICE_CLASSES)])
+    circuit.engine.Text.Commands([f"disable {name}" for _, name in circuit.each(*DEVICE_CLASSES)] + ["set year=0"])  # `loads` have grown already
     solved = []
     for powers in loads:
         circuit.engine.Text.Commands([f"edit {name} status=fixed kW={power.real or 1e-12} kvar={power.imag}" for name, power in powers.items()])

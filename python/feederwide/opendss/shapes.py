@@ -55,7 +55,7 @@ def follow_series(case, customers, drawn, hours):
         elif is_battery(customer):
             changes.devices[first.device] = {"p_kw": -power.real} | (battery_range(first, device["most_kw"], hours) if "soc" in device else {})
         else:
-            available = np.clip(-power.real, 0, device["s_max_kva"])
+            available = np.clip(-power.real, 0, device.get("export_limit_kw", device["s_max_kva"]))
             changes.devices[first.device] = {"p_kw": available, "p_max_kw": available}
     changes.apply_to(case)
 

@@ -123,11 +123,13 @@ impl Conditions {
     }
 }
 
-/// The range for this share of the `clear` sky. A plant whose limit on export would then seem to be only its sun keeps the
-/// clear sky, since it could otherwise go uncapped.
+/// The range for this share of the `clear` sky. A plant with a limit on export keeps a trace more sun than it may give,
+/// since it could otherwise go uncapped.
 fn planned_for(clear: DeviceRange, share: f64) -> DeviceRange {
     let planned = with_sun(clear, share * clear.p_ref);
-    if clear.p_max < clear.p_ref && planned.p_max == planned.p_ref { clear } else { planned }
+    let least_sun =
+        if clear.p_max < clear.p_ref { planned.p_max + 1e-4 * (clear.p_ref - planned.p_max) } else { 0.0 };
+    DeviceRange { p_ref: planned.p_ref.max(least_sun), ..planned }
 }
 
 /// A solar plant's range if it has this much sun. A bound that was below its sun, such as a limit on export, stays.
@@ -180,7 +182,9 @@ mod tests {
             let range = sun.ranges()[&DeviceId(7)];
             (range.p_ref, range.p_max)
         };
-        assert_eq!([planned(8.0), planned(20.0)], [(40.0, 10.0), (20.0, 10.0)]);
+        let (sun, cap) = planned(8.0);
+        assert!(cap == 8.0 && cap < sun && sun < 8.01, "{sun}, {cap}");
+        assert_eq!(planned(20.0), (20.0, 10.0));
     }
 
     #[test]

@@ -271,7 +271,17 @@ fn room_for_loads_that_jump_reaches_a_new_bus_and_is_not_taken_into_a_transfer()
     assert!((new.v_min_pu - 0.903).abs() + (new.v_max_pu - 1.094).abs() < 1e-9, "{new:?}");
     assert_eq!(new.jumps, parent.jumps);
 
-    let refusal = switching(&[1], &[2]).draft(folder.path()).err().unwrap().to_string();
-    assert!(refusal.contains("loads that jump"), "{refusal}");
+    let jumping = |kva: f64| {
+        let rows = buses.lines().enumerate().map(|(at, row)| match at {
+            0 => format!("{row},jump_kva,jump_of_kva,jump_allowed\n"),
+            4 => format!("{row},{kva},1 0 0 5,1.5\n"),
+            _ => format!("{row},,,\n"),
+        });
+        fs::write(folder.path().join("buses.csv"), String::from_iter(rows)).unwrap();
+        switching(&[1], &[2]).draft(folder.path()).err().map(|refusal| refusal.to_string())
+    };
+    assert_eq!(jumping(0.1), None);
+    assert!(jumping(1.0).unwrap().contains("loads that jump"), "it is the long tie that makes them tell");
     make(&switching(&[1], &[]), &folder);
+    assert!(switching(&[], &[2]).draft(folder.path()).is_err());
 }

@@ -13,7 +13,7 @@ use super::{
     BUSES, CONNECTION, Case, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS, PROVISIONAL, SESSIONS,
 };
 use crate::{InputError, Network};
-use feederwide_model::{BusId, DeviceId, Jumps};
+use feederwide_model::{BusId, DeviceId};
 use refeed::{Described, refeed};
 use sheet::{Sheet, parse_id};
 use std::collections::BTreeSet;
@@ -78,7 +78,7 @@ impl Change {
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
-        files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
+        let is_transfer = files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         files.add_buses(&self.add_buses).map_err(refuse)?;
@@ -88,6 +88,10 @@ impl Change {
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
         let mut case = files.check(folder)?;
+        if is_transfer && case.has_telling_jumps() {
+            let problem = "no bus can be fed in another way, since the limits need room for loads that jump. Import the circuit again as it will be";
+            return Err(refuse(problem.to_owned()).into());
+        }
         if files.rate_reactances(&case, self.rates_reactances) {
             case = files.check(folder)?;
         }
@@ -169,8 +173,8 @@ impl Files {
         has_rated
     }
 
-    /// `whole` has the buses without supply too.
-    fn switch(&mut self, case: &Case, whole: &Network, change: &Change) -> Result<(), String> {
+    /// `whole` has the buses without supply too. Returns whether any bus gets another feed.
+    fn switch(&mut self, case: &Case, whole: &Network, change: &Change) -> Result<bool, String> {
         let mut switches = case.switches().to_vec();
         let (open, close) = (change.open.iter(), change.close.iter());
         for (&id, is_closed) in open.map(|id| (id, false)).chain(close.map(|id| (id, true))) {
@@ -190,16 +194,11 @@ impl Files {
                 old_limits.fields(row, LINE_LIMITS)
             })
         };
-        for (bus, (parent, described)) in refeed(whole, &switches)? {
+        let feeds = refeed(whole, &switches)?;
+        for (&bus, &(parent, described)) in &feeds {
             if regulated.contains(&bus) {
                 return Err(format!(
                     "bus {bus} is fed through a transformer or a regulator, and cannot be fed in another way"
-                ));
-            }
-            let jumps = case.sites().iter().filter_map(|site| site.jumps.as_ref());
-            if jumps.flat_map(|jumps| jumps.pushes_pu).any(|push| push > Jumps::NEGLIGIBLE_PU) {
-                return Err(format!(
-                    "bus {bus} cannot be fed in another way, since the limits leave room for loads that jump. Import the circuit again as it will be"
                 ));
             }
             let (line, limits) = match described {
@@ -235,7 +234,7 @@ impl Files {
                 self.limits.set_all(self.limits.rows_with("bus", bus.0)[0], &limits);
             }
         }
-        Ok(())
+        Ok(!feeds.is_empty())
     }
 
     /// The buses whose line has a ratio, of its own, in a forecast or from a stepper.
