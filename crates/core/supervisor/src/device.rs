@@ -290,7 +290,7 @@ impl DeviceVisits {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
         if contents.is_in_force {
-            self.lapse.note_in_force(asked, turn.terms);
+            self.lapse.note_in_force(asked, contents.timer_s, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
             }

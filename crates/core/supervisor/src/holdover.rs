@@ -27,7 +27,8 @@ impl Renewals {
         reading_time: Duration,
         timing: DeviceTiming,
     ) {
-        self.due = asked + timing.renewal_interval();
+        // It may be a former incarnation's timer, and much shorter than our own.
+        self.due = asked + timing.renewal_interval().min(timer / 3);
         let timer = timer.min(timing.revert);
         let margin = timer.mul_f64(MARGIN_SHARE).max(DeviceTiming::ANSWER_TIME) + 2 * reading_time;
         self.due_in_holdover = self.due.max(asked + timer.saturating_sub(margin));

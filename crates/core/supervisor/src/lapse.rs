@@ -19,6 +19,8 @@ const UNNOTICED_JUMP: Duration = DeviceTiming::ANSWER_TIME;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
     timing: DeviceTiming,
+    /// The longest timer that it has been found to hold a setpoint under, since it was last released.
+    found_revert: Duration,
     /// Until when a write that was not seen to land may be under way.
     unsettled_until: Instant,
     /// The latest time at which our writes may have started the timer, unless the device has been released since.
@@ -35,6 +37,7 @@ impl Lapse {
     pub fn new(timing: DeviceTiming, now: Instant) -> Self {
         Self {
             timing,
+            found_revert: Duration::ZERO,
             unsettled_until: now,
             timer_started_by: Some(now),
             has_outstayed: false,
@@ -96,8 +99,9 @@ impl Lapse {
         }
     }
 
-    /// The device was asked at this time, and had a setpoint in force.
-    pub fn note_in_force(&mut self, asked: Instant, terms: Terms) {
+    /// The device was asked at this time, and had a setpoint in force under a timer of this length.
+    pub fn note_in_force(&mut self, asked: Instant, timer_s: i32, terms: Terms) {
+        self.found_revert = self.found_revert.max(Duration::from_secs(timer_s.try_into().unwrap_or(0)));
         self.has_outstayed |= self.is_timer_out(asked, terms);
     }
 
@@ -105,7 +109,7 @@ impl Lapse {
     pub fn note_released(&mut self, asked: Instant, terms: Terms) -> bool {
         let is_settled = self.is_settled(asked, terms);
         if is_settled {
-            (self.timer_started_by, self.has_outstayed) = (None, false);
+            (self.timer_started_by, self.has_outstayed, self.found_revert) = (None, false, Duration::ZERO);
         }
         is_settled
     }
@@ -139,6 +143,6 @@ impl Lapse {
 
     /// Whoever wrote last has chosen the length of the timer.
     fn longest(&self, terms: Terms) -> DeviceTiming {
-        self.timing.max(terms.others_timing)
+        self.timing.max(terms.others_timing).max(DeviceTiming { revert: self.found_revert, ..self.timing })
     }
 }

@@ -257,6 +257,45 @@ fn an_unanswered_write_puts_the_cap_in_doubt_only_if_that_was_not_set_up() {
     }
 }
 
+fn with_timer(revert_s: u64) -> Incarnation {
+    let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..DeviceTiming::default() };
+    Incarnation {
+        supervisor: Supervisor::new(&[INVERTER], &[], timing, Instant::default()),
+        ..Incarnation::new()
+    }
+}
+
+#[test]
+fn a_restart_with_a_longer_timer_renews_the_shorter_one_in_time() {
+    for is_cut_off in [false, true] {
+        let mut bench = Bench::following().0;
+        bench.run(&mut Incarnation { is_cut_off, has_standbys: false, ..with_timer(180) }, 400.0);
+        assert_eq!(bench.modes, [], "{is_cut_off}");
+    }
+}
+
+#[test]
+fn a_restart_with_a_shorter_timer_waits_out_the_longer_one_that_it_has_found() {
+    let mut bench = Bench::default();
+    bench.change_over(&mut with_timer(180), 1);
+    let mut own = Incarnation { is_cut_off: true, has_standbys: false, ..Incarnation::new() };
+    bench.run(&mut own, 3.0);
+    bench.device.cut_off(true);
+    own.is_cut_off = false;
+    own.release();
+    bench.run(&mut own, 170.0);
+    assert!(bench.modes.is_empty() && own.confirmed.is_none());
+    bench.seconds_to_confirm(&mut own);
+    assert!(!bench.modes.is_empty());
+
+    bench.device.cut_off(false);
+    bench.run(&mut own, 30.0);
+    bench.modes.clear();
+    bench.change_over(&mut own, 2);
+    bench.device.cut_off(true);
+    assert!(bench.release(&mut own) < 50.0, "the longer timer is over");
+}
+
 #[test]
 fn a_mark_that_was_cut_short_costs_no_setpoint() {
     let mut bench = Bench { is_half_marked: true, ..Bench::following().0 };

@@ -1,0 +1,14 @@
+# A timer that was found was taken for the node's own
+
+Found by a tester of the core.
+
+**How it showed.** After `revert_s` was raised from 30 to 180 and the nodes were restarted, every device fell back 30 s later, with no fault.
+After it was lowered from 180, a device that was lost in the first seconds held session 1 for two minutes beside buses that applied session 2.
+
+**Cause.** A restarted node renews the timer that it finds, until it has marked the device. But it timed the next renewal, and the wait for a lost device, by its own `revert_s`.
+
+**Fix.** The next renewal comes within a third of the timer that was started. A lost device is waited out by the longest timer under which it has been found with a setpoint since its last release.
+
+**Cost.** After a lowering, the first changeover can still wait as long as before. So can one for a device that something else has left in force with a long timer.
+
+**Tests.** `a_restart_with_a_longer_timer_renews_the_shorter_one_in_time` and `a_restart_with_a_shorter_timer_waits_out_the_longer_one_that_it_has_found`.
