@@ -361,6 +361,24 @@ fn known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints() {
 }
 
 #[test]
+#[should_panic(expected = "the changeover is finished after 20 s")]
+fn known_issue_a_split_in_a_changeover_leaves_it_unfinished() {
+    for seconds in [3, 20] {
+        let mut fleet = with_standbys();
+        fleet.run_for(240);
+        fleet.publish(2, fleet.wall());
+        while !fleet.held(0..5).contains(&None) {
+            fleet.step();
+        }
+        cut_all(&mut fleet, true);
+        fleet.run_for(seconds);
+        cut_all(&mut fleet, false);
+        fleet.run_for(70);
+        assert_eq!(fleet.held(0..5), [Some(2)], "the changeover is finished after {seconds} s");
+    }
+}
+
+#[test]
 fn a_forecast_that_slow_clocks_refused_is_not_taken_once_they_are_set() {
     let mut fleet = with_standbys();
     fleet.machines.iter_mut().for_each(|machine| machine.wall_lag_s = 15.0);
