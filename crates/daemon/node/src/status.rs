@@ -2,7 +2,7 @@
 
 use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
-use feederwide_controller::{Applied, EventKind, Exceeded, Phase, Status};
+use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Phase, Status};
 use feederwide_failover::Status as FailoverStatus;
 use feederwide_model::{DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
 use serde::{Deserialize, Serialize};
@@ -126,7 +126,7 @@ impl BusStatus {
         let hold_up = status.held_up_by.filter(|_| site.equipment().next().is_some());
         let deviation = status.devices.iter().find_map(|device| match &status.applied {
             Some(applied) => deviation(applied, device),
-            None => deviation_from_found(device),
+            None => deviation_from_found(device, status.phase),
         });
         status.proof_void = hold_up.map(|hold_up| hold_up.to_string()).or(deviation);
         if let Some(why) = &status.proof_void {
@@ -177,8 +177,12 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
 }
 
 /// The same at a bus that does not know its setpoints, but keeps up those that it has found.
-fn deviation_from_found(status: &DeviceStatus) -> Option<String> {
-    let DeviceStatus { device, state, problem, was_found_following, .. } = status;
+fn deviation_from_found(status: &DeviceStatus, phase: Phase) -> Option<String> {
+    let DeviceStatus { device, state, problem, was_found_following, position, .. } = status;
+    let has_none = position.is_none() && matches!(state, DeviceState::Released | DeviceState::Lapsed);
+    if has_none && phase == Phase::LocalControl {
+        return Some(HoldUp::UnknownSetpoints.to_string());
+    }
     let why = problem.as_deref().or((*state != DeviceState::Following).then_some("it has dropped that"));
     why.filter(|_| *was_found_following)
         .map(|why| format!("device {device} may not be following its setpoint: {why}"))
@@ -231,13 +235,8 @@ mod tests {
     fn a_setpoint_that_was_only_found_voids_the_proof_once_it_is_not_followed() {
         let is_void = |state, problem: Option<&str>, was_found_following| {
             let problem = problem.map(String::from);
-            deviation_from_found(&DeviceStatus {
-                state,
-                problem,
-                was_found_following,
-                ..DeviceStatus::default()
-            })
-            .is_some()
+            let status = DeviceStatus { state, problem, was_found_following, ..DeviceStatus::default() };
+            deviation_from_found(&status, Phase::Idle).is_some()
         };
         assert!(
             is_void(DeviceState::Released, None, true)
@@ -246,6 +245,18 @@ mod tests {
         assert!(
             !is_void(DeviceState::Following, None, true)
                 && !is_void(DeviceState::Lapsed, Some("lost"), false)
+        );
+    }
+
+    #[test]
+    fn a_commit_that_a_bus_cannot_apply_is_void_if_a_device_has_no_setpoint() {
+        let is_void = |state, phase| {
+            deviation_from_found(&DeviceStatus { state, ..DeviceStatus::default() }, phase).is_some()
+        };
+        assert!(is_void(DeviceState::Released, Phase::LocalControl));
+        assert!(
+            !is_void(DeviceState::Following, Phase::LocalControl)
+                && !is_void(DeviceState::Released, Phase::Released)
         );
     }
 
