@@ -6,8 +6,10 @@ Found by a tester of the clients and connectors.
 
 **Cause.** The dead home's history was missing, and the standby's began at the takeover.
 
-**Fix.** A plant keeps the clear sky while any host that can run it gives no history. Time in which no host took readings, or whose readings were lost with a disk, still says nothing, as the sun before a first start does not.
+**Fix.** A plant keeps the clear sky while any host that can run it gives no history, unless the others' readings leave no gap in the 30 minutes. Time in which no host took readings, or whose readings were lost with a disk, still says nothing, as the sun before a first start does not.
 
-**Cost.** While a host is down, the plants of every shard that it is a member of are planned for a clear sky, and so may be capped for sun that does not come.
+**What failed.** At first any silent host cost the plan. The tester of that fix killed only a standby on a dark day, and the feeder fell to 0.837 pu under setpoints for a clear sky.
 
-**Test.** `access::a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history`.
+**Cost.** That can still happen for 30 minutes after a takeover, or after a gap in the readings while a standby is down, as it always could without readings. The table's own forecast then counts.
+
+**Tests.** `access::a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history` and `missing_readings_cost_a_plant_its_plan_only_if_the_others_leave_a_gap`.

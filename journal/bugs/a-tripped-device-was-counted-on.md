@@ -50,11 +50,12 @@ the next tester found that one reading at dawn was enough, and left a feeder wit
 
 **An inverter that waited to reconnect was counted on for its sun,** at 0.848 pu with no `proof_void`. It showed DISCONNECTED with STANDBY or STARTING, which was taken for sleep.
 It is now treated as a battery on standby is: 5 s under a setpoint void the proof, and the next session tells it 0 (`an_inverter_that_waits_to_reconnect_is_not_counted_on_for_its_sun`).
-Holding it at 0 for longer might keep it from ever waking, so every other session counts on it again, and is void, as in the known issue. The cost is one session's sun for an inverter that wakes late.
+Holding it at 0 for longer might keep it from ever waking, so every other session counts on it again, and is void, as in the known issue. The cost is one session's sun for an inverter that wakes late. One with a curve that spends its nights like that is capped at 0 in every other session, and so can lose the first at dawn.
 
 **A battery with a curve never counted as told to wake for reactive power,** at 0.933 pu. The least that the curve asks for at any voltage was taken, which is 0. Now its proved point counts (`a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_on_for_them`).
 
-**A battery that shows only `St` of model 701 was counted on after it went from ON to OFF,** at 1.080 pu. That point now stands in for `InvSt` where a device has no other state (`a_battery_that_shows_only_that_it_is_on_or_off_is_believed`).
+**A battery that shows only `St` of model 701 was counted on after it went from ON to OFF,** at 1.080 pu. Where a device has no other state, that OFF now counts as standby (`a_battery_that_shows_only_that_it_is_on_or_off...`).
+Taking it for out of service failed: the tester of that fix found that a battery which shows OFF while it idles was then held at 0 for good.
 
 ## A pause made a node forget that a battery was off
 

@@ -163,8 +163,8 @@ impl Args {
                 say!("{} hosts gave no history, such as {first}.", problems.len())?;
             }
         }
-        let mut planned = sun.ranges();
-        planned.retain(|device, _| !unseen.contains(device));
+        sun.doubt(&unseen);
+        let planned = sun.ranges();
         for row in rows {
             if let Some(range) = row.device.and_then(|device| planned.get(&device)) {
                 (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));

@@ -5,7 +5,7 @@
 use crate::table::{Cell, InputError, Table};
 use crate::{Conditions, Network};
 use feederwide_model::{DeviceId, DeviceKind, DeviceRange};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
@@ -18,6 +18,9 @@ const AT_CAP_SLACK: f64 = 0.02;
 
 /// A reading may be stamped this long after the present: histories take time to fetch, and no clock is exact.
 const STAMP_LEAD_S: f64 = 15.0;
+
+/// A plant has been watched throughout if it has a reading in each of this many equal parts of [`SUN_MEMORY`].
+const SPELLS: u32 = 15;
 
 /// What one solar plant was seen to do at one moment.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,13 +52,21 @@ pub struct HighSun {
     until_unix_s: f64,
     now_unix_s: f64,
     highest: Vec<Option<f64>>,
+    /// A bit for each of the [`SPELLS`] in which it has a reading.
+    seen: Vec<u16>,
 }
 
 impl HighSun {
     /// For devices with these ranges under a `clear` sky. Only the readings of [`SUN_MEMORY`] up to this time count.
     /// One from after `now_unix_s` shows a clock that is ahead, so that its plant's other readings are older than they say.
     pub fn new(clear: BTreeMap<DeviceId, DeviceRange>, until_unix_s: f64, now_unix_s: f64) -> Self {
-        Self { highest: vec![None; clear.len()], clear: Vec::from_iter(clear), until_unix_s, now_unix_s }
+        Self {
+            highest: vec![None; clear.len()],
+            seen: vec![0; clear.len()],
+            clear: Vec::from_iter(clear),
+            until_unix_s,
+            now_unix_s,
+        }
     }
 
     /// When the readings that count begin.
@@ -94,8 +105,17 @@ impl HighSun {
             let is_at = |told: f64| p.max(0.0) >= told - AT_CAP_SLACK * size.max(told);
             let is_curtailed = is_misdated || told_kw.optional(Cell::number)?.is_some_and(is_at);
             SunReading { device, p, clear_sky, is_curtailed }.raise(&mut self.highest);
+            let spell = (unix_s - self.since_unix_s()) / (SUN_MEMORY / SPELLS).as_secs_f64();
+            self.seen[device] |= 1 << (spell as u32).min(SPELLS - 1);
         }
         Ok(())
+    }
+
+    /// Some readings of these `devices` could not be had. Each keeps the clear sky, unless its others leave no gap.
+    pub fn doubt(&mut self, devices: &BTreeSet<DeviceId>) {
+        for (((device, _), seen), highest) in self.clear.iter().zip(&self.seen).zip(&mut self.highest) {
+            highest.take_if(|_| devices.contains(device) && seen.count_ones() < SPELLS);
+        }
     }
 
     /// The ranges to plan for, of the devices that have a reading.
@@ -170,6 +190,26 @@ mod tests {
         };
         assert_eq!([sun_kw(-0.02, 0.0), sun_kw(-1.0, 0.0), sun_kw(1.9, 1.99)], [32.0; 3]);
         assert_eq!(sun_kw(1.0, 2.0), 1.0);
+    }
+
+    #[test]
+    fn missing_readings_cost_a_plant_its_plan_only_if_the_others_leave_a_gap() {
+        let is_planned = |gap: std::ops::Range<i32>| {
+            let clear = DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 40.0 };
+            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
+            let rows = (0..1800)
+                .step_by(10)
+                .filter(|ago_s| !gap.contains(ago_s))
+                .map(|ago_s| format!("-{ago_s},7,3\n"));
+            sun.read(
+                Path::new("readings.csv"),
+                format!("unix_s,device,p_kw\n{}", String::from_iter(rows)).as_bytes(),
+            )
+            .unwrap();
+            sun.doubt(&[DeviceId(7)].into());
+            !sun.ranges().is_empty()
+        };
+        assert_eq!([0..0, 100..160, 600..900, 60..1800].map(is_planned), [true, true, false, false]);
     }
 
     #[test]

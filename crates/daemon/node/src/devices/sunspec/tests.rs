@@ -787,15 +787,23 @@ async fn a_battery_that_is_switched_off_is_counted_on_for_nothing() {
 }
 
 #[tokio::test]
-async fn a_battery_that_shows_only_that_it_is_on_or_off_is_believed() {
+async fn a_battery_that_shows_only_that_it_is_on_or_off_is_not_counted_on_if_it_stays_off() {
     use sunspec::models::model701::Model701;
     let (mut rig, points) = Rig::with_states().await;
     let operating = points[2] - at(0, Model701::W) + at(0, Model701::ST);
     let mut unit = rig.unit(BATTERY, 1);
     rig.set(points, &[ABSENT, 1, 0, ABSENT]);
-    for (is_on, is_counted_on) in [(0, true), (1, true), (0, false), (1, true)] {
+    let gives = |reading: Reading| reading.resolution.capability.p_max > 0.0;
+    unit.visit(Change::Mark(30)).await;
+    for is_on in [1, 0] {
         rig.served().words[operating] = is_on;
-        assert_eq!(unit.read().await.unwrap().resolution.capability.p_max > 0.0, is_counted_on);
+        assert!(
+            gives(unit.visit(Change::Hold(Session(1), Power::default().into(), None)).await),
+            "it may only be idle"
+        );
+        unit.visit(Change::Hold(Session(2), Power { p: 0.005, q: 0.0 }.into(), None)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(gives(unit.read().await.unwrap()), is_on == 1);
     }
 }
 
