@@ -415,6 +415,13 @@ def test_a_slack_whose_limits_stand_for_none_needs_no_accepting(tmp_path):
     assert len(case.devices) == 1 and not any("sources" in note for note in case.notes)
 
 
+@pytest.mark.parametrize("v_max_pu, highest_pu", [(1.05, 1.1), (1.2, 1.2), (np.inf, 1.5)])
+def test_a_matpower_rating_holds_at_the_higher_voltage_of_its_ends(tmp_path, v_max_pu, highest_pu):
+    *others, last = MATPOWER["bus"]
+    scipy.io.savemat(tmp_path / "lane.mat", {"mpc": MATPOWER | {"bus": [*others, last[:11] + [v_max_pu, 0.9]]}})
+    assert feederwide.read_matpower(tmp_path / "lane.mat").trafo["sn_mva"].tolist() == pytest.approx([3 / highest_pu])
+
+
 def with_capability_curve(curve):
     """The generator at bus 7 has 0 to 3 MW and ±1 Mvar, and these columns from PC1 on."""
     return {"gen": [MATPOWER["gen"][0] + [0] * 6, [7, 0.2, 0, 1, -1, 1, 100, 1, 3, 0, *curve]]}

@@ -6,7 +6,7 @@ Found by a tester of the clients and connectors.
 
 **Cause.** pandapower's converter takes `RATE_A` for a current at 1 pu, and the import was compared only with that. By default MATPOWER limits the power.
 
-**Fix.** `read_matpower` divides it by the highest voltage that either end may have.
+**Fix.** `read_matpower` divides it by the highest voltage that either end may have, and by 1.5 at most: an infinite `VMAX` left no rating, as the tester of the fix found.
 
 **Cost.** At a lower voltage a branch carries less than MATPOWER allows: with a `VMAX` of 1.1, 9% less at 1 pu.
 

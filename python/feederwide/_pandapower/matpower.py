@@ -12,6 +12,9 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 
+# A `VMAX` above this stands for none.
+HIGHEST_PU = 1.5
+
 
 # `trusted` gains `.m` files, of which MATPOWER has 23 that convert their own units in code (journal/importers.md). Off since Octave runs the file
 # with all the user's rights. Turn it on only for a folder whose files you trust. See
@@ -55,7 +58,7 @@ def limit_currents(ppc: dict[str, Any]) -> None:
     from pandapower.pypower.idx_gen import GEN_BUS, VG
 
     held = {row[GEN_BUS]: row[VG] for row in ppc["gen"][::-1]}
-    highest = {row[BUS_I]: held.get(row[BUS_I], 1) if row[BUS_TYPE] == REF else row[VMAX] for row in ppc["bus"]}
+    highest = {row[BUS_I]: held.get(row[BUS_I], 1) if row[BUS_TYPE] == REF else min(row[VMAX], HIGHEST_PU) for row in ppc["bus"]}
     ppc["branch"][:, RATE_A] /= [max(1, *(highest.get(bus, 1) for bus in row[[F_BUS, T_BUS]])) for row in ppc["branch"]]
 
 
