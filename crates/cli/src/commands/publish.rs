@@ -9,7 +9,7 @@ use feederwide_model::{BusId, DeviceRange, Forecast, Peaks, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Row, Submission};
 use feederwide_provision::PublisherLogin;
-use feederwide_publish::{Batch, Fleet, Outcome, clients_of, histories, over_http, through_broker};
+use feederwide_publish::{Batch, Conflict, Fleet, Outcome, clients_of, histories, over_http, through_broker};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -90,7 +90,16 @@ pub fn run(args: &Args) -> Result<Exit> {
     say!("Session {} is issued at {issued}.", args.session)?;
     let wait = Duration::from_secs(args.wait_s.into());
     let outcomes = match &args.broker {
-        Some(dir) => through_broker(dir, &fleet, &batches, wait)?,
+        Some(dir) => match through_broker(dir, &fleet, &batches, args.issued_unix_s.is_some(), wait) {
+            Err(error) if error.is::<Conflict>() => {
+                say!(
+                    "This one is refused: {}. Repeat the first, or publish a new session.",
+                    error.root_cause()
+                )?;
+                return Ok(Exit::CheckFailed);
+            }
+            outcomes => outcomes?,
+        },
         None => over_http(&clients, &fleet, &batches, wait)?,
     };
     for (batch, outcomes) in batches.iter().zip(&outcomes) {

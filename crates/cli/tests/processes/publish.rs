@@ -264,6 +264,36 @@ fn a_late_repeat_of_an_older_forecast_leaves_the_newer_retained() {
     assert!(retained.contains(r#""session":2,"#), "{retained}");
 }
 
+/// No host is up to refuse it, and only the last one's rows differ.
+#[test]
+fn a_repeat_with_another_table_leaves_the_first_retained() {
+    let bench = Bench::new(1);
+    let (broker, hosts) = Broker::provision(&bench, 3, "--links lan");
+    let _broker = broker.start();
+    let line = to_broker(&bench, 1, &format!("--wait-s 3 --issued-unix-s {}", unix_s()));
+    let retained = |host: &Host| {
+        let line = format!("mosquitto_sub -t feederwide/{}/forecast -W 60 -C 1", host.name());
+        String::from_utf8(broker.client(Some(host), &line).stdout).unwrap()
+    };
+    assert!(bench.exits(&line, 1).contains("0 of 3 hosts"));
+    let (first, table) = (retained(&hosts[2]), bench.read("session-1.csv"));
+    let own = serde_json::from_str::<feederwide_node::Submission>(&first).unwrap();
+    let load = own.rows.iter().find(|row| row.device.is_none()).unwrap();
+    let row = |p_kw: f64| format!("\n1,{},,{p_kw},", load.bus);
+    let other = table.replace(&row(load.p_kw), &row(load.p_kw + 1.0));
+    assert_ne!(other, table);
+
+    bench.write("session-1.csv", &other);
+    let said = bench.exits(&line, 1);
+    assert_eq!(retained(&hosts[2]), first);
+    assert!(said.contains(&format!("a different forecast for {}", hosts[2].name())), "{said}");
+
+    bench.write("session-1.csv", &table);
+    bench.exits(&line.replace("--energy-price 80", "--energy-price 60"), 1);
+    assert_eq!(retained(&hosts[2]), first);
+    assert!(bench.exits(&line, 1).contains("0 of 3 hosts"), "a true repeat is sent");
+}
+
 #[test]
 fn at_the_broker_a_host_reads_only_its_own_rows_and_writes_no_forecast() {
     let bench = Bench::new(1);

@@ -9,7 +9,7 @@ mod mqtt;
 
 pub use fleet::{Batch, Fleet};
 pub use http::{clients_of, histories, over_http};
-pub use mqtt::through_broker;
+pub use mqtt::{Conflict, through_broker};
 
 use std::time::Duration;
 

@@ -20,6 +20,11 @@ const MESSAGE_BYTES_MAX: usize = 1 << 28;
 /// No true receipt is this long. Parsing one can take sixteen times its length.
 const RECEIPT_BYTES_MAX: usize = 64 << 10;
 
+/// The broker retains other rows or prices for this host, under the same session and time of issue.
+#[derive(Debug, thiserror::Error)]
+#[error("the broker already has a different forecast for {0}, with this session and time of issue")]
+pub struct Conflict(String);
+
 /// Publishes the batches at the broker whose files are in `dir`, and waits for every receipt, but at most for `wait`.
 ///
 /// Whenever the connection is made anew, all is published anew, because a broker that has restarted may have lost
@@ -28,11 +33,21 @@ const RECEIPT_BYTES_MAX: usize = 64 << 10;
 /// An older delivery that is still waiting does the same, and may come last. So a host that has not answered is sent its
 /// message again and again, and a delivery that learns of a newer one no longer has its messages retained. Since a
 /// host may lie, that takes the newer forecast itself, which only a publisher can write, and a receipt if that seems early.
-pub fn through_broker(dir: &Path, fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
+///
+/// If this `may_repeat` an earlier delivery, what is retained for every host is read first, and a [`Conflict`] is an error.
+/// The hosts that have the first forecast would refuse this one, but one that is away would take it into the same session.
+pub fn through_broker(
+    dir: &Path,
+    fleet: &Fleet,
+    batches: &[Batch],
+    may_repeat: bool,
+    wait: Duration,
+) -> Result<Outcomes> {
     let login = PublisherLogin::read(dir)?;
     let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let delivered = runtime.block_on(Delivery::new(fleet, batches).run(&broker, &login.password, wait));
+    let delivered =
+        runtime.block_on(Delivery::new(fleet, batches).run(&broker, &login.password, may_repeat, wait));
     delivered.with_context(|| format!("the broker at {}", login.address))
 }
 
@@ -76,18 +91,25 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    async fn run(mut self, broker: &Broker, password: &str, wait: Duration) -> Result<Outcomes> {
+    async fn run(
+        mut self,
+        broker: &Broker,
+        password: &str,
+        may_repeat: bool,
+        wait: Duration,
+    ) -> Result<Outcomes> {
         let (client, mut events) =
             broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
         let watched = self.batches[0].id.topic.of(self.fleet.names().next().unwrap_or("+"));
+        let filter = if may_repeat { self.batches[0].id.topic.of("+") } else { watched.clone() };
         let mut is_watching = false;
         while self.unanswered + self.unconfirmed > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => {
                     is_watching = false;
-                    client.try_subscribe(watched.clone(), QoS::AtMostOnce)?
+                    client.try_subscribe(filter.clone(), QoS::AtMostOnce)?
                 }
                 // A retained rival follows this answer, and so comes before the next.
                 Ok(Event::Incoming(Packet::SubAck(_))) if !is_watching => {
@@ -99,10 +121,17 @@ impl<'a> Delivery<'a> {
                 Ok(Event::Incoming(Packet::PubAck(_))) => {
                     self.unconfirmed = self.unconfirmed.saturating_sub(1)
                 }
-                Ok(Event::Incoming(Packet::Publish(forecast))) if forecast.topic == watched => {
-                    self.note_rival(&forecast)
+                Ok(Event::Incoming(Packet::Publish(receipt))) if is_receipt(&receipt) => {
+                    _ = self.note(&client, &receipt)
                 }
-                Ok(Event::Incoming(Packet::Publish(receipt))) => _ = self.note(&client, &receipt),
+                Ok(Event::Incoming(Packet::Publish(forecast))) => {
+                    if let Some(conflict) = self.conflict_with(&forecast) {
+                        return Err(conflict.into());
+                    }
+                    if forecast.topic == watched {
+                        self.note_rival(&forecast);
+                    }
+                }
                 Ok(_) => {}
                 Err(error @ ConnectionError::ConnectionRefused(_)) => bail!("{error}"),
                 Err(error) => {
@@ -178,6 +207,21 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    /// Only the buses that are in both messages count, since a change may have moved some to other hosts.
+    fn conflict_with(&self, message: &Publish) -> Option<Conflict> {
+        let host = Topic::host_in(&message.topic).filter(|_| message.retain)?;
+        let read = |body: &[u8]| serde_json::from_slice::<Submission>(body).ok();
+        let (first, own) = (read(&message.payload)?, read(&self.batches[0].bodies[*self.places.get(host)?])?);
+        let shared_with = |one: &Submission, other: &Submission| {
+            let buses = BTreeSet::from_iter(other.buses.iter().flatten());
+            let rows = one.rows.iter().filter(|row| buses.contains(&row.bus)).copied().collect();
+            Submission { rows, buses: None, trees: Vec::new(), ..*one }
+        };
+        let is_repeat = (first.session, first.issued_unix_s) == (own.session, own.issued_unix_s);
+        (is_repeat && shared_with(&first, &own) != shared_with(&own, &first))
+            .then(|| Conflict(host.to_owned()))
+    }
+
     fn note_rival(&mut self, message: &Publish) {
         let issued =
             serde_json::from_slice(&message.payload).ok().and_then(|it: Submission| it.issued_unix_s);
@@ -216,4 +260,8 @@ impl<'a> Delivery<'a> {
             *known = outcome;
         }
     }
+}
+
+fn is_receipt(message: &Publish) -> bool {
+    Topic::host_in(&message.topic).is_some_and(|host| message.topic == Topic::Receipt.of(host))
 }
