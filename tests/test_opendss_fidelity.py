@@ -186,6 +186,35 @@ def test_a_batterys_inverter_takes_its_share_of_the_energy(circuit):
     assert case.devices["capacity_kwh"][0] == pytest.approx(648)
 
 
+def test_a_battery_that_cuts_out_at_low_power_must_be_accepted(circuit):
+    master = circuit(LOAD, f"{BATTERY} %cutin=20 %cutout=20")
+    with pytest.raises(ImportMismatch, match="Storage.depot: .* below 100 kW"):
+        from_opendss(master)
+    with pytest.warns(ImportMismatch, match="%CutOut"):
+        from_opendss(master, accept=["Storage.depot"])
+
+
+def test_a_series_reactor_has_the_rating_that_the_file_gives_it(circuit):
+    def limit(feed, ratings=True):
+        others = ["new reactor.shunt bus1=b kv=12.47 kvar=100 normamps=1", "new load.shop bus1=b kv=12.47 kw=50"]
+        return from_opendss(circuit(feed, *others, then=WIDE_BAND), ratings=ratings).buses.set_index("name")["i_max_pu"]["b"]
+
+    reactor, line = "new reactor.choke bus1=a bus2=b x=1", "new line.choke bus1=a bus2=b r1=0 r0=0 x1=1 x0=1 c1=0 c0=0"
+    assert limit(f"{reactor} normamps=10") == pytest.approx(limit(f"{line} normamps=10"))
+    assert np.isnan([limit(reactor), limit(f"{reactor} normamps=10", ratings="transformers")]).all()
+
+
+@pytest.mark.parametrize("own, is_noted", [("", False), ("model=2", True), ("vmaxpu=1.03", True), ("vminpu=0.97", True)])
+def test_a_device_whose_power_depends_on_its_voltage_is_noted(circuit, own, is_noted):
+    assert has_note(from_opendss(circuit(LOAD, f"{SOLAR} {own}")), "PVSystem.field", "Vmaxpu") == is_noted
+
+
+def test_a_profile_does_not_lift_a_limit_on_export(circuit):
+    sun = {("pvsystem", "kw"): pd.DataFrame({"field": [1000, 4000]})}
+    case = from_opendss(circuit(LOAD, SOLAR + " %pmpp=40"), profiles=sun, step_min=5, sessions=2)
+    assert list(case.forecast["p_max_kw"].dropna()) == pytest.approx([1000, 1800])
+
+
 def test_an_inverter_control_is_noted_and_gives_way_to_the_setpoints(circuit, tmp_path):
     master = circuit(SOLAR, BATTERY.replace("500", "1"), VOLT_WATT, then="set maxcontroliter=100\nsolve")
     case = from_opendss(master, v_max_pu=1.1)

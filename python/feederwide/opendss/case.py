@@ -9,8 +9,8 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import matrix_cell
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, some, with_circuit
-from .customers import Customer, notes_on_devices, place_customers, read_customers
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, number, some, with_circuit
+from .customers import Customer, mismatches_of_devices, notes_on_devices, place_customers, read_customers
 from .elements import NETWORK_CLASSES
 from .grounding import settle_zero_sequence
 from .loads import read_load_model
@@ -24,7 +24,7 @@ KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONT
 FILES = ("buses.csv", "devices.csv", "sessions.csv", "forecast.csv", "steppers.csv", "coordinates.csv")
 # The share of its rating that an inverter absorbs at the end of a volt-var curve.
 VOLT_VAR_SHARE = 0.44
-RATED_CLASSES = {True: ("transformer", "line"), "transformers": ("transformer",), False: ()}
+RATED_CLASSES = {True: ("transformer", "line", "reactor"), "transformers": ("transformer",), False: ()}
 
 
 @dataclass
@@ -67,7 +67,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     for kind, name in circuit.each():
         if kind not in KNOWN_CLASSES and name.lower() != "vsource.source":
             raise UnsupportedElement(f"{name} is not supported")
-    customers, source, notes = read_customers(circuit), read_source(circuit.engine), list(notes_on_left_out(circuit))
+    customers, source, notes = read_customers(circuit), read_source(circuit.engine), list(notes_on_left_out(circuit, band))
     circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
     neutrals = list(rated_neutrals(circuit)) if "line" in rated else []
     network = Network(circuit, {customer.bus for customer in customers})
@@ -89,7 +89,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     if places := list(read_coordinates(circuit.engine, tree)):
         write(out, "coordinates.csv", "bus x y", places)
     notes += [*network.notes(), *notes_on_devices(customers)]
-    return Imported(tree, customers, notes, solved, extremes, network.is_exact, [*network.mismatches(rated), *neutrals]), out
+    return Imported(tree, customers, notes, solved, extremes, network.is_exact, [*network.mismatches(rated), *neutrals, *mismatches_of_devices(customers)]), out
 
 
 def rated_neutrals(circuit):
@@ -153,9 +153,12 @@ def under_loads(circuit, loads):
     return solved
 
 
-def notes_on_left_out(circuit):
+def notes_on_left_out(circuit, band):
     if circuit.switched_off:
         yield f"{some(circuit.switched_off)}: open, and left out"
+    own = lambda key: number(circuit.engine, key)
+    if names := [name for _, name in circuit.each(*DEVICE_CLASSES) if own("model") != 1 or own("Vminpu") > band[0] or own("Vmaxpu") < band[1]]:
+        yield f"{some(names)}: taken to follow its setpoint at every voltage in the band, although its model, Vminpu or Vmaxpu says otherwise"
     if names := [name for _, name in circuit.each(*DEVICE_CONTROLS)]:
         injected = -sum(consumption(circuit.engine) for _, _ in circuit.each(*DEVICE_CLASSES))
         yield (

@@ -1,5 +1,6 @@
 """Bringing a circuit into the state that a case describes, and asking the engine about it."""
 
+import json
 import os
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -126,6 +127,11 @@ def is_switched_off(engine):
 def number(engine, key):
     """A property of the active element."""
     return float(engine.Properties.Value(key))
+
+
+def is_given(engine, key):
+    """Whether the file has set this property of the active element."""
+    return key in map(str.lower, json.loads(engine.Element.ToJSON()))
 
 
 def conductors(engine):

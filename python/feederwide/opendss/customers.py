@@ -1,11 +1,10 @@
 """The loads and devices of a circuit."""
 
-import json
 from dataclasses import dataclass
 
 from .._errors import UnsupportedElement
 from .._tables import typical_costs
-from .circuit import CUSTOMER_CLASSES, consumption, number, some
+from .circuit import CUSTOMER_CLASSES, consumption, is_given, number, some
 from .loads import LEGS, LoadModel
 
 DEVICE_KINDS = {"pvsystem": "solar", "generator": "solar", "storage": "battery"}
@@ -91,6 +90,7 @@ def battery(engine, kva):
     cells = {"p_kw": 0, "p_min_kw": -min(most_kw, (capacity - stored) / SESSION_H), "p_max_kw": min(most_kw, stored / SESSION_H)}
     cells["most_kw"] = most_kw
     cells["idling_kw"] = share("%IdlingkW") * number(engine, "kWRated")
+    cells["cut_out_kw"] = share("%CutOut") * kva
     cells["round_trip"] = charging * discharging
     return cells | ({"capacity_kwh": capacity, "soc": stored / capacity} if capacity else {})
 
@@ -108,8 +108,7 @@ def least_inverter_efficiency(engine):
 def reactive_range(engine, kind, kva):
     """A case's limits on reactive power hold at any real power, and include 0. A device with other limits is held at 0."""
     if kind == "generator":  # OpenDSS makes up the limits that the file does not give
-        given = {key.lower() for key in json.loads(engine.Element.ToJSON())}
-        least, most = (number(engine, key) if key in given else usual for key, usual in (("minkvar", -kva), ("maxkvar", kva)))
+        least, most = (number(engine, key) if is_given(engine, key) else usual for key, usual in (("minkvar", -kva), ("maxkvar", kva)))
         needs_real_power = False
     else:
         least, most = -number(engine, "kvarMaxAbs"), number(engine, "kvarMax")
@@ -118,6 +117,13 @@ def reactive_range(engine, kind, kva):
     if needs_real_power or least == most or not least <= 0 <= most:
         return {"q_per_p": 0, "unused_kvar": min(max(abs(least), abs(most)), kva)}
     return {column: kvar + 0.0 for column, kvar in (("q_min_kvar", least), ("q_max_kvar", most)) if abs(kvar) < kva}
+
+
+def mismatches_of_devices(customers):
+    """The name and the problem of each battery whose range has a gap."""
+    for customer in customers:
+        if kw := (customer.device or {}).get("cut_out_kw"):
+            yield customer.name, f"{customer.name}: its %CutOut stops it below {kw:.4g} kW either way, but a session may count on any power in its range"
 
 
 def notes_on_devices(customers):

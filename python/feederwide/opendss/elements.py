@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from .circuit import conductors, number
+from .circuit import conductors, is_given, number
 
 NETWORK_CLASSES = ("line", "transformer", "capacitor", "reactor")
 SHUNT_PARTS = ("%noloadloss", "%imag", "ppm_antifloat")
@@ -130,7 +130,7 @@ def read_elements(circuit):
     engine, elements = circuit.engine, []
     tap_windings = {f"transformer.{control.Transformer()}".lower(): control.TapWinding() for control in engine.RegControls}
     solved = {name: (admittance(engine), max(engine.CktElement.CurrentsMagAng()[::2])) for _, name in circuit.each(*NETWORK_CLASSES)}
-    volts = {name: np.array(engine.CktElement.Voltages()).view(complex) for _, name in circuit.each("line", "transformer")}
+    volts = {name: np.array(engine.CktElement.Voltages()).view(complex) for _, name in circuit.each("line", "transformer", "reactor")}
     restore = [f"edit {name} " + " ".join(f"{key}={number(engine, key)}" for key in SHUNT_PARTS) for _, name in circuit.each("transformer")]
     engine.Text.Command("batchedit transformer..* " + " ".join(f"{key}=0" for key in SHUNT_PARTS))
     engine.Solution.BuildYMatrix(2, False)
@@ -138,7 +138,9 @@ def read_elements(circuit):
         (whole, amps), ends = solved[name], conductors(engine)
         series, nodes = series_admittance(engine, kind, whole), list(dict.fromkeys(end for end in ends if end[1]))
         element = Element({kind}, name, ends, series, whole - series, [], set(), amps).on(nodes)
-        normal_amps = dict.fromkeys(element.buses, np.full(2, engine.CktElement.NormalAmps() if kind == "line" else 0))
+        # OpenDSS makes up a reactor's rating from its default kvar.
+        has_amps = kind == "line" or (kind == "reactor" and series.any() and is_given(engine, "normamps"))
+        normal_amps = dict.fromkeys(element.buses, np.full(2, engine.CktElement.NormalAmps() if has_amps else 0))
         if kind == "transformer":
             normal_amps, element.tapped_buses = read_windings(engine, name, tap_windings.get(name.lower()))
         rated = [bus for bus in element.buses if normal_amps[bus][0] > 0]
