@@ -45,12 +45,13 @@ and taken from the old iterate by those (`published_limits_outlast_a_restart_wit
 A tester of the devices found that one which refuses writes, or is too slow, was still counted on at its fallback after a trip or a derating: 0.04 to 0.10 pu beyond the limit in every session, with no `proof_void`.
 The limits reached the controller only inside the news that a device was ready. Now the supervisor also tells them at the end of each visit that has read a device and leaves it out
 (`the_limits_of_a_device_that_answers_but_is_left_out_are_still_told`, `the_limits_of_a_device_that_cannot_be_driven_are_taken_and_saved`).
-It is then proved both with and without them, as a lost one is. The cost is the same: a session that cannot keep the limits either way now fails.
+It is then proved both with and without them, as a lost one is. At first every session then failed in which an inverter's trip made a lower voltage limit bind, since the solver saw only its sun.
+So a late session on a balanced feeder turns to the trip, [as it does for a load](#a-limit-that-passes) (`an_inverter_that_is_left_out_under_a_derating_fails_no_session...`). The cost is that delay, and that such sessions still fail on an unbalanced feeder, as they do for a lost inverter.
 
 ## A limit that passes
 
 **Fix.** On a balanced feeder the limits are now proved for both ends of such a load, as for an inverter's caps. The solver makes room for only one end, so by itself that would fail every session in which a lower voltage limit binds.
-It therefore begins at the published limit. After 15 s it turns to the preferred consumption, unless the load's prices call for less injection, and after 35 s it does so in any case if the tree is not deep (`iteration/cut_loads.rs`).
+It therefore begins at the published limit. After 15 s it turns to the preferred consumption, unless the load's prices call for less injection, and after 35 s it does so in any case if the tree is not deep (`iteration/two_ends.rs`).
 
 **Tests.** `a_load_that_is_left_out_may_take_all_that_it_prefers_once_its_limit_rises`, `...although_its_line_exports_while_it_is_limited` and `a_load_that_is_left_out_may_also_keep_to_its_limit`.
 

@@ -1,7 +1,7 @@
 //! Proves the limits again for devices that may inject less than their frozen setpoints.
 //!
 //! Such a device is an inverter that is out of reach, and may or may not keep its cap, or a load that may or may not keep
-//! to a limit. The shortfall of a load can be negative. A summary with one behind it carries further primal halves, of
+//! to a limit. A shortfall can be negative. A summary with one behind it carries further primal halves, of
 //! which the centre needs one. Where a side has none, its main half stands in.
 
 use crate::contents::{Contents, Halves};

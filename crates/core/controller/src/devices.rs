@@ -14,7 +14,7 @@
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
 //! Nothing holds one that is left out to the limits that it last published, and a derating or a trip may pass. So the
 //! network's limits are proved both with those and without. The solver sees only the end at which it injects most, unless
-//! the session is late and the device is a load. On an unbalanced feeder a load is proved only at its limit, and its bus
+//! the session is [late](Devices::solve_at_lower_end). On an unbalanced feeder a load is proved only at its limit, and its bus
 //! shows that the proof is unsure: the proof for both ends is so loose there that safe sessions would often fail.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
@@ -136,8 +136,8 @@ struct State {
     cap_mw: Option<f64>,
     /// Its published limits, when it last answered.
     capability: Capability,
-    /// Whether this session solves for the consumption that it prefers, and only proves what those limits leave of it.
-    is_solved_uncut: bool,
+    /// Whether this session solves for the least that it may inject, with or without those limits, and only proves the most.
+    is_solved_at_lower_end: bool,
 }
 
 /// One bus's part of a session's problem, as its devices' conditions have shaped it.
@@ -151,10 +151,10 @@ pub(crate) struct Problem {
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
     /// For each of those whose cap is unsure, its place and how much less it injects under each lower cap that it may keep.
-    /// For each whose published limits cut its consumption, how much less it injects at the end that is not solved for.
+    /// For each whose published limits cut its power, how much less it injects at the end that is not solved for.
     pub shortfalls: Vec<(usize, Power)>,
-    /// The places of the latter, where they are solved at those limits.
-    pub cut_loads: Vec<usize>,
+    /// The places of the latter, where they are solved at the upper end, and the feeder is balanced.
+    pub two_ended: Vec<usize>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
     /// `None` for a device that gets no setpoint.
@@ -237,7 +237,7 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            state.is_solved_uncut = false;
+            state.is_solved_at_lower_end = false;
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
@@ -246,9 +246,9 @@ impl Devices {
         }
     }
 
-    /// For the rest of the session, solves for the other end of one of the [`cut_loads`](Problem::cut_loads).
-    pub fn solve_uncut(&mut self, device: usize) {
-        self.states[device].is_solved_uncut = true;
+    /// For the rest of the session, solves for the other end of one of the [`two_ended`](Problem::two_ended).
+    pub fn solve_at_lower_end(&mut self, device: usize) {
+        self.states[device].is_solved_at_lower_end = true;
     }
 
     /// Whether the host is to be asked for a probe now.
@@ -296,7 +296,7 @@ impl Devices {
             }
         }
         let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut has_unknown_fallback, mut shortfalls, mut cut_loads) = (false, Vec::new(), Vec::new());
+        let (mut has_unknown_fallback, mut shortfalls, mut two_ended) = (false, Vec::new(), Vec::new());
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
@@ -314,6 +314,14 @@ impl Devices {
                 *device = as_seen;
             }
             has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
+            if let ([(_, less)], Some(_), None) = (&mut shortfalls[before..], state.cap_mw, &site.wiring) {
+                if state.is_solved_at_lower_end {
+                    device.fallback_mw = Some((device.fallback(*range).p - less.p).max(0.0));
+                    *less = Power { p: -less.p, q: -less.q };
+                } else {
+                    two_ended.push(place);
+                }
+            }
             (*device, *range) = usable.map_or_else(|| device.fixed_at_fallback(*range), |(_, able, _)| able);
             if let Some(cut) = state.cut_consumption(*device, *range).filter(|_| usable.is_none()) {
                 let [less, more] = [cut, *range].map(|end| device.fallback(end));
@@ -321,11 +329,11 @@ impl Devices {
                 if site.wiring.is_some() {
                     other_caps.push(OtherCap { device: place, cap_mw: None });
                     *range = cut;
-                } else if state.is_solved_uncut {
+                } else if state.is_solved_at_lower_end {
                     shortfalls.push((place, Power { p: -span.p, q: -span.q }));
                 } else {
                     shortfalls.push((place, span));
-                    cut_loads.push(place);
+                    two_ended.push(place);
                     *range = cut;
                 }
             }
@@ -338,7 +346,7 @@ impl Devices {
             narrowed,
             other_caps,
             shortfalls,
-            cut_loads,
+            two_ended,
             has_unknown_fallback,
             resolutions,
         }
@@ -518,7 +526,9 @@ mod tests {
         let lose =
             |devices: &mut Devices, _: &Site| _ = devices.set_condition(0, DeviceCondition::OutOfReach);
         assert_eq!(injection_of_limited_battery(0.04, lose), -0.005);
-        assert!((injection_of_limited_battery(-0.01, |all, _| all.solve_uncut(0)) + 0.005).abs() < 1e-12);
+        assert!(
+            (injection_of_limited_battery(-0.01, |all, _| all.solve_at_lower_end(0)) + 0.005).abs() < 1e-12
+        );
     }
 
     /// The most and the least that an inverter is proved to inject that has 30 kW of sun, and may go down to 1 kW.
@@ -558,6 +568,21 @@ mod tests {
             devices.set_condition(0, ready_for(0.0));
         });
         assert_eq!(proved, [30.0, 0.0]);
+    }
+
+    #[test]
+    fn a_late_session_can_solve_for_the_trip_of_an_inverter_that_is_left_out_and_prove_its_sun() {
+        let (site, forecast) =
+            with_one(DeviceKind::Solar, DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 });
+        let mut devices = Devices::new(&site);
+        devices.set_cap(0, Some(0.04));
+        devices.set_condition(0, ready_for(0.0));
+        assert_eq!(devices.problem(&site, &forecast).two_ended, [0]);
+        devices.solve_at_lower_end(0);
+        let problem = devices.problem(&site, &forecast);
+        let solved = problem.injections(&[Power::default()], None)[0].p;
+        assert_eq!((solved, problem.narrowed[0].p_max), (0.0, 0.0));
+        assert_eq!(problem.shortfalls, [(0, Power { p: -0.03, q: 0.0 })]);
     }
 
     /// The saved cap was read from its predecessor, and it has none. Nobody has named its serial.

@@ -13,8 +13,8 @@
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
-mod cut_loads;
 mod peer;
+mod two_ends;
 mod warm_start;
 
 use crate::devices::{DeviceCondition, Devices, Driving, Problem};
@@ -123,8 +123,8 @@ pub(crate) struct Iteration {
     has_switched: bool,
     /// How often this session's multipliers have been reset for a further try.
     further_tries: usize,
-    /// How often this session has looked for loads to solve at their other end.
-    load_reviews: usize,
+    /// How often this session has looked for devices to solve at their other end.
+    end_reviews: usize,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
@@ -165,7 +165,7 @@ impl Iteration {
             scenarios: Scenarios::new(now),
             has_switched: false,
             further_tries: 0,
-            load_reviews: 0,
+            end_reviews: 0,
             is_slow: false,
             may_be_slow: false,
             unproved: 0,
@@ -232,7 +232,7 @@ impl Iteration {
                 self.drop_fruitless_iterate(site, now);
             }
             self.choose_start(site, &forecast, now);
-            (self.started_at, self.further_tries, self.load_reviews) = (now, 0, 0);
+            (self.started_at, self.further_tries, self.end_reviews) = (now, 0, 0);
         }
         self.session = session;
         self.start_on(site, forecast, now);
@@ -380,7 +380,7 @@ impl Iteration {
         self.switch_if_due(urgency, now);
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
-        let review_at = self.review_cut_loads_if_due(site, urgency, now);
+        let review_at = self.review_ends_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);

@@ -9,7 +9,7 @@ use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{Capability, Charge, DeviceId, DeviceKind, DeviceRange, Power, Resolution};
 use feederwide_plant::Stage;
-use feederwide_record::{Allowances, Breach, verify_folder};
+use feederwide_record::{Allowances, Breach, Record, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, Trial, trial};
 use std::convert::identity;
 
@@ -341,12 +341,17 @@ fn assert_both_ends_hold(other_device: &str, rows: &str, shape: fn(Case) -> Case
     );
     let case = |p_max_kw| shape(small_case(None, &devices, &format!("{rows}\n2,1,-60,,-70,{p_max_kw}")));
     let record = record_of(&case(-10), &taking_at_most(0.005));
-    assert_eq!(record.setpoints.len(), 3);
     let is_unsure = record.assumed.iter().all(|row| row.fallback_mw.is_some());
     assert_eq!(is_unsure, case(0).sites()[2].wiring.is_some(), "a proof for one end must be void");
-    for (row, p) in record.setpoints.iter().flat_map(|row| [(row, -0.005), (row, -0.06)]) {
+    assert_holds_at(&case(0), &record, [-0.005, -0.06]);
+}
+
+/// Device 0 has a setpoint in every session, which keeps the limits if device 1 injects either of these.
+fn assert_holds_at(case: &Case, record: &Record, ends_mw: [f64; 2]) {
+    assert_eq!(record.setpoints.len(), 3);
+    for (row, p) in record.setpoints.iter().flat_map(|row| ends_mw.map(|p| (row, p))) {
         let injections = [Power { p: row.setpoint.p, q: row.setpoint.q }, Power { p, q: 0.0 }];
-        let found = problem_of(&case(0), row.session.0).assess(&injections);
+        let found = problem_of(case, row.session.0).assess(&injections);
         assert!(found.worst_excess <= 1.0, "at {p} MW: {found}");
     }
 }
@@ -392,4 +397,17 @@ fn known_issue_several_loads_that_are_left_out_under_a_limit_can_fail_safe_sessi
         });
         assert!(!record_of(&case, &taking_at_most(limit_mw)).setpoints.is_empty(), "{name}");
     }
+}
+
+/// Device 1 must give 10 kW or more of its 30, but publishes a limit of 5 kW. The load must make room for that.
+#[test]
+fn an_inverter_that_is_left_out_under_a_derating_fails_no_session_in_which_a_lower_limit_binds() {
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,flex,70,0,300,150,30\n1,2,solar,70,0,-15,150,30";
+    let case =
+        |p_min_kw| small_case(None, devices, &format!("2,,30,1,,\n2,0,-40,,-70,0\n2,1,30,,{p_min_kw},30"));
+    let capability = Capability { p_max: 0.005, ..Capability::default() };
+    let resolution = Resolution { capability, ..Resolution::default() };
+    let devices = DeviceOptions { resolution, ..DeviceOptions::default() };
+    let record = record_of(&case(10), &Options { devices, ..Options::default() });
+    assert_holds_at(&case(0), &record, [0.005, 0.03]);
 }
