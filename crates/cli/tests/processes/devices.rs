@@ -241,6 +241,18 @@ fn known_issue_an_empty_disk_forgets_which_device_belongs_at_an_address() {
     assert!(!rig.accepts_device(), "another device is taken for the right one");
 }
 
+#[test]
+fn another_device_in_the_place_of_one_that_is_left_out_voids_the_proof() {
+    let rig = Rig::new(&[("solar capped at 300", "704-capped"), ("solar", "704")], 4);
+    rig.run_session(1);
+    rig.inverters.set_mood(0, "gone");
+    rig.host.give(2);
+    wait_until("it is left out", || rig.bus_of(0)["applied"]["left_out"] == json!([0]));
+    assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);
+    rig.inverters.set_mood(0, "replaced");
+    wait_until("the proof is void", || rig.bus_of(0)["proof_void"].is_string());
+}
+
 /// Naming the serial that it has given changes nothing. The reload is for a change at another bus.
 #[test]
 fn an_inverter_with_a_new_serial_is_not_proved_at_its_predecessor_s_cap() {

@@ -30,7 +30,7 @@
 use crate::Order;
 use crate::steppers::{Course, Steering};
 use feederwide_model::{
-    Capability, Device, DeviceRange, Forecast, Position, Power, Resolution, Setpoint, Site, tolerance,
+    Capability, Curve, Device, DeviceRange, Forecast, Position, Power, Resolution, Setpoint, Site, tolerance,
 };
 use feederwide_solver::{Estimate, Solver};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,17 @@ pub struct OtherCap {
     pub cap_mw: Option<f64>,
 }
 
+/// What the limits were proved for, of a device that is left out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ProvedFallback {
+    /// Its place among its bus's devices.
+    pub device: usize,
+    /// What it would inject without a cap or a published limit.
+    unhindered_mw: f64,
+    /// The least and the most that it injects with those.
+    ends_mw: [f64; 2],
+}
+
 /// Whether the devices of some buses get their setpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Driving {
@@ -134,6 +145,10 @@ struct State {
     is_left_out: bool,
     /// The most that it injects without a setpoint, if that is known.
     cap_mw: Option<f64>,
+    /// Whether it has been ready since its site last changed, and so has that site's fallback curve.
+    has_answered: bool,
+    /// The narrowest voltage limits for which an earlier case gave it such a curve.
+    earlier_band: Option<[f64; 2]>,
     /// Its published limits, when it last answered.
     capability: Capability,
     /// Whether this session solves for the least that it may inject, with or without those limits, and only proves the most.
@@ -155,6 +170,7 @@ pub(crate) struct Problem {
     pub shortfalls: Vec<(usize, Power)>,
     /// The places of the latter, where they are solved at the upper end, and the feeder is balanced.
     pub two_ended: Vec<usize>,
+    pub fallbacks: Vec<ProvedFallback>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
     /// `None` for a device that gets no setpoint.
@@ -215,6 +231,30 @@ impl Devices {
         self.states.iter().map(|state| state.is_left_out).collect()
     }
 
+    pub fn answered(&self) -> Vec<bool> {
+        self.states.iter().map(|state| state.has_answered).collect()
+    }
+
+    pub fn recall_answered(&mut self, answered: &[bool]) {
+        self.states.iter_mut().zip(answered).for_each(|(state, &saved)| state.has_answered = saved);
+    }
+
+    pub fn set_earlier_band(&mut self, device: usize, band: [f64; 2]) {
+        self.states[device].earlier_band = Some(band);
+    }
+
+    /// The problem's shortfalls, and what the earlier fallback curve of each device that is left out would absorb at the
+    /// estimated voltage. That moves the voltage towards the curve's dead band, so the device absorbs no more.
+    pub fn shortfalls_at(&self, problem: &Problem, estimate: &Estimate) -> Vec<(usize, Power)> {
+        let of_curve = |(place, (device, state)): (usize, (&Device, &State))| {
+            let band = state.earlier_band.filter(|_| !state.has_answered && problem.leaves_out(place))?;
+            let q = Curve::fallback_within(band, device).at(estimate.terminal_voltage(&problem.site, device));
+            (q.abs() > tolerance::DEVICE_MW).then_some((place, Power { p: 0.0, q: -q }))
+        };
+        let of_curves = problem.site.devices.iter().zip(&self.states).enumerate().filter_map(of_curve);
+        problem.shortfalls.iter().copied().chain(of_curves).collect()
+    }
+
     pub fn caps(&self) -> Vec<Option<f64>> {
         self.states.iter().map(|state| state.cap_mw).collect()
     }
@@ -266,6 +306,7 @@ impl Devices {
         let state = &mut self.states[device];
         let before = (state.resolution(), state.capability);
         state.condition = Some(condition);
+        state.has_answered |= matches!(condition, DeviceCondition::Ready(_));
         if let DeviceCondition::Ready(resolution) = condition {
             state.capability = resolution.capability;
         }
@@ -297,6 +338,7 @@ impl Devices {
         }
         let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
         let (mut has_unknown_fallback, mut shortfalls, mut two_ended) = (false, Vec::new(), Vec::new());
+        let mut fallbacks = Vec::new();
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
@@ -307,6 +349,9 @@ impl Devices {
             let (place, before) = (resolutions.len(), shortfalls.len());
             if usable.is_none() {
                 shortfalls.extend(self.shortfalls(place, device, *range).map(|less| (place, less)));
+                let unhindered_mw = Device { fallback_mw: None, ..*device }.fallback(*range).p;
+                let ends_mw = self.fallback_ends(place, device, unhindered_mw);
+                fallbacks.push(ProvedFallback { device: place, unhindered_mw, ends_mw });
             }
             let difference = as_seen.fallback(*range).p - device.fallback(*range).p;
             if shortfalls.len() > before || (usable.is_none() && difference.abs() > tolerance::DEVICE_MW) {
@@ -347,9 +392,26 @@ impl Devices {
             other_caps,
             shortfalls,
             two_ended,
+            fallbacks,
             has_unknown_fallback,
             resolutions,
         }
+    }
+
+    /// Whether all that a device may do, by what is known now, lies within what was proved.
+    pub fn bear_out(&self, site: &Site, proved: &ProvedFallback) -> bool {
+        site.devices.get(proved.device).is_none_or(|device| {
+            let [least, most] = self.fallback_ends(proved.device, device, proved.unhindered_mw);
+            (proved.ends_mw[0] - least).max(most - proved.ends_mw[1]) <= tolerance::DEVICE_MW
+        })
+    }
+
+    fn fallback_ends(&self, place: usize, device: &Device, unhindered_mw: f64) -> [f64; 2] {
+        let State { cap_mw, capability: Capability { p_min, p_max, s_max, .. }, .. } = self.states[place];
+        let capped = unhindered_mw.min(cap_mw.unwrap_or(f64::MAX));
+        let earlier = self.earlier_caps.iter().filter(|(of, _)| *of == place).map(|&(_, cap_mw)| cap_mw);
+        let of_cases = earlier.chain(device.fallback_mw).filter(|_| cap_mw.is_none());
+        [of_cases.fold(capped.min(p_max).min(s_max), f64::min), capped.max(p_min).max(-s_max)]
     }
 
     /// The steps from the cap of the device in this `place` down to the limit that it has published. If its cap is
@@ -559,6 +621,26 @@ mod tests {
             });
             assert_eq!(proved, expected);
         }
+    }
+
+    #[test]
+    fn a_left_out_inverter_that_is_found_without_its_cap_or_tripped_voids_the_proof() {
+        let is_borne_out = |sun_mw, upset: fn(&mut Devices) -> bool| {
+            let (mut site, forecast) =
+                with_one(DeviceKind::Solar, DeviceRange { p_ref: sun_mw, p_min: 0.0, p_max: sun_mw });
+            site.devices[0].fallback_mw = Some(0.008);
+            let mut devices = Devices::new(&site);
+            devices.set_cap(0, Some(0.008));
+            devices.set_condition(0, DeviceCondition::OutOfReach);
+            let problem = devices.problem(&site, &forecast);
+            upset(&mut devices);
+            devices.bear_out(&site, &problem.fallbacks[0])
+        };
+        assert!(is_borne_out(0.03, |devices| devices.set_condition(0, ready_for(0.01))));
+        assert!(is_borne_out(0.005, |devices| devices.set_cap(0, None)));
+        assert!(!is_borne_out(0.03, |devices| devices.set_cap(0, None)));
+        assert!(!is_borne_out(0.03, |devices| devices.set_cap(0, Some(0.04))));
+        assert!(!is_borne_out(0.03, |devices| devices.set_condition(0, ready_for(0.0))));
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod peer;
 mod two_ends;
 mod warm_start;
 
-use crate::devices::{DeviceCondition, Devices, Driving, Problem};
+use crate::devices::{DeviceCondition, Devices, Driving, Problem, ProvedFallback};
 use crate::forecast;
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
@@ -26,9 +26,10 @@ use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{
-    Capability, Device, DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Port, Position, SessionId, Site,
+    Capability, Device, DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Port, Position, Power,
+    SessionId, Site,
 };
-use feederwide_solver::{Message, Method, Solver};
+use feederwide_solver::{Estimate, Message, Method, Solver};
 use peer::IteratePeer;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -54,6 +55,8 @@ pub(crate) struct Checkpoint<'a> {
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
     left_out: Vec<bool>,
+    /// And whether it has answered since the site changed.
+    answered: Vec<bool>,
     /// And its cap, as it was last read back.
     caps_mw: Vec<Option<f64>>,
     /// And the limits that it last published.
@@ -179,6 +182,7 @@ impl Iteration {
                 (iteration.solver, iteration.resumed) = (saved.solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
+            iteration.devices.recall_answered(&saved.answered);
             iteration.devices.restore(&saved.left_out, &saved.caps_mw, &saved.steppers);
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
@@ -199,6 +203,7 @@ impl Iteration {
             forecast,
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),
+            answered: self.devices.answered(),
             caps_mw: self.caps(),
             published: published.collect(),
             steppers: self.devices.courses(),
@@ -252,6 +257,15 @@ impl Iteration {
         is_news && self.forecast.is_some()
     }
 
+    pub fn set_earlier_band(&mut self, device: usize, band: [f64; 2]) {
+        self.devices.set_earlier_band(device, band);
+    }
+
+    /// See [`Devices::shortfalls_at`].
+    pub fn shortfalls_at(&self, problem: &Problem, estimate: &Estimate) -> Vec<(usize, Power)> {
+        self.devices.shortfalls_at(problem, estimate)
+    }
+
     pub fn add_earlier_cap(&mut self, site: &Site, device: usize, cap_mw: f64) {
         self.devices.earlier_caps.push((device, cap_mw));
         self.pose_again(site);
@@ -260,6 +274,11 @@ impl Iteration {
     /// For each device, the most that it injects without a setpoint, if that is known.
     pub fn caps(&self) -> Vec<Option<f64>> {
         self.devices.caps()
+    }
+
+    /// See [`Devices::bear_out`].
+    pub fn bears_out(&self, site: &Site, proved: &ProvedFallback) -> bool {
+        self.devices.bear_out(site, proved)
     }
 
     pub fn capabilities(&self) -> Vec<Capability> {

@@ -176,7 +176,7 @@ pub struct Applied {
     pub setpoints: Vec<DeviceSetpoint>,
     /// The other devices. The session was solved and proved with each of them at its fallback.
     pub left_out: Vec<DeviceId>,
-    /// Those of them that may keep another cap than they were proved with.
+    /// Those of them that may keep another cap or limit than they were proved with.
     #[serde(skip)]
     pub unsure_caps: Vec<DeviceId>,
     /// The regulators and capacitors that may not stand where they show.

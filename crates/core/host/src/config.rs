@@ -58,6 +58,8 @@ pub struct BusConfig {
     pub shrunk_at: Option<UnixTime>,
     /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
     pub earlier_caps: Vec<(DeviceId, f64)>,
+    /// Likewise the narrowest voltage limits under which they were given a fallback curve.
+    pub earlier_bands: Vec<(DeviceId, [f64; 2])>,
     /// The serial numbers that the settings name for its devices.
     pub serials: Serials,
 }

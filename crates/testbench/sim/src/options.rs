@@ -29,6 +29,8 @@ pub struct Options {
     pub devices: DeviceOptions,
     /// The caps that the bundles say that earlier cases gave these devices.
     pub earlier_caps: Vec<(DeviceId, f64)>,
+    /// Likewise the narrower voltage limits under which those gave them a fallback curve.
+    pub earlier_bands: Vec<(DeviceId, [f64; 2])>,
     /// What the meters read.
     pub meters: Meters,
     /// What goes wrong.
@@ -104,6 +106,7 @@ impl Default for Options {
             seed: 1,
             devices: DeviceOptions::default(),
             earlier_caps: Vec::new(),
+            earlier_bands: Vec::new(),
             meters: Meters::default(),
             faults: Faults::None,
             machines: None,

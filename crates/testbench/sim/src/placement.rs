@@ -150,6 +150,7 @@ impl<'a> Placement<'a> {
                 home: self.home_of(bus),
                 shrunk_at: None,
                 earlier_caps: options.earlier_caps.clone(),
+                earlier_bands: options.earlier_bands.clone(),
                 serials: Default::default(),
             }
         };

@@ -1,7 +1,7 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
 use anyhow::{Context, Result};
-use feederwide_model::{BusId, DeviceId, Site};
+use feederwide_model::{BusId, ControlMode, DeviceId, Site};
 use feederwide_node::{Part, SITES_FILE};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -15,6 +15,8 @@ use std::path::Path;
 pub struct Past {
     /// Each cap that a device has or had, in MW. An inverter that was lost meanwhile may still keep any of them.
     caps: BTreeMap<DeviceId, Vec<f64>>,
+    /// The narrowest voltage limits under which a device has or had a curve. It may likewise keep their fallback curve.
+    pub(crate) bands: BTreeMap<DeviceId, [f64; 2]>,
     /// The bus that first fed each bus. A meter that names no parent is on that line.
     pub(crate) first_parents: BTreeMap<BusId, BusId>,
 }
@@ -26,6 +28,8 @@ struct AnyPart {
     #[serde(default)]
     earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
     #[serde(default)]
+    earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
+    #[serde(default)]
     first_parents: BTreeMap<BusId, BusId>,
 }
 
@@ -35,6 +39,8 @@ struct AnySite {
     line: Option<IgnoredAny>,
     /// With a line, the first is the parent.
     neighbours: Vec<BusId>,
+    v_min_pu: Option<f64>,
+    v_max_pu: Option<f64>,
     devices: Vec<AnyDevice>,
 }
 
@@ -42,6 +48,9 @@ struct AnySite {
 struct AnyDevice {
     id: DeviceId,
     fallback_mw: Option<f64>,
+    q_per_p: Option<f64>,
+    #[serde(default)]
+    control: ControlMode,
 }
 
 impl Past {
@@ -62,6 +71,16 @@ impl Past {
             let present = devices.map(|device| (device.id, device.fallback_mw));
             let past = all.get_or_insert_default();
             past.note_caps(present, &part.earlier_caps);
+            for site in &part.sites {
+                let curved = site
+                    .devices
+                    .iter()
+                    .filter(|one| one.control == ControlMode::Curve && one.q_per_p.is_none());
+                past.note_bands(
+                    curved.filter_map(|device| Some((device.id, [site.v_min_pu?, site.v_max_pu?]))),
+                );
+            }
+            past.note_bands(part.earlier_bands);
             // A retired host's buses may since have been added elsewhere.
             if entry.file_name().to_string_lossy().starts_with('.') {
                 continue;
@@ -79,6 +98,11 @@ impl Past {
     pub(crate) fn with(mut self, part: &Part) -> Self {
         let devices = part.sites.iter().flat_map(|site| &site.devices);
         self.note_caps(devices.map(|device| (device.id, device.fallback_mw)), &part.earlier_caps);
+        for site in &part.sites {
+            let curved = site.devices.iter().filter(|device| device.has_curve());
+            self.note_bands(curved.map(|device| (device.id, [site.v_min_pu, site.v_max_pu])));
+        }
+        self.note_bands(part.earlier_bands.clone());
         let parents = part.sites.iter().filter_map(|site| Some((site.bus, parent_of(site)?)));
         self.note_parents(parents, &part.first_parents);
         self
@@ -90,6 +114,13 @@ impl Past {
 
     pub(crate) fn capped(&self) -> impl Iterator<Item = DeviceId> {
         self.caps.keys().copied()
+    }
+
+    fn note_bands(&mut self, bands: impl IntoIterator<Item = (DeviceId, [f64; 2])>) {
+        for (device, [low, high]) in bands {
+            let band = self.bands.entry(device).or_insert([low, high]);
+            *band = [band[0].max(low), band[1].min(high)];
+        }
     }
 
     fn note_parents(

@@ -81,6 +81,7 @@ impl Division<'_> {
             let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
             part.first_parents = refed.chain(kept).collect();
             for (&device, bus) in self.case.unsupplied_devices() {
+                part.earlier_bands.extend(past.bands.get_key_value(&device).filter(|_| is_kept(bus)));
                 if is_kept(bus) && !past.caps_of(device).is_empty() {
                     part.earlier_caps.insert(device, past.caps_of(device).to_vec());
                 }
@@ -182,9 +183,15 @@ impl Division<'_> {
             let others = past.caps_of(device.id).iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
             Some((device.id, Vec::from_iter(others.copied()))).filter(|(_, others)| !others.is_empty())
         });
+        let earlier_bands = buses.iter().map(|&bus| &sites[bus]).flat_map(|site| {
+            let bands =
+                site.devices.iter().filter_map(|device| Some((device.id, *past.bands.get(&device.id)?)));
+            bands.filter(|(_, [low, high])| *low > site.v_min_pu || *high < site.v_max_pu)
+        });
         Part {
             fleet,
             earlier_caps: earlier_caps.collect(),
+            earlier_bands: earlier_bands.collect(),
             sites: own.collect(),
             revisions: BTreeMap::new(),
             first_parents: BTreeMap::new(),

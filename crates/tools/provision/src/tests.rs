@@ -259,6 +259,25 @@ fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
 }
 
 #[test]
+fn bundles_remember_the_narrowest_limits_under_which_a_device_had_a_curve() {
+    for is_provisioned in [false, true] {
+        let chain = Chain::new();
+        let bands = || Vec::from_iter(chain.change().into_iter().flat_map(|part| part.earlier_bands));
+        chain.edit("devices.csv", "fallback_kw\n7,4,solar,60,,0,1,1,6", "control\n7,4,solar,60,,0,1,1,curve");
+        assert_eq!(bands(), []);
+        chain.edit("buses.csv", "0.9,1.1", "0.9,1.15");
+        if is_provisioned {
+            chain.provision_anew();
+        }
+        assert_eq!(bands(), [(DeviceId(7), [0.9, 1.1])]);
+        chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+        chain.change();
+        chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
+        assert_eq!(bands(), [(DeviceId(7), [0.9, 1.1])]);
+    }
+}
+
+#[test]
 fn a_device_that_is_removed_and_added_again_keeps_its_earlier_caps() {
     for is_provisioned in [false, true] {
         let chain = Chain::new();

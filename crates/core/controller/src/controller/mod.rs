@@ -294,6 +294,11 @@ impl Controller {
         self.iteration.add_earlier_cap(&self.site, device, cap_mw);
     }
 
+    /// Takes, at the boot, narrower voltage limits whose fallback curve a device keeps until it has answered.
+    pub fn on_earlier_band(&mut self, device: usize, band: [f64; 2]) {
+        self.iteration.set_earlier_band(device, band);
+    }
+
     /// Takes, at the boot, what the controller before it [knew](Self::device_caps) of a device.
     pub fn on_former_cap(&mut self, now: Instant, device: usize, cap_mw: f64, capability: Capability) {
         self.iteration.recall_capability(&self.site, device, capability);

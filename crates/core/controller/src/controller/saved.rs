@@ -84,6 +84,6 @@ mod tests {
             let meaning = meaning.unwrap_or_else(|| panic!("{slot:?} of bus {bus} can no longer be read"));
             digest.update(meaning.unwrap().to_string().as_bytes());
         }
-        assert_eq!(&digest.finalize().to_hex()[..16], "4c186f89e583c89b");
+        assert_eq!(&digest.finalize().to_hex()[..16], "9a635225b6a88288");
     }
 }

@@ -142,14 +142,15 @@ pub(super) fn assess(
     if request.heard.iter().any(|(_, (theirs, _))| theirs.digest != digest) {
         return Assessment::NotReady;
     }
-    let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
-    let driving = if problem.shortfalls.is_empty() { iteration.driving() } else { Driving::WithUnknownCap };
-    let Some(driving) = sides.try_fold(driving, Driving::join) else {
-        return Assessment::Blocked(Objection::PartlyAdvisory);
-    };
     let solver = iteration.solver();
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
     let (wanted, estimate) = proposal(solver, &problem.site, &heard);
+    let shortfalls = iteration.shortfalls_at(problem, &estimate);
+    let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
+    let driving = if shortfalls.is_empty() { iteration.driving() } else { Driving::WithUnknownCap };
+    let Some(driving) = sides.try_fold(driving, Driving::join) else {
+        return Assessment::Blocked(Objection::PartlyAdvisory);
+    };
     let sensitivity = (request.age >= LATE).then(|| Sensitivity {
         trial: basis.rounding_trial(request.age),
         ..Sensitivity::of(solver, &problem.site)
@@ -163,7 +164,7 @@ pub(super) fn assess(
         site: &site,
         forecast: &problem.forecast,
         setpoints: &injections,
-        shortfalls: &problem.shortfalls,
+        shortfalls: &shortfalls,
         estimate,
         age: request.age,
         tactics: basis.tactics(request.age),
@@ -184,6 +185,7 @@ pub(super) fn assess(
     let setpoints = || Plan {
         setpoints: problem.setpoints(&injections, &own.estimate, slopes),
         other_caps: problem.other_caps.clone(),
+        fallbacks: problem.fallbacks.clone(),
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),

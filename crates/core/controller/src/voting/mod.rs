@@ -10,7 +10,7 @@ pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
 
-use crate::devices::{Driving, OtherCap};
+use crate::devices::{Driving, OtherCap, ProvedFallback};
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
@@ -37,6 +37,7 @@ pub(crate) struct Plan {
     #[serde(with = "saved_setpoints")]
     setpoints: Vec<Option<Setpoint>>,
     other_caps: Vec<OtherCap>,
+    fallbacks: Vec<ProvedFallback>,
     /// One for each stepper.
     positions: Vec<Position>,
     is_provisional: bool,

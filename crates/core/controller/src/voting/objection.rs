@@ -35,7 +35,7 @@ pub(crate) enum Objection {
     Unsound(Obstacle),
     /// It cannot prove them both with that cap and without.
     #[error(
-        "a device is left out, and the limits are not proved whether or not it keeps its fallback_kw, or a limit that it has published"
+        "a device is left out, and the limits are not proved whether or not it keeps its fallback_kw, or a limit that it has published, or an earlier curve"
     )]
     UnknownCap,
 }

@@ -3,7 +3,7 @@
 use super::{Hindrance, Objection, Plan, Voting};
 use crate::iteration::Iteration;
 use crate::tree_wide::Parameter;
-use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, OtherCap};
+use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, CostGap, Reason, VoteId};
 use feederwide_certificate::{Certificate, Obstacle};
@@ -89,13 +89,14 @@ impl Voting {
     /// The `iteration` has what is known now of the devices.
     pub fn applied(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
-        let (caps_mw, doubts) = (iteration.caps(), site.steppers().iter().zip(iteration.doubts()));
+        let doubts = site.steppers().iter().zip(iteration.doubts());
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
         let exceeded = plan.exceeded.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() });
-        let is_unsure =
-            |one: &&OtherCap| one.cap_mw.is_none() || caps_mw.get(one.device) != Some(&one.cap_mw);
-        let unsure = plan.other_caps.iter().filter(is_unsure).filter_map(|one| site.devices.get(one.device));
+        let was_unknown = |place| plan.other_caps.iter().any(|one| (one.device, one.cap_mw) == (place, None));
+        let unsure =
+            plan.fallbacks.iter().filter(|one| was_unknown(one.device) || !iteration.bears_out(site, one));
+        let unsure = unsure.filter_map(|one| site.devices.get(one.device));
         Some(Applied {
             unsure_caps: unsure.map(|device| device.id).collect(),
             unsure_positions: doubts.filter_map(|(stepper, at)| at.and(Some(stepper.id))).collect(),

@@ -91,6 +91,9 @@ pub struct Part {
     /// A device that is switched out or removed has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
+    /// For each of its devices that was given a fallback curve under narrower voltage limits, or is switched out, the narrowest.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
     /// For each of its buses that is switched out or is fed from another bus than at first, that first parent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_parents: BTreeMap<BusId, BusId>,
@@ -289,6 +292,9 @@ impl Bundle {
                 earlier_caps: (site.devices.iter())
                     .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
                     .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))
+                    .collect(),
+                earlier_bands: (site.devices.iter())
+                    .filter_map(|device| Some((device.id, *self.part.earlier_bands.get(&device.id)?)))
                     .collect(),
                 serials: Serials(site.devices.iter().filter_map(serial).collect()),
             })

@@ -221,6 +221,28 @@ fn known_issue_a_new_fleet_does_not_know_the_cap_that_a_lost_inverter_has_kept()
     assert!(breaches.iter().all(|one| !one.detail.contains("under the case's caps")), "{breaches:?}");
 }
 
+/// The line has room for the inverter's sun, but not for all that a curve for far lower limits would absorb.
+/// An empty disk stands for the change of those, after which the bus does not know that the inverter has answered.
+#[test]
+fn a_lost_inverter_may_keep_the_fallback_curve_of_narrower_limits() {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.08,1.08\n\
+                 1,0,0.01,0.01,,0.9,1.1\n2,1,0.01,0.01,0.04,0.9,1.1";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,solar,70,,-15,150,30";
+    let case = small_case(Some(buses), devices, "1,,30,10,,\n2,0,40,,0,40");
+    for (high, disk, commits) in [(1.02, "intact", true), (1.02, "empty", false), (1.07, "empty", true)] {
+        let options =
+            Options { earlier_bands: vec![(DeviceId(0), [0.9, high])], ..losing_it_and_restarting(disk) };
+        let run = trial(&case, &options).unwrap();
+        let has_failed = matches!(run.findings[..], [Finding::NoRecovery(..)]);
+        assert_eq!(
+            (has_failed, run.findings.is_empty()),
+            (!commits, commits),
+            "{high} {disk}: {:?}",
+            run.findings
+        );
+    }
+}
+
 /// Two inverters and wide limits, with this impedance in each line.
 fn with_room_for_either_cap(r_and_x: &str) -> Case {
     let buses = format!(

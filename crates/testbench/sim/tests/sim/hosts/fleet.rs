@@ -168,6 +168,7 @@ impl Fleet {
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
             earlier_caps: Vec::new(),
+            earlier_bands: Vec::new(),
             serials: Default::default(),
         });
         let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
