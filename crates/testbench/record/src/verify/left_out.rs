@@ -1,7 +1,7 @@
 //! The devices that sessions left out. The proof took each to be at its fallback, so it really must have been.
 
 use super::timeline::SessionHistory;
-use super::{Allowances, Breach, Event, Faults, History, NEVER, Promise, ROUNDING_S};
+use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S};
 use crate::Kind;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -47,15 +47,21 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
             .all(|event| event.kind != Kind::Decide || event.time_s <= time_s)
     };
     let around = last.into_iter().chain(moves.find(|event| event.time_s > time_s).filter(was_decided));
+    // A bus that is stopped for a change of its site releases again, for the commit that it has applied.
+    let is_reload = |&&(at_s, at, change): &&(f64, usize, Change)| {
+        at == bus && change == Change::LeaseEnded && at_s <= time_s
+    };
+    let reloaded_s = history.changes.iter().rfind(is_reload).map_or(-NEVER, |&(at_s, ..)| at_s);
     around.filter(|event| event.kind == Kind::Release).filter_map(move |release| {
+        let since_s = if release.time_s > reloaded_s { reloaded_s } else { -NEVER };
         // A setpoint that arrives after the decision finds the release on record as a fallback already.
         let is_told_before = |session| {
             let decided_s = history.first_where(session, |event| event.kind == Kind::Decide);
             let decided_s = decided_s.into_iter().fold(NEVER, f64::min);
             let mut orders =
                 history.sessions.range(release.session..=session).flat_map(|(_, own)| &own.orders);
-            orders
-                .any(|order| order.device == device && order.time_s.is_some_and(|told_s| told_s <= decided_s))
+            let is_between = |told_s| (since_s..=decided_s).contains(&told_s);
+            orders.any(|order| order.device == device && order.time_s.is_some_and(is_between))
         };
         let has_moved =
             |session| history.moves.iter().any(|event| event.bus == bus && event.session == session);
