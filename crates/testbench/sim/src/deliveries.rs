@@ -29,8 +29,10 @@ struct Uptime {
     /// A bus that goes down again before it has shown that it caught up has had one outage, not two.
     outages: Vec<Range<Instant>>,
     has_caught_up: bool,
-    /// When it had no controller at all. A paused one finds its forecasts waiting.
+    /// When it had no controller at all. A paused one finds its forecasts waiting, unless it is killed before it wakes.
     absences: Vec<Range<Instant>>,
+    /// Its last pause.
+    pause: Range<Instant>,
     /// The forecasts that it refused for a reason that a fault had given it.
     refused: Vec<Session>,
 }
@@ -78,7 +80,16 @@ impl Deliveries {
         }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.absences.last_mut().filter(|last| last.end == FOR_EVER)) {
-            (HostEvent::Down(Outage::Kill | Outage::Lease), None) => bus.absences.push(entry.at..FOR_EVER),
+            (HostEvent::Down(why @ (Outage::Kill | Outage::Lease)), None) => {
+                let from = if *why == Outage::Kill && bus.pause.end == entry.at {
+                    bus.pause.start
+                } else {
+                    entry.at
+                };
+                bus.absences.push(from..FOR_EVER)
+            }
+            (HostEvent::Down(Outage::Pause), None) => bus.pause = entry.at..FOR_EVER,
+            (HostEvent::Up(Outage::Pause), None) => bus.pause.end = entry.at,
             (HostEvent::Up(_) | HostEvent::LeaseGained { .. }, Some(open)) => open.end = entry.at,
             _ => {}
         }
@@ -284,6 +295,9 @@ mod tests {
         assert!(!misses(out(Outage::Kill, 50, 110)) && !misses(out(Outage::Pause, 50, 130)));
         let twice = out(Outage::Kill, 50, 70).into_iter().chain(out(Outage::Kill, 80, 130));
         assert!(!misses(twice.collect()));
+        let paused_and_killed =
+            |woken_s| out(Outage::Pause, 50, woken_s).into_iter().chain(out(Outage::Kill, 125, 126));
+        assert!(misses(paused_and_killed(125).collect()) && !misses(paused_and_killed(124).collect()));
         let takeover = HostEvent::LeaseGained { shard: HostId(0), host: HostId(1), epoch: Epoch(2) };
         assert!(!misses(vec![(10, HostEvent::Down(Outage::Kill)), (20, takeover)]));
     }
