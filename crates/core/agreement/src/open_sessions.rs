@@ -270,9 +270,15 @@ impl<O: Copy> Entry<O> {
         let awaits_rest = self.has_forecast() && restarted.is_some() && self.session > answered;
         // One wrong clock among few can feign the deadline too, so the bus then waits until no commit can follow.
         let patience = if calendar.has_majority { STAMPS_SETTLE_WITHIN } else { DEADLINE };
+        // A forecast that is on record already must still be answered in time.
+        let until = if self.forecast == Forecast::OnRecord {
+            self.ends_at().min(now + patience)
+        } else {
+            now + patience
+        };
         self.part = match self.part {
             Part::Unknown | Part::Unknowable(_) | Part::OutOfTouch if is_ruled_out => Part::NoVote,
-            Part::Unknown if is_forgotten => Part::Unknowable(now + patience),
+            Part::Unknown if is_forgotten => Part::Unknowable(until),
             Part::Unknown if awaits_rest => Part::OutOfTouch,
             part => part,
         };

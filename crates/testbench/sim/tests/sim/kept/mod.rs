@@ -276,6 +276,8 @@ fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_u
 }
 
 recovers! {
+    a_forecast_on_record_is_answered_in_time_although_the_whole_tree_turns_out_to_have_restarted:
+        "forgotten-on-record", 20 s, Radio, 101015548, 3 machines;
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
