@@ -22,13 +22,30 @@ Of 1,000 variants, 270 had the false `failed` before, and 7 have it now. Those i
 
 **Cost.** A bus of the other tree that restarts after the issue can report `in_doubt` without having voted, if a rewired bus is on its way to a survivor. Variants with such a doubt rose from 50 to 84.
 A bus with such a way, which is still joining at the deadline, waits for its tree before it reports a failure.
-The sweep found such a doubt in seeds 93000638, 93009458, 93012386 and 93012501. Each time other buses had the session in doubt already, and this one used to log no answer at all:
-`kept::known_issue_a_restarted_bus_doubts_a_session_once_its_tree_has_other_buses`.
+The sweep found such a doubt in seeds 93000638, 93009458, 93012386 and 93012501. Each time other buses had the session in doubt already, and this one used to log no answer at all.
 
 **Tests.** In the controller's `switching`: `a_wiped_tree_that_is_joined_to_another_...`, `the_bus_that_joins_a_wiped_tree_...` and `a_moved_bus_does_not_pass_a_saved_failure_off_...`.
 
-**Left.** In all seven the trees were parted again before the repeat, so that the forecast fits the tree once more: `known_issue_a_wiped_tree_that_is_joined_and_parted_again_...`.
-A line that old bundles bring back is not newer than any commit, and so is not noticed: `known_issue_a_wiped_tree_that_old_bundles_join_...`.
+## Joined and parted again
 
-A bus can also still log the forecast and no answer. A second search, with other variants, found that in 7 of 20,000. In each the forecast was repeated, and the trees were joined and then parted again.
+In all seven the trees were parted again before the repeat, so that the forecast fitted the tree once more. And a line that old bundles bring back is not newer than any commit, and so was not noticed.
+
+**Cause.** The bus went by the tree that it saw, and not by the tree of the bus whose word it had. That also caused the doubts above, in which the word was good and only the tree had changed since.
+
+**Fix.** A recovery reply names an *informant*: the boot and the tree of a bus whose word it carries. Once its tree has changed, a bus takes the word on a session from before its boot only in two cases.
+The informant is older than the forecast, and of a tree that the forecast names and that the bus has been in. Or the bus sees that tree, and a boot from before the forecast in it. The centre gives a session up only on the same terms.
+A change is now also told by the trees that the bus and its informant have seen, whatever the revisions.
+
+A third search drew joins, partings, old bundles, restarts and disks that held the vote. Of 20,000 variants, 3,139 had the false `failed` before, and none has it now. Those with a doubt in the other tree went from 521 to 528.
+The four seeds above pass, as do 96011024, 96012445, 96013013, 96016908 and 96021963.
+
+**Cost.** One more field in the recovery reply.
+
+**What failed.** Going by the boots as they are moved when the clocks jump: a bus whose clock had stood still then doubted sessions that it used to fail. And treating every session without an informant as another tree's, of which a bus says nothing if it had ended before the boot.
+
+**Tests.** `switching::a_wiped_tree_fails_no_repeated_forecast_however_it_has_been_joined_and_parted`, and `kept::a_restarted_bus_does_not_doubt_a_session_once_its_tree_has_other_buses`.
+
+## What is left
+
+A bus can still log the forecast and no answer. A second search, with other variants, found that in 7 of 20,000. In each the forecast was repeated, and the trees were joined and then parted again.
 The bus had restarted since it logged the forecast, and its status showed `in_doubt`. No further fix was tried. The test is `known_issue_the_bus_that_joins_a_wiped_tree_and_parts_it_again_logs_no_answer`.

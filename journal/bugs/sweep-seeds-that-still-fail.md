@@ -19,6 +19,12 @@ It now adds those that were replaced during an outage of that bus. The test is `
 
 In seed 89013526, `torn-until-replaced`, bus 7 had had the forecast, and lost it with its disk before the misdated one replaced it. That now counts too, from the kill on, and only before a misdated forecast.
 
+In seed 101057342, bus 0 was paused at the issue, and killed after the misdated forecast had come, without waking in between. Its outage now counts from the pause on.
+
+**A release for a change: 95030190 with `--strained`, and 101005168, `released-for-a-change`.** A rewired bus released again for the commit that it had applied, but only once a stopped clock had let it catch up. The next commit left its device out, so the record shows that release as a fallback.
+The check was at fault: it held the setpoint from before the change against that. It now counts only setpoints since the bus's last reload, and still finds such a release after a crash.
+The test is `a_second_release_is_the_fallback_only_after_a_reload_that_no_setpoint_has_followed`.
+
 **A takeover did not end an outage.** The simulator counted a bus as down for ever after one, so a session that no bus reported could pass as withheld. A reading of that check found it. The test is `no_forecast_is_withheld_from_a_bus_that_has_been_taken_over`.
 
 **Doubt without a vote, after a change and a mistyped number: 91100074, `mistyped-after-a-change`.** This is open. A switch is closed while buses 0 and 2 are down. Bus 0 comes back with an empty disk 3.6 s after the issue of session 3, whose number is mistyped at bus 2.
@@ -26,4 +32,8 @@ It logs that forecast at once, and `in_doubt` at the deadline, while the others 
 That showed in 14 of 16 timings. It showed in none of 20 if bus 0 kept its disk, bus 2 stayed up, both were back before the issue, or the switch was closed before they went down, and in none of 16 without that mistyped number.
 The likely cause, from the code alone: bus 1 still has bus 2's view from before the change, so bus 0 glimpses a tree of other buses, and puts the forecast on record. It then owes an answer, and cannot rule out a vote. No fix was tried, since doubt is the safe answer.
 The test is `known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_change`.
-Seeds 94013636 and 94000677 look alike, with a cut and a stopped clock in place of the crash, and no mistyped number. They were not traced.
+In seed 94013636 a cut holds up the news of the change, so the wiped bus sees other buses than the forecast names for the whole session. Its informant is of the right tree, but without a disk it cannot tell that it was there itself.
+Seed 94000677 looks alike, with a stopped clock in place of the cut.
+
+**Of kinds that the README lists.** In 94000949, 95010975, 101012515, 101017346 and 101020647, [a clock stands still or leaps ahead](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md), and moves the stamps of the boots past the forecast.
+Seed 96000663 has a stopped clock too, and was not traced further. By their faults and logs, 94017744 is a changeover whose survivors are beyond rewired buses, and 101008424 and 101012749 are trees of two hosts with a clock that is hours behind.

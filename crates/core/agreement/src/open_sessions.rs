@@ -11,7 +11,7 @@
 //! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed`: no vote of a former incarnation can count |
 //! | every bus has restarted since the forecast was issued | when it has heard of all their boots | `in_doubt`: nobody can know |
 //! | every bus that it sees has, but the forecast is for other buses | at once | `in_doubt` a minute later, unless the rest have come |
-//! | it has restarted since, and has only the word of buses that may have joined its tree later | at once | `in_doubt` |
+//! | it has restarted since, and has only the word of buses that may have been in another tree | at once | `in_doubt` |
 //! | it has waited a minute for its neighbours' answers | then | `in_doubt` then |
 //! | none of these | when it votes, or hears that the session failed | nothing, until it hears |
 
@@ -95,10 +95,16 @@ struct Entry<O> {
     is_native: bool,
     /// Whether what it knows of the session is known to come from that tree, and not from one that was joined to it later.
     is_first_hand: bool,
+    /// Whether all that speaks against a commit may be the word of another tree.
+    is_hearsay: bool,
+    /// A tree that the forecast names, and that has failed the session.
+    failed_in: Option<Fingerprint>,
     /// For a bus with neither its disk nor the forecast: the version that it first heard of.
     first_version: Option<Fingerprint>,
     /// Likewise the [last tree](Past::last_tree), if there was one when it caught up.
     former_tree: Option<Option<Fingerprint>>,
+    /// The [last tree](Past::last_tree) before any newer session, which stands in for the trees of a forecast that it lacks.
+    last_tree: Option<Fingerprint>,
     /// The bus's [home](Past::home), if it had one before it heard of the session, or before any change.
     home: Option<Fingerprint>,
 }
@@ -122,8 +128,11 @@ impl<O: Copy> Entry<O> {
             foreign_due: None,
             is_native: false,
             is_first_hand: false,
+            is_hearsay: false,
+            failed_in: None,
             first_version: None,
             former_tree: None,
+            last_tree: None,
             home: None,
         }
     }
@@ -143,7 +152,7 @@ impl<O: Copy> Entry<O> {
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
     fn failure(&self, is_covered: bool) -> Option<Reason<O>> {
-        let superseded = (self.passed_over && is_covered).then_some(Reason::Superseded);
+        let superseded = (self.passed_over && is_covered && !self.is_hearsay).then_some(Reason::Superseded);
         let vetoed = (self.part == Part::NoVote).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
         let reason = self.failed.or(superseded).or(vetoed).filter(|_| !self.may_be_committed_elsewhere())?;
         Some(reason.in_hindsight(self.blocker))
@@ -164,6 +173,10 @@ impl<O: Copy> Entry<O> {
         }
     }
 
+    fn is_away(&self, past: Past) -> bool {
+        past.view.is_none_or(|view| self.is_for_other_buses(view))
+    }
+
     /// Whether the bus has come up in the session's own tree, whose clocks have then stamped its boot. Without the
     /// forecast it goes by the last commit or vote.
     fn is_at_home(&self, past: Past) -> bool {
@@ -175,16 +188,15 @@ impl<O: Copy> Entry<O> {
         }
     }
 
-    /// Whether all that speaks against a commit may be the word of buses that have joined since, and never had the session.
-    fn review_witnesses(&mut self, past: Past, is_fresh: bool) -> bool {
-        let is_suspect = !is_fresh && past.is_joined_since(self.session) && self.part != Part::Voted;
-        let is_for = |view: Fingerprint| {
-            let last_tree = past.last_tree.filter(|_| self.trees.is_empty());
-            self.trees.iter().chain(&last_tree).any(|&tree| view.has_buses_of(tree))
-        };
-        let is_credited = past.view.is_some_and(|view| !is_suspect || is_for(view));
-        self.is_first_hand |= is_credited && self.part == Part::NoVote;
-        is_suspect && !is_credited && !self.is_first_hand
+    /// Finds out whether the bus has [only hearsay](Self::is_hearsay) against a commit.
+    fn review_informants(&mut self, past: Past, issued: UnixTime, is_fresh: bool) {
+        let is_suspect = !is_fresh && past.may_be_hearsay(self.session, issued);
+        let last_tree = self.last_tree.filter(|_| self.trees.is_empty());
+        let has_informant =
+            self.trees.iter().chain(&last_tree).any(|&tree| past.has_informant_in(tree, issued));
+        self.is_first_hand |= ((has_informant || is_fresh) && self.part == Part::NoVote)
+            || self.failed_in.is_some_and(|tree| past.belongs_to(tree));
+        self.is_hearsay = is_suspect && !has_informant && !self.is_first_hand;
     }
 
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
@@ -212,7 +224,10 @@ impl<O: Copy> Entry<O> {
             let mut seen = past.view.into_iter().chain(earlier.filter(|_| !self.trees.is_empty()));
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
-        let is_hearsay = self.review_witnesses(past, is_fresh);
+        self.review_informants(past, issued, is_fresh);
+        // In the session's own tree, hearsay matters only if it speaks of a failure.
+        let is_against = self.part == Part::NoVote || self.failed.is_some();
+        let is_hearsay = self.is_hearsay && self.part != Part::Voted && (self.is_away(past) || is_against);
         let is_strange = (is_forgotten || is_stranded) && !self.is_native;
         let may_be_foreign = (is_strange || is_hearsay) && past.view.is_some();
         // A forecast that is on record already must still be answered in time.
@@ -254,8 +269,9 @@ impl<O: Copy> Entry<O> {
         issued: Option<UnixTime>,
     ) {
         let is_fresh = issued.is_some_and(|issued| calendar.is_fresh(issued, now));
-        let is_undecided = past.undecided.zip(past.view).is_some_and(|((tree, above), view)| {
-            self.session > above && self.trees.contains(&tree) && self.is_for_other_buses(view)
+        let is_undecided = past.undecided.zip(past.view).is_some_and(|((informant, above), view)| {
+            let is_recalled = self.session > above && issued.is_some_and(|issued| informant.booted <= issued);
+            is_recalled && self.trees.contains(&informant.tree) && self.is_for_other_buses(view)
         });
         self.is_first_hand |= is_undecided;
         let is_ruled_out = is_undecided || past.rules_out_a_vote(self.session, issued, is_fresh);
@@ -304,6 +320,9 @@ impl<O: Copy> Entry<O> {
         if self.opened.is_none() || !past.is_revised {
             self.home = past.home;
         }
+        if self.last_tree.is_none() || session == known.current {
+            self.last_tree = past.last_tree;
+        }
         self.opened.get_or_insert(Start::at(now));
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
@@ -327,7 +346,7 @@ impl<O: Copy> Entry<O> {
         let is_out_of_touch = self.part == Part::OutOfTouch;
         let may_be_on_record = self.forecast == Forecast::OnRecord
             || (self.has_forecast() && session > known.answered && past.had_tree);
-        let is_excused = (had_ended && !may_be_on_record)
+        let is_excused = (had_ended && self.is_away(past) && !may_be_on_record)
             || is_rumour
             || (session == committed && self.forecast < Forecast::OnRecord);
         let is_owed = is_out_of_touch || !(self.foreign_due.is_some() && is_excused);
@@ -361,6 +380,8 @@ impl<O: Copy> Entry<O> {
 pub(crate) struct Known<O> {
     pub past: Past,
     pub calendar: Calendar,
+    /// The newest session that the bus has heard of.
+    pub current: SessionId,
     /// The newest committed session.
     pub committed: SessionId,
     /// That, or a newer one that the bus has reported as failed.
@@ -457,8 +478,8 @@ impl<O: Copy + Ord> OpenSessions<O> {
         };
         for entry in self.entries.iter_mut().filter(is_concerned) {
             entry.failed = entry.failed.into_iter().chain(outcomes.why_failed(entry.session)).min();
-            let is_named = tree.is_some_and(|tree| entry.trees.contains(&tree));
-            entry.is_first_hand |= is_named && outcomes.why_failed(entry.session).is_some();
+            let named = tree.filter(|tree| entry.trees.contains(tree));
+            entry.failed_in = outcomes.why_failed(entry.session).and(named).or(entry.failed_in);
             entry.passed_over |= outcomes.is_passed_over(entry.session);
         }
     }

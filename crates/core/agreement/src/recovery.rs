@@ -30,6 +30,8 @@ pub struct RecoveryReply {
     /// The highest [revision](crate::Boot::revision) on the way that `voted` has come. Before that change, the asking bus may
     /// have been in another tree than the survivor, and applied sessions that it knows nothing of.
     pub joined: u64,
+    /// A bus whose own word is part of `voted`.
+    pub informant: Option<Informant>,
     /// The newest in which it knows of a vote.
     pub seen_vote: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
@@ -57,6 +59,15 @@ pub struct RecoveryReply {
     pub has_chosen_vote: bool,
     /// The newest commit again, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
+}
+
+/// A bus that has caught up. Its word rules out a commit only in a tree that it belongs to, and in a session from after its boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Informant {
+    /// The latest that it can have booted.
+    pub booted: UnixTime,
+    /// The tree in which it last took part in a session.
+    pub tree: Fingerprint,
 }
 
 /// What an answer says of a commit, which may be another tree's.
@@ -110,12 +121,14 @@ impl RecoveryReply {
         let highest = other.clone().map(|reply| reply.joined).max().unwrap_or_default();
         let seen_vote = other.clone().map(|reply| reply.seen_vote).fold(saved_vote, SessionId::max);
         let unwitnessed = other.clone().filter_map(|reply| reply.unknown_up_to.and(reply.watermark)).min();
+        let oldest = other.clone().filter_map(|reply| reply.informant).min();
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, joined, unknown_up_to) = from_survivor
             .map_or((on_disks, highest, None), |reply| (reply.voted, reply.joined, reply.unknown_up_to));
         Self {
             voted,
             joined,
+            informant: from_survivor.map_or(oldest, |reply| reply.informant),
             seen_vote,
             unknown_up_to,
             watermark: None,
@@ -133,6 +146,7 @@ pub(crate) struct Watermark {
     voted: SessionId,
     /// See [`RecoveryReply::joined`].
     pub joined: u64,
+    informant: Option<Informant>,
     seen_vote: SessionId,
     forgettable: SessionId,
     /// The newest session that this bus or a neighbour may have applied, with no bus next to it recalling the commit.
@@ -154,7 +168,7 @@ impl Watermark {
         border: SessionId,
         booted: UnixTime,
     ) -> Self {
-        let RecoveryReply { voted, joined, seen_vote, unknown_up_to, unwitnessed, .. } =
+        let RecoveryReply { voted, joined, informant, seen_vote, unknown_up_to, unwitnessed, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let voted = voted.min(seen_vote.max(SessionId::new(booted, Session(0))));
         let unrecalled =
@@ -164,6 +178,7 @@ impl Watermark {
         Self {
             voted,
             joined,
+            informant,
             seen_vote,
             forgettable: unrecalled.min(voted),
             unwitnessed: unwitnessed.min(unrecalled).min(voted),
@@ -231,6 +246,7 @@ impl Watermark {
         RecoveryReply {
             voted: self.voted.max(voted),
             joined: self.joined,
+            informant: self.informant,
             seen_vote: self.seen_vote.max(voted),
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted.max(unknown)),
@@ -249,9 +265,12 @@ pub(crate) struct Past {
     /// What the answers so far add up to. It is that of the watermark once there is one.
     pub answers: RecoveryReply,
     /// A tree whose centre it was, and the session above which no neighbour has taken a decision of its former incarnations.
-    pub undecided: Option<(Fingerprint, SessionId)>,
+    /// That holds only for sessions from after the informant's boot.
+    pub undecided: Option<(Informant, SessionId)>,
     /// The earliest that it has heard of.
     pub oldest_boot: Option<UnixTime>,
+    /// The same as it was stamped, whatever the clocks have done since.
+    pub oldest_stamp: Option<UnixTime>,
     /// The tree as the bus sees it, if it has heard of every boot in that.
     pub surveyed: Option<Fingerprint>,
     /// When this incarnation began.
@@ -266,6 +285,10 @@ pub(crate) struct Past {
     pub own_commit: Option<(SessionId, Fingerprint)>,
     /// Whether its disk named a tree at least, so that a former incarnation may have put a forecast on record.
     pub had_tree: bool,
+    /// The tree that its disk shows it to have been in.
+    pub booted_in: Option<Fingerprint>,
+    /// The tree that it saw as it caught up.
+    pub first_view: Option<Fingerprint>,
     /// The highest revision in its tree.
     pub revision: u64,
     /// The newest commit that it has.
@@ -297,12 +320,42 @@ impl Past {
             || (by_stamps && self.watermark.is_some())
     }
 
+    /// Whether some bus of the present tree has stamped a boot before a forecast was `issued`.
+    fn has_boot_before(self, issued: UnixTime) -> bool {
+        self.oldest_stamp.is_some_and(|stamp| stamp <= issued)
+    }
+
+    /// Whether what [covers](Self::covers) `session` may be the word of another tree, which never had it.
+    pub fn may_be_hearsay(self, session: SessionId, issued: UnixTime) -> bool {
+        // Old bundles can bring back a line that is older than any commit.
+        let earlier =
+            [self.booted_in, self.first_view, self.answers.informant.map(|informant| informant.tree)];
+        let is_regrouped =
+            self.view.is_some_and(|view| earlier.into_iter().flatten().any(|tree| !tree.has_buses_of(view)));
+        // The stamps of boots leave with their buses, while what those have said stays.
+        let has_lost_informant = self.is_revised && self.view.is_some() && !self.has_boot_before(issued);
+        self.is_joined_since(session) || is_regrouped || has_lost_informant
+    }
+
+    /// Whether the bus is known to belong to `tree`.
+    pub fn belongs_to(self, tree: Fingerprint) -> bool {
+        self.view.into_iter().chain(self.booted_in).any(|own| own.has_buses_of(tree))
+    }
+
+    /// Whether it does, and has heard from another bus of that tree that has been up since a forecast was `issued`.
+    pub fn has_informant_in(self, tree: Fingerprint, issued: UnixTime) -> bool {
+        let is_around = self.view.is_some_and(|view| view.has_buses_of(tree)) && self.has_boot_before(issued);
+        let has_answered =
+            |informant: Informant| informant.tree.has_buses_of(tree) && informant.booted <= issued;
+        is_around || (self.belongs_to(tree) && self.answers.informant.is_some_and(has_answered))
+    }
+
     /// Whether what [covers](Self::covers) `session` may have come over a line that is newer than it, and so from a tree that
     /// never had it. A survivor's word has come one way, but the oldest boot can be from anywhere.
-    pub fn is_joined_since(self, session: SessionId) -> bool {
+    fn is_joined_since(self, session: SessionId) -> bool {
         let before = self.commit.filter(|commit| commit.session <= session);
         let has_survivor = self.answers.unknown_up_to.is_some_and(|unknown| session > unknown);
-        let joined = if has_survivor { self.answers.joined } else { self.revision };
+        let joined = self.answers.joined.max(if has_survivor { 0 } else { self.revision });
         joined > before.map_or(0, |commit| commit.revision)
     }
 

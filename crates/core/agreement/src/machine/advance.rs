@@ -8,11 +8,11 @@ use crate::recovery::{Past, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
 use crate::{
-    Assessment, BootStamp, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record,
-    RecoveryReply, Request, Vote,
+    Assessment, BootStamp, Commit, Event, Failure, Informant, Outcomes, Output, Payload, Reason, Receipt,
+    Record, RecoveryReply, Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
+use feederwide_model::{Instant, Port, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -85,7 +85,7 @@ impl<P: Payload> Agreement<P> {
         if self.is_refuted {
             return;
         }
-        self.watermark = Some(watermark);
+        (self.watermark, self.first_view) = (Some(watermark), Some(self.view));
         if self.may_join_two_sessions() {
             self.switch.release(None, out);
         }
@@ -103,7 +103,7 @@ impl<P: Payload> Agreement<P> {
 
     /// No decision becomes a commit unheard. So a centre that has been rewired can still tell that its old tree has made
     /// none, if it has lost no neighbour, and each recalls all since the last commit.
-    fn find_undecided(&self) -> Option<(Fingerprint, SessionId)> {
+    fn find_undecided(&self) -> Option<(Informant, SessionId)> {
         let commit = self.commit_record.commit?;
         let decision = self.commit_record.chosen.as_ref().filter(|vote| vote.is_decision)?;
         let watermarks = decision.used.iter().map(|&(bus, _)| {
@@ -112,7 +112,12 @@ impl<P: Payload> Agreement<P> {
             reply.unknown_up_to.and(reply.watermark)
         });
         let highest = watermarks.collect::<Option<Vec<_>>>()?.into_iter().max()?;
-        Some((decision.tree, highest.max(commit.session).max(self.outcomes.forgotten)))
+        let informants = self.peers.iter().filter_map(|peer| peer.recovery_reply?.informant);
+        let oldest = informants.filter(|informant| informant.tree.has_buses_of(decision.tree)).min()?;
+        Some((
+            Informant { tree: decision.tree, ..oldest },
+            highest.max(commit.session).max(self.outcomes.forgotten),
+        ))
     }
 
     /// Whether every neighbour has answered this bus, which is catching up, and none for a survivor.
@@ -304,6 +309,14 @@ impl<P: Payload> Agreement<P> {
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
 
+    /// At the centre: whether the tree that it sees is known not to have forgotten a commit of the current session as a whole.
+    fn speaks_for_its_tree(&self, now: Instant) -> bool {
+        let (past, issued) = (self.past(), self.issued());
+        self.calendar.is_fresh(issued, now)
+            || !past.may_be_hearsay(self.session, issued)
+            || past.has_informant_in(self.view, issued)
+    }
+
     /// The newest session whose commit may have reached this bus's shard, with no bus outside that recalling it.
     pub(super) fn forgettable(&self) -> SessionId {
         let rule =
@@ -320,7 +333,7 @@ impl<P: Payload> Agreement<P> {
         if forgettable > self.outcomes.over_up_to() {
             self.add_outcomes(&Outcomes::forgetting(forgettable), None);
         }
-        let failure = (self.give_up_at().is_some_and(|at| at <= now))
+        let failure = (self.give_up_at().is_some_and(|at| at <= now) && self.speaks_for_its_tree(now))
             .then(|| Failure { session: self.session, reason: self.blocker().unwrap_or(Reason::OutOfTime) });
         let has_failed = failure.is_some() || self.outcomes.why_failed(self.session).is_some();
         let closed = if has_failed { self.session } else { SessionId(self.session.0.saturating_sub(1)) };
@@ -349,6 +362,8 @@ impl<P: Payload> Agreement<P> {
             own_commit: self.commit_record.chosen.as_ref().map(|vote| (vote.session, vote.tree)),
             commit: self.outcomes.commit,
             had_tree: self.had_tree,
+            booted_in: self.booted_in,
+            first_view: self.first_view,
             revision: self.highest_revision(None),
             is_revised: self.highest_revision(None) > 0,
             is_moved: self.is_moved(),
@@ -358,6 +373,7 @@ impl<P: Payload> Agreement<P> {
             sole: self.sole,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
             oldest_boot: self.boots(None).flatten().map(|boot| boot.latest).min(),
+            oldest_stamp: self.boots(None).flatten().map(|boot| boot.stamp).min(),
             surveyed: self.view().filter(|_| self.boots(None).all(|boot| boot.is_some())),
         }
     }
@@ -376,7 +392,7 @@ impl<P: Payload> Agreement<P> {
             self.forecasts.sessions().chain([self.session]).any(|own| own == session)
                 || !past.rules_out_a_vote(session, None, false)
         });
-        let known = Known { past, calendar, committed, answered, open_vote, blocker };
+        let known = Known { past, calendar, current: self.session, committed, answered, open_vote, blocker };
         for event in self.open_sessions.report(now, &known) {
             if let Event::Failed(failure) = event {
                 self.add_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);

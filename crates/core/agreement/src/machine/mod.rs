@@ -22,8 +22,8 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, NamedCommit, Outcomes, Output,
-    Payload, Receipt, Record, Request, VoteId,
+    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, Informant, MachineId, NamedCommit, Outcomes,
+    Output, Payload, Receipt, Record, Request, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
@@ -50,12 +50,18 @@ pub struct Agreement<P: Payload> {
     was_blank: bool,
     /// See [`Past::had_tree`](crate::recovery::Past::had_tree).
     had_tree: bool,
+    /// See [`Past::booted_in`](crate::recovery::Past::booted_in).
+    booted_in: Option<Fingerprint>,
+    /// See [`Past::first_view`](crate::recovery::Past::first_view).
+    first_view: Option<Fingerprint>,
+    /// The last version that the bus has seen around it.
+    seen_version: Option<Fingerprint>,
     /// See [`Past::home`](crate::recovery::Past::home).
     home: Option<Fingerprint>,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`Past::undecided`](crate::recovery::Past::undecided).
-    undecided: Option<(Fingerprint, SessionId)>,
+    undecided: Option<(Informant, SessionId)>,
     /// See [`is_refuted`](Self::is_refuted).
     is_refuted: bool,
     /// See [`set_sole`](Self::set_sole).
@@ -143,6 +149,9 @@ impl<P: Payload> Agreement<P> {
         outcomes.add_failure(commit_record.failure);
         // A saved failure must not pass for that of whichever tree a neighbour is in.
         let saved_tree = commit_record.tree.filter(|_| outcomes.newest() > SessionId(0));
+        // A commit without its own vote may be another tree's.
+        let own_tree = commit_record.tree.filter(|_| committed.is_none() || commit_record.chosen.is_some());
+        let booted_in = newer_vote.map(|vote| vote.tree).or(own_tree);
         let mut agreement = Self {
             bus: boot.bus,
             peers: boot.neighbours.iter().map(peer).collect(),
@@ -155,6 +164,9 @@ impl<P: Payload> Agreement<P> {
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
             had_tree: commit_record.tree.is_some(),
+            booted_in,
+            first_view: None,
+            seen_version: booted_in,
             home: None,
             watermark: None,
             undecided: None,

@@ -4,8 +4,8 @@ use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::{
-    Commit, Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree, Vote,
-    VoteRef,
+    Commit, Informant, Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree,
+    Vote, VoteRef,
 };
 use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
@@ -204,7 +204,11 @@ impl<P: Payload> Agreement<P> {
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
         // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
         let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
+        let own = self.calendar.boot().zip(self.seen_version);
+        let own = own.map(|(boot, tree)| Informant { booted: boot.latest, tree });
+        let older = reply.informant.filter(|older| own.is_none_or(|own| own.tree.has_buses_of(older.tree)));
         RecoveryReply {
+            informant: own.into_iter().chain(older).min(),
             watermark: reply.watermark.max(unsure.map(|refusal| refusal.commit.session)),
             searched: reply.unknown_up_to.is_none().then_some(self.view),
             ..reply

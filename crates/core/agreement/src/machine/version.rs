@@ -116,6 +116,9 @@ impl<P: Payload> Agreement<P> {
             self.set_version(self.view);
             self.reconsider_foreign_outcomes();
         }
+        if self.sees_its_version() {
+            self.seen_version = self.version;
+        }
         // Or a bus that has never voted would look wiped once it is moved.
         let CommitRecord { commit, tree, .. } = self.commit_record;
         if commit.is_none() && tree != self.version && self.sees_its_version() {

@@ -985,34 +985,52 @@ fn a_moved_bus_does_not_pass_a_saved_failure_off_as_its_new_trees() {
     assert_eq!(feeder.reporters(EventKind::Failed, 2), [3, 4, 5]);
 }
 
-#[test]
-#[should_panic(expected = "they have applied that session")]
-fn known_issue_a_wiped_tree_that_is_joined_and_parted_again_fails_a_repeated_forecast() {
-    let mut feeder = a_wiped_tree_is_joined(false, 0.0, false);
-    feeder.buses[3].config.site.line = None;
-    switch(&mut feeder, &[(2, &[1]), (3, &[4])]);
-    feeder.run(5.0);
-    feeder.offer(2, 0..3);
-    feeder.run(130.0);
-    assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "they have applied that session");
+/// Each way joins the trees between buses 2 and 3, or parts them there. They were one at first, so old bundles join them too.
+fn regroup(feeder: &mut Feeder, ways: &[&str], wait_s: f64) {
+    let (whole, source) = (Feeder::after(0), two_trees_without_a_commit().buses[3].config.site.clone());
+    for &way in ways {
+        feeder.run(wait_s);
+        match way {
+            "join" => {
+                feeder.buses[3].config.site = whole.buses[3].config.site.clone();
+                switch(feeder, &[(2, &[1, 3]), (3, &[2, 4])]);
+            }
+            "part" => {
+                feeder.buses[3].config.site = source.clone();
+                switch(feeder, &[(2, &[1]), (3, &[4])]);
+            }
+            "old bundles" => [2, 3].into_iter().for_each(|bus| {
+                feeder.buses[bus].config = whole.buses[bus].config.clone();
+                feeder.restart(bus);
+            }),
+            _ => unreachable!("{way}"),
+        }
+    }
 }
 
-/// The trees were one before the commit, and the bundles from then come back.
 #[test]
-#[should_panic(expected = "they have applied that session")]
-fn known_issue_a_wiped_tree_that_old_bundles_join_to_another_fails_a_repeated_forecast() {
-    let mut feeder = a_tree_is_wiped(true);
-    feeder.run(5.0);
-    let old = Feeder::after(0);
-    for bus in [2, 3] {
-        feeder.buses[bus].config = old.buses[bus].config.clone();
-        feeder.restart(bus);
+fn a_wiped_tree_fails_no_repeated_forecast_however_it_has_been_joined_and_parted() {
+    let histories: [&[&str]; 5] = [
+        &["join", "part"],
+        &["old bundles"],
+        &["old bundles", "part"],
+        &["join", "part", "old bundles"],
+        &["old bundles", "part", "join"],
+    ];
+    for (has_backup, wait_s) in [false, true].into_iter().flat_map(|it| [0.0, 6.0, 70.0].map(|s| (it, s))) {
+        for (ways, given) in histories.into_iter().flat_map(|ways| [(ways, 0..3), (ways, 1..2)]) {
+            let mut feeder = a_tree_is_wiped(has_backup);
+            regroup(&mut feeder, ways, wait_s);
+            feeder.run(wait_s.min(5.0));
+            feeder.offer(2, given);
+            feeder.run(130.0);
+            feeder.named_trees = None;
+            feeder.run_session(3, 70.0);
+            let failed = feeder.reporters(EventKind::Failed, 2);
+            assert!(failed.iter().all(|&bus| bus > 2), "{failed:?}: {has_backup} {wait_s} {ways:?}");
+            assert!(feeder.commits(4));
+        }
     }
-    feeder.run(5.0);
-    feeder.offer(2, 0..3);
-    feeder.run(130.0);
-    let failed = feeder.reporters(EventKind::Failed, 2);
-    assert!(failed.iter().all(|&bus| bus > 2), "they have applied that session");
 }
 
 /// Only bus 0 gets the forecast again, and the other tree is joined to it for a second.

@@ -79,8 +79,7 @@ fn known_issue_a_wiped_bus_doubts_a_session_that_was_mistyped_just_after_a_chang
 
 /// Bus 0 restarts before its vote, as do its neighbours, and its tree has other buses during the next session.
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_a_restarted_bus_doubts_a_session_once_its_tree_has_other_buses() {
+fn a_restarted_bus_does_not_doubt_a_session_once_its_tree_has_other_buses() {
     assert_recovers_often("restarted-before-a-change", 70, Profile::Lan, None);
 }
 
@@ -280,6 +279,8 @@ recovers! {
         "forgotten-on-record", 20 s, Radio, 101015548, 3 machines;
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
+    a_release_for_a_change_can_be_the_fallback_of_a_later_session: "released-for-a-change", 150 s, Field, 101005168;
+    a_bus_that_hears_of_a_session_while_joining_goes_by_the_first_tree_that_it_learns: "rumour-while-joining", 70 s, Radio, 104000629;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
     a_held_forecast_does_not_push_out_a_newer_one_although_the_clock_is_behind: "older-given-again", 70 s, Field, 83000932;
