@@ -125,7 +125,10 @@ fn known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin() {
     let case =
         changed(noon(40, 1, 1), [1], |session| (0..20).for_each(|bus| session.scale_load(2 * bus, -1.0)));
     let case = at_the_price_that_breaks_even(case.with_sized_margins());
-    assert_eq!(passed(&case, &Options::default()).summary.sessions[0].reason, None);
+    // Whether the last obstacle before the deadline is this one depends on the links' draws.
+    let reason =
+        |seed| passed(&case, &Options { seed, ..Options::default() }).summary.sessions.remove(0).reason;
+    assert_eq!([0, 1, 2, 3].map(reason), [const { None }; 4]);
 }
 
 /// Five customers without devices draw so many `times` what their lines are rated for.
