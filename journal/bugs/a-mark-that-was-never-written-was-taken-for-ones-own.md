@@ -7,8 +7,8 @@ The home kept session 1 up beside neighbours that applied session 2, and all sho
 
 **Cause.** A supervisor took a mark for its own from the moment that it asked for the write. Its holdover was still unbroken from before the contact, so the standby's mark continued it.
 
-**Fix.** A holdover counts a mark only if the write was read back, or the lease has been confirmed since the mark was found. With the default timer, two hosts now [never choose the same](a-paused-holder-finds-its-mark-again.md) either.
+**Fix.** A holdover counts a mark only if the write was read back, or the lease has been confirmed since the mark was found. With the default timer, two hosts now [never choose the same](a-paused-holder-finds-its-mark-again.md), so there it counts at once.
 
-**Cost.** If a mark lands without an answer, and a split begins before the lease is next confirmed, that device falls back.
+**Cost.** With a timer of under 30 s, if a mark lands without an answer, and a split begins before the lease is next confirmed, that device falls back.
 
 **Test.** `a_mark_that_got_no_answer_is_one_s_own_only_if_the_lease_has_been_confirmed_since_it_was_found`.

@@ -10,6 +10,9 @@ It read just what it would after no pause at all, when it is right to renew.
 **Fix.** With standbys, each of a shard's candidates has marks of its own, by its rank: 30 and 26 s at the home, 29 and 25 s at the first standby, and so on. It has two, so that every start still changes the mark.
 They go by the remainder of the length by four, so hosts whose timers differ share none either. That needs nothing on a disk or in a message.
 
+A tester of that fix found that a holder no longer knew its own mark when that was cut short, since it still expected the next length down. A split with a moment of contact then dropped that setpoint.
+So did a mark that landed without an answer, by [another fix](a-mark-that-was-never-written-was-taken-for-ones-own.md). Both now go by the rank (`a_mark_that_no_other_host_can_choose_is_held_over_although_it_got_no_answer`).
+
 **What was not built.** A successor could count the holders since it last heard each candidate, and trust no mark after five. But it would then only wait 500 s, and that bounds a holdover only if nobody else renews the setpoint.
 Here the successors do, so the paused host can begin its six minutes at any time. The count would also have to outlast lost disks.
 

@@ -50,6 +50,7 @@ impl Shard {
                 renew_until: confirmed_at + HOLDOVER,
                 confirmed_at,
                 is_holdover: true,
+                rank: failover.rank(self.home),
                 ..Terms::RENEW_ONLY
             },
             (None, Some(gained)) if self.guard == Guard::Standbys => {

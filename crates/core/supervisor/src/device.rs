@@ -3,7 +3,7 @@
 use crate::fitness::Fitness;
 use crate::holdover::Renewals;
 use crate::lapse::Lapse;
-use crate::permit::{Permit, mark_after};
+use crate::permit::{Permit, has_own_marks, mark_after};
 use crate::shedding::Shedding;
 use crate::status::Reporter;
 use crate::{
@@ -73,6 +73,8 @@ enum Progress {
 #[derive(Clone, Debug)]
 pub(crate) struct DeviceVisits {
     timing: DeviceTiming,
+    /// By the terms of the last poll.
+    rank: Option<usize>,
     goal: Goal,
     progress: Progress,
     stage: Stage,
@@ -87,8 +89,8 @@ pub(crate) struct DeviceVisits {
     /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
     /// holder's can then be the same.
     is_mark_blind: bool,
-    /// Since when it has been found with that mark. A successor may have chosen the same, unless our write was read back
-    /// or the lease has been confirmed since.
+    /// Since when it has been found with that mark. Where hosts share marks, a successor may have chosen the same, unless
+    /// our write was read back or the lease has been confirmed since.
     marked_at: Option<Instant>,
     /// The mark and the values with which this process last found it to be its own, under this lease or the one before.
     own: Option<(i32, Values)>,
@@ -123,6 +125,7 @@ impl DeviceVisits {
     pub fn new(position: usize, device: &Device, timing: DeviceTiming, now: Instant) -> Self {
         Self {
             timing,
+            rank: None,
             goal: Goal::Adopt,
             progress: Progress::Unmet,
             stage: Stage::Resting { until: now },
@@ -236,7 +239,7 @@ impl DeviceVisits {
         if now > expected.max(self.polled_at) + STALL {
             self.lapse.note_stall(expected.max(self.polled_at), now, terms);
         }
-        self.polled_at = now;
+        (self.polled_at, self.rank) = (now, terms.rank);
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
             match answer {
                 Ok(reading) => self.take_reading(reading, since, change, turn),
@@ -355,7 +358,9 @@ impl DeviceVisits {
         self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
         self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(turn.now));
-        let is_ours = self.marked_at.is_some_and(|at| at < turn.terms.confirmed_at);
+        let is_ours = self
+            .marked_at
+            .is_some_and(|at| at < turn.terms.confirmed_at || has_own_marks(self.timing, self.rank));
         let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((timer_s, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own = (is_own && (is_ours || is_unbroken)).then_some((timer_s, values));
@@ -386,7 +391,8 @@ impl DeviceVisits {
         let holds_goal = match self.goal {
             Goal::Keep(values) => {
                 // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
-                let is_half_marked = reading.odd_timer_s == Some(mark_after(self.timer_s, self.timing, None))
+                let is_half_marked = reading.odd_timer_s
+                    == Some(mark_after(self.timer_s, self.timing, self.rank))
                     && self.mark_s != Some(self.timer_s);
                 reading.holds(values) || (is_half_marked && reading.has_values(values))
             }
@@ -400,14 +406,14 @@ impl DeviceVisits {
 
     /// The first of the changes that the device needs. Only what is in force is released, so a device that refuses
     /// writes meets a release once it has reverted.
-    fn needed_change(&self, reading: &Reading, terms: Terms) -> Option<Change> {
+    fn needed_change(&self, reading: &Reading) -> Option<Change> {
         let Contents { timer_s, is_in_force, .. } = reading.contents;
         match self.goal {
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark_s != Some(timer_s) => {
                 // A successor is overtaken in its turn, so that it can see that.
                 let own = self.mark_s.filter(|_| !self.is_marked_over);
-                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing, terms.rank))))
+                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing, self.rank))))
             }
             Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(
                 session,
@@ -436,7 +442,7 @@ impl DeviceVisits {
     /// Writes, or ends the visit. `done` is the write that `reading` came from.
     fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
         let (now, terms) = (turn.now, turn.terms);
-        let (needed, follows) = (self.needed_change(reading, terms), self.follows(reading));
+        let (needed, follows) = (self.needed_change(reading), self.follows(reading));
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);

@@ -70,6 +70,11 @@ const MOST_CANDIDATES: i32 = 4;
 /// A shorter timer cannot spare two marks for each of those.
 const LEAST_SHARED_REVERT_S: i32 = 30;
 
+/// Whether no other host can choose the marks of one with this `rank`.
+pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
+    rank.is_some() && timing.revert.as_secs() as i32 >= LEAST_SHARED_REVERT_S
+}
+
 /// The mark for a device whose timer has this length. Marks count down from the revert time and start again: 30, 29, 28,
 /// 27, 26, 30. Only after a whole round of successors can a former holder find its own.
 ///
@@ -77,7 +82,7 @@ const LEAST_SHARED_REVERT_S: i32 = 30;
 /// other host ever brings its mark back, however long it is paused, and whatever their timers are.
 pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming, rank: Option<usize>) -> i32 {
     let revert_s = timing.revert.as_secs() as i32;
-    let rank = rank.filter(|_| revert_s >= LEAST_SHARED_REVERT_S);
+    let rank = rank.filter(|_| has_own_marks(timing, rank));
     let count = (revert_s / 6).max(rank.map_or(2, |_| 2 * MOST_CANDIDATES));
     let is_own = |mark_s: &i32| {
         rank.is_none_or(|rank| (mark_s + rank as i32 - LEAST_SHARED_REVERT_S) % MOST_CANDIDATES == 0)

@@ -118,7 +118,13 @@ impl Incarnation {
         let renew_until = if self.has_standbys { until } else { Instant::NEVER };
         if self.holds_over {
             let renew_until = confirmed_at + Duration::from_secs(360);
-            return Terms { renew_until, confirmed_at, is_holdover: true, ..Terms::RENEW_ONLY };
+            return Terms {
+                renew_until,
+                confirmed_at,
+                is_holdover: true,
+                rank: self.rank,
+                ..Terms::RENEW_ONLY
+            };
         }
         Terms {
             change_until: until,
@@ -870,6 +876,27 @@ fn a_mark_that_got_no_answer_is_one_s_own_only_if_the_lease_has_been_confirmed_s
         own.is_cut_off = !is_confirmed;
         bench.run(&mut own, 3.0);
         assert_eq!(is_held_over(&mut bench, &mut own), is_confirmed);
+    }
+}
+
+/// A home regains its lease for a moment. Its new mark reaches only some timers, or all, and gets no answer.
+#[test]
+fn a_mark_that_no_other_host_can_choose_is_held_over_although_it_got_no_answer() {
+    for has_landed in [false, true] {
+        let (mut bench, mut own) = (Bench::default(), Incarnation { rank: Some(0), ..Incarnation::new() });
+        bench.change_over(&mut own, 1);
+        let regained = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), own.now);
+        let earlier = std::mem::replace(&mut own.supervisor, regained);
+        own.supervisor.follow(earlier, own.now);
+        bench.refusal = Some((|change| matches!(change, Change::Mark(_)), Cause::Faulty("no answer".into())));
+        bench.run(&mut own, 1.5);
+        if has_landed {
+            let mark = Request::Write { change: Change::Mark(26), timer_s: 30, until: Instant::NEVER };
+            bench.device.serve(bench.now, mark).unwrap().unwrap();
+        } else {
+            (bench.is_half_marked, bench.odd_timer_s) = (true, Some(26));
+        }
+        assert!(is_held_over(&mut bench, &mut own), "{has_landed}");
     }
 }
 

@@ -519,6 +519,18 @@ fn known_issue_a_short_revert_timer_ends_a_holdover_early() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_long_revert_timer_can_end_a_holdover_early() {
+    for seconds in (0..60).step_by(4) {
+        let mut fleet = with_a_lonely_site(240);
+        fleet.run_for(seconds);
+        cut_all(&mut fleet, true);
+        fleet.run_for(355);
+        assert_eq!(fleet.held(0..5), [Some(2)], "the setpoints are kept");
+    }
+}
+
 /// The grants are in the machine's queue as it is paused, and they are the last that it gets.
 fn read_a_renewal_after_a_pause(pause_s: u64) -> Fleet {
     let mut fleet = with_a_lonely_site(120);
