@@ -25,3 +25,7 @@ The sweep found it again in seeds 89000348, 89012404 and 89029582. In the last, 
 
 **A wall clock that leaps ahead** does the same to a bus that hears no other host and has had no session since its tree started: seed 91100530, `kept::known_issue_a_lone_clock_that_leaps_ahead_...`.
 In another run that clock was behind at the boot and has been put right, and the forecast is the repeat of one that the tree committed before it lost its disks. The bus has the same readings in both, and `failed` would be untrue. It reports `failed` once it hears the others.
+
+**Tried since.** A bus moved only its own stamp, and left the others' to them. Both tests of this known issue then stopped showing the doubt, and the controller's `wall_clocks` still passed.
+It was not kept. A neighbour that is down or cut off when the clocks are put right cannot move its stamp, and by the code a wiped tree would then report its own commit as `failed`. That was not run.
+A sound fix needs each stamp to say when its bus last vouched for it.

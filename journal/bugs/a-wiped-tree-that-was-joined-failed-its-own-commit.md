@@ -42,6 +42,7 @@ The four seeds above pass, as do 96011024, 96012445, 96013013, 96016908 and 9602
 **Cost.** One more field in the recovery reply.
 
 **What failed.** Going by the boots as they are moved when the clocks jump: a bus whose clock had stood still then doubted sessions that it used to fail. And treating every session without an informant as another tree's, of which a bus says nothing if it had ended before the boot.
+A bus without the forecast goes by its last tree from before any newer session. Keeping that even if it knew of none made seed 104000629 doubt, which is kept as `rumour-while-joining`.
 
 **Tests.** `switching::a_wiped_tree_fails_no_repeated_forecast_however_it_has_been_joined_and_parted`, and `kept::a_restarted_bus_does_not_doubt_a_session_once_its_tree_has_other_buses`.
 

@@ -37,3 +37,10 @@ Seed 94000677 looks alike, with a stopped clock in place of the cut.
 
 **Of kinds that the README lists.** In 94000949, 95010975, 101012515, 101017346 and 101020647, [a clock stands still or leaps ahead](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md), and moves the stamps of the boots past the forecast.
 Seed 96000663 has a stopped clock too, and was not traced further. By their faults and logs, 94017744 is a changeover whose survivors are beyond rewired buses, and 101008424 and 101012749 are trees of two hosts with a clock that is hours behind.
+Likewise 104001206 with `--failover` is a changeover that a change interrupts. Seed 104000646, in which both buses of a tree are down as three forecasts come in four seconds, was not traced.
+
+**A false time from a backup: 101076398, `false-time-from-a-backup`.** This is open. Bus 15's wall clock is 51 minutes ahead, and so is the time of issue of its first forecast. It comes back with a disk from that session, and sends that session's iterate for 6 s, until its clock is right.
+The iterate has its own session's number, and no neighbour takes it in. No fix was tried. The test is `known_issue_a_bus_whose_clock_is_ahead_sends_...`.
+
+**Two that seem to be faults of the checks,** which have been left as they are. In 101078784 with `--failover`, `killed-as-it-releases`, a device is released 0.1 s before its host is killed, and the release is in no log. A later session leaves the device out, so it looks like a fallback without a cause.
+In 104001894 with `--failover`, `recalled-after-a-reload`, a bus has "voted without having saved an iterate". Its log has no new vote then, so it has probably recalled the one on its disk after a reload. Seed 101058248 has the same message, and was not traced. The tests begin with `known_issue_the_check_`.

@@ -83,6 +83,17 @@ fn a_restarted_bus_does_not_doubt_a_session_once_its_tree_has_other_buses() {
     assert_recovers_often("restarted-before-a-change", 70, Profile::Lan, None);
 }
 
+/// Bus 0 votes on its provisional forecast, and is reloaded with another limit just as the real one comes.
+#[test]
+#[should_panic(expected = "voted without having saved an iterate")]
+fn known_issue_the_check_takes_a_recalled_vote_for_a_new_one() {
+    for seed in 0..100 {
+        let options =
+            Options { links: Profile::Field, seed, machines: Some(3), failover: true, ..Options::default() };
+        assert_recovers("recalled-after-a-reload", options);
+    }
+}
+
 /// For cases that only some timings used to show.
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {
@@ -275,6 +286,10 @@ fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_u
 }
 
 recovers! {
+    #[should_panic(expected = "device 0 fell back")]
+    known_issue_the_check_misses_a_release_that_a_kill_kept_off_the_record: "killed-as-it-releases", 300 s, Field, 101078784, 4 machines;
+    #[should_panic(expected = "sent an iterate of session 1")]
+    known_issue_a_bus_whose_clock_is_ahead_sends_the_iterate_of_a_misdated_session: "false-time-from-a-backup", 20 s, Bursty, 101076398;
     a_forecast_on_record_is_answered_in_time_although_the_whole_tree_turns_out_to_have_restarted:
         "forgotten-on-record", 20 s, Radio, 101015548, 3 machines;
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
