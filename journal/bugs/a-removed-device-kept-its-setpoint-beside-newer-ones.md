@@ -54,3 +54,15 @@ A removed bus's host that hears no farewell, and is switched off or restarted, l
 
 The tester of the farewell to removed buses found two more ways in which it is not heard: the host between is switched off first, or the keys are rotated before the bundles are installed. The far host then renews until it is dealt with, and no controller can know when that is.
 So the procedure now always waits twice `revert_s` after the last host, if a bus with devices was removed. That has no test.
+
+## Removed from a section without supply
+
+A tester of the operator's tools removed a device as its bus was switched in again, on a host with an empty disk. The section had never heard that it was switched out, so the device held session 1 beside session 3 for 6 s.
+
+**Cause.** `change` compared only buses that had supply both before and after, so it noted no `shrunk_at`.
+
+**Fix.** It compares the buses without supply too.
+
+**Cost.** The wait of about 45 s when such a bus is switched in again.
+
+**Test.** `a_bus_that_is_switched_out_remembers_that_it_has_lost_a_device` in `provision`.

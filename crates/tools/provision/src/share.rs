@@ -273,13 +273,12 @@ impl Division<'_> {
 
     /// The buses that have a device in the `old` shares, and no longer in the case.
     pub(crate) fn shrunk(&self, old: &Shares) -> impl Iterator<Item = BusId> {
-        let has_shrunk = |before: &&Site| {
-            let now = self.case.network().bus_index(before.bus).map(|bus| &self.case.sites()[bus]);
-            now.map_or(self.is_removed(before.bus) && !before.devices.is_empty(), |now| {
-                before.devices.iter().any(|device| now.equipment().all(|id| id != device.id))
-            })
+        let is_at = |bus: BusId, device: DeviceId| match self.case.network().bus_index(bus) {
+            Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
+            None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
         };
-        old.values().flat_map(|share| &share.part.sites).filter(has_shrunk).map(|site| site.bus)
+        let has_shrunk = move |site: &&Site| site.devices.iter().any(|device| !is_at(site.bus, device.id));
+        all_sites(old).filter(has_shrunk).map(|site| site.bus)
     }
 
     fn is_removed(&self, bus: BusId) -> bool {
@@ -296,6 +295,12 @@ impl Division<'_> {
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
         if is_same { revision.unwrap_or(0) } else { this }
     }
+}
+
+/// With those that are switched out, and whose devices may still hold setpoints.
+fn all_sites(shares: &Shares) -> impl Iterator<Item = &Site> {
+    let parts = shares.values().map(|share| &share.part);
+    parts.flat_map(|part| part.sites.iter().chain(part.former_sites.iter().map(|former| &former.site)))
 }
 
 /// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.

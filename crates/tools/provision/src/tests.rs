@@ -208,6 +208,26 @@ fn the_bus_next_to_removed_ones_waits_for_their_devices() {
     }
 }
 
+/// It goes as bus 4 is switched out, meanwhile, or as that is switched in again.
+#[test]
+fn a_bus_that_is_switched_out_remembers_that_it_has_lost_a_device() {
+    for removed_in in 0..3 {
+        let chain = Chain::new();
+        chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+        let change = |number| {
+            if number == removed_in {
+                chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+            }
+            chain.change()
+        };
+        change(0);
+        change(1);
+        chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
+        let shrunk = change(2).into_iter().flat_map(|part| part.shrunk_at.into_keys());
+        assert_eq!(Vec::from_iter(shrunk), [BusId(4)], "{removed_in}");
+    }
+}
+
 /// The host of buses 3 and 4 retires with them, or keeps the source.
 #[test]
 fn buses_that_are_removed_with_a_device_are_released_and_told_like_a_section_without_supply() {
