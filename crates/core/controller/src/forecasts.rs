@@ -143,6 +143,14 @@ impl ForecastRecord {
     }
 }
 
+/// By a bus's record in slot 0: the newest session that it has applied, and the revision that its site had then.
+pub fn last_applied(bus: BusId, commit: Option<&[u8]>) -> (SessionId, u64) {
+    match commit.and_then(|record| Records::of_bus(bus).open(Slot(0), record)) {
+        Some(Record::Commit(commit)) => (commit.applied, commit.revision),
+        _ => (SessionId(0), 0),
+    }
+}
+
 /// A bus remembers this many refusals, so that a client's mistakes do not push out the one that matters.
 const REFUSED_MAX: usize = 8;
 
@@ -280,10 +288,7 @@ impl Forecasts {
         commit: Option<&[u8]>,
         wall: UnixTime,
     ) -> bool {
-        let applied = match commit.and_then(|record| Records::of_bus(site.bus).open(Slot(0), record)) {
-            Some(Record::Commit(commit)) => commit.applied,
-            _ => SessionId(0),
-        };
+        let (applied, _) = last_applied(site.bus, commit);
         let mut named = self.newest_real().into_iter().flat_map(|kept| &kept.devices);
         applied < self.shrunk_in
             || shrunk_at

@@ -7,7 +7,7 @@ use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Serials,
-    ShownStates, Slot,
+    ShownStates, Slot, last_applied,
 };
 use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
@@ -119,13 +119,8 @@ impl Bus {
     /// Starts a supervisor, if it needs one and has none.
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
         let site = &self.config.site;
-        let commit = self.records.durable().get(&Slot(0));
-        let has_lost_device = self.held.tell_of_removed_device(
-            site,
-            self.config.shrunk_at,
-            commit.map(|record| &record[..]),
-            wall,
-        );
+        let commit = self.records.durable().get(&Slot(0)).map(|record| &record[..]);
+        let has_lost_device = self.held.tell_of_removed_device(site, self.config.shrunk_at, commit, wall);
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         // A host needs no driver once its last device is gone, but must still wait for that one's timer, or a removed neighbour's.
         let former_timing = site.equipment().next().is_none().then(|| self.former_timing.unwrap_or_default());
@@ -134,6 +129,12 @@ impl Bus {
             self.held_over.take().into_iter().for_each(|earlier| supervisor.follow(earlier, now));
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
+            }
+            let (_, revision) = last_applied(site.bus, commit);
+            for (position, device) in site.devices.iter().enumerate() {
+                if self.config.moved_in.get(&device.id) > Some(&revision) {
+                    supervisor.note_moved(position);
+                }
             }
             self.supervising = Some(Supervising { supervisor, epoch });
         }

@@ -101,6 +101,11 @@ pub(crate) struct DeviceVisits {
     own_until: Instant,
     /// By what the controller was last told.
     is_left_out: bool,
+    /// Whether it has come from another bus, and this one has applied nothing since. Only a commit shows that the former
+    /// host has left it, so until then its timer is counted from each order to release.
+    is_moved: bool,
+    /// Whether that count is to begin with the next poll.
+    must_recount: bool,
     /// When a write last went unanswered, or the start.
     doubted_at: Instant,
     /// Since when a write has been waiting for the lease.
@@ -142,6 +147,8 @@ impl DeviceVisits {
             renewals: Renewals::default(),
             own_until: now,
             is_left_out: false,
+            is_moved: false,
+            must_recount: false,
             doubted_at: now,
             blocked_since: None,
             permitted_until: None,
@@ -170,7 +177,15 @@ impl DeviceVisits {
         }
     }
 
+    pub fn note_moved(&mut self) {
+        self.is_moved = true;
+    }
+
     pub fn assign(&mut self, goal: Goal, is_met: bool) {
+        self.is_moved &= goal == Goal::Release && !is_met;
+        if self.is_moved {
+            (self.reporter.status.state, self.must_recount) = (DeviceState::Unconfirmed, true);
+        }
         // A write that is under way may yet give it the former setpoint.
         let is_idle = self.answer.is_none() && !matches!(self.stage, Stage::Asking { change: Some(_), .. });
         let has_lapsed =
@@ -227,7 +242,11 @@ impl DeviceVisits {
     pub fn status(&self, now: Instant) -> DeviceStatus {
         let shed_mw = self.shed_read.filter(|_| self.reporter.status.state == DeviceState::Following);
         let shed_kw = shed_mw.map(|cap_mw| cap_mw * KW_PER_MW);
-        DeviceStatus { shed_kw, ..self.reporter.status(now) }
+        let mut status = DeviceStatus { shed_kw, ..self.reporter.status(now) };
+        if self.is_moved && status.state == DeviceState::Lapsed {
+            status.state = DeviceState::Unconfirmed;
+        }
+        status
     }
 
     pub fn poll(&mut self, turn: &mut Turn) -> Option<Instant> {
@@ -240,6 +259,9 @@ impl DeviceVisits {
             self.lapse.note_stall(expected.max(self.polled_at), now, terms);
         }
         (self.polled_at, self.rank) = (now, terms.rank);
+        if std::mem::take(&mut self.must_recount) {
+            self.lapse.note_timer_started(now);
+        }
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
             match answer {
                 Ok(reading) => self.take_reading(reading, since, change, turn),

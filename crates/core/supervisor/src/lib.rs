@@ -109,6 +109,11 @@ impl Supervisor {
         self.removed = Some((lapse, now));
     }
 
+    /// The device at `position` has come from another bus, whose host may renew its setpoint until the next commit.
+    pub fn note_moved(&mut self, position: usize) {
+        self.devices[position].note_moved();
+    }
+
     /// Whether no former holder can be renewing a setpoint in any device, present or removed.
     pub fn has_shut_formers_out(&self) -> bool {
         self.devices.iter().all(DeviceVisits::has_shut_formers_out)

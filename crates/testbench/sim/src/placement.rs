@@ -149,6 +149,7 @@ impl<'a> Placement<'a> {
                 keys,
                 home: self.home_of(bus),
                 shrunk_at: None,
+                moved_in: Default::default(),
                 earlier_caps: options.earlier_caps.clone(),
                 earlier_bands: options.earlier_bands.clone(),
                 serials: Default::default(),

@@ -12,7 +12,10 @@ use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
+
+/// A change that is older than this is taken to have reached its hosts.
+const INSTALLED_WITHIN: Duration = Duration::from_secs(24 * 3600);
 
 /// What a change can alter in a bundle.
 pub(crate) struct Share {
@@ -66,11 +69,14 @@ impl Division<'_> {
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
+        let moved_in = self.moved_in(old, &shrunk_at, this);
         let mut fleet_keys = FleetKeys::kept_from(old);
         let removed_caps = self.keepers_of_removed_caps(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
+            let devices = part.sites.iter().flat_map(|site| &site.devices);
+            part.moved_in = devices.filter_map(|it| Some((it.id, *moved_in.get(&it.id)?))).collect();
             let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
             part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
             let first_of = |bus: BusId| Some((bus, *first_parents.get(&bus)?));
@@ -201,6 +207,7 @@ impl Division<'_> {
             former_links: Vec::new(),
             failover: self.failover_plan(host),
             shrunk_at,
+            moved_in: BTreeMap::new(),
             batteries: self.batteries_at(buses),
         }
     }
@@ -252,7 +259,7 @@ impl Division<'_> {
     ///
     /// A bus that is removed leaves that to the buses next to it, since nobody else would wait for the device's timer.
     fn shrunk_at(&self, old: &Shares) -> BTreeMap<BusId, UnixTime> {
-        let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let now = now();
         let earlier = old.values().flat_map(|share| share.part.shrunk_at.clone());
         let mut all = BTreeMap::from_iter(earlier.chain(self.shrunk(old).map(|bus| (bus, now))));
         let sites = old.values().flat_map(|share| &share.part.sites);
@@ -281,6 +288,27 @@ impl Division<'_> {
         all_sites(old).filter(has_shrunk).map(|site| site.bus)
     }
 
+    /// The revision in which each device has come from another bus, which is `this` one for those that do so now.
+    ///
+    /// It may have got another number, or have been removed by an earlier change that is not installed yet. So any device
+    /// counts that is new to its bus, if another bus has lately lost one.
+    fn moved_in(
+        &self,
+        old: &Shares,
+        shrunk_at: &BTreeMap<BusId, UnixTime>,
+        this: u64,
+    ) -> BTreeMap<DeviceId, u64> {
+        let since = now() - INSTALLED_WITHIN;
+        let losers = Vec::from_iter(shrunk_at.iter().filter(|(_, at)| **at > since).map(|(bus, _)| *bus));
+        let known = BTreeSet::from_iter(all_sites(old).flat_map(placed_devices));
+        let is_moved = |&(bus, id): &(BusId, DeviceId)| {
+            !known.contains(&(bus, id)) && losers.iter().any(|&other| other != bus)
+        };
+        let moved = self.case.sites().iter().flat_map(placed_devices).filter(is_moved);
+        let earlier = old.values().flat_map(|share| share.part.moved_in.clone());
+        earlier.chain(moved.map(|(_, id)| (id, this))).collect()
+    }
+
     fn is_removed(&self, bus: BusId) -> bool {
         self.case.network().bus_index(bus).is_none() && !self.case.unsupplied().contains(&bus)
     }
@@ -295,6 +323,14 @@ impl Division<'_> {
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
         if is_same { revision.unwrap_or(0) } else { this }
     }
+}
+
+fn now() -> UnixTime {
+    UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64())
+}
+
+fn placed_devices(site: &Site) -> impl Iterator<Item = (BusId, DeviceId)> {
+    site.devices.iter().map(|device| (site.bus, device.id))
 }
 
 /// With those that are switched out, and whose devices may still hold setpoints.

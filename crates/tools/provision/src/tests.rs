@@ -208,6 +208,25 @@ fn the_bus_next_to_removed_ones_waits_for_their_devices() {
     }
 }
 
+/// It may be removed first, by a change of its own. The last change shows that the note is kept.
+#[test]
+fn bundles_remember_that_a_device_has_come_from_another_bus() {
+    for (is_at_once, id) in [(true, 7), (true, 8), (false, 7)] {
+        let chain = Chain::new();
+        chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n5,2,solar,60,,0,1,1,6\n");
+        assert!(chain.change().iter().all(|part| part.moved_in.is_empty()));
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+        if !is_at_once {
+            chain.change();
+        }
+        chain.edit("devices.csv", "fallback_kw\n", &format!("fallback_kw\n{id},1,solar,60,,0,1,1,6\n"));
+        let revision = chain.change().iter().find_map(|part| part.revisions.get(&BusId(1)).copied());
+        chain.edit("buses.csv", "1,0,0.01,0.01,1,0.9,", "1,0,0.01,0.01,1,0.8,");
+        let moved = chain.change().into_iter().flat_map(|part| part.moved_in);
+        assert_eq!(Vec::from_iter(moved), [(DeviceId(id), revision.unwrap())]);
+    }
+}
+
 /// It goes as bus 4 is switched out, meanwhile, or as that is switched in again.
 #[test]
 fn a_bus_that_is_switched_out_remembers_that_it_has_lost_a_device() {

@@ -87,6 +87,9 @@ pub struct Part {
     /// For each of its buses that a change has taken a device from, when that last was.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
+    /// For each of its devices that may have come from another bus, the revision of its site in which it did.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub moved_in: BTreeMap<DeviceId, u64>,
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
     /// A device that is switched out or removed has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -289,6 +292,9 @@ impl Bundle {
                 keys: self.keys.of_site(site)?,
                 home: shard_of[&site.bus],
                 shrunk_at: self.part.shrunk_at.get(&site.bus).copied(),
+                moved_in: (site.devices.iter())
+                    .filter_map(|device| Some((device.id, *self.part.moved_in.get(&device.id)?)))
+                    .collect(),
                 earlier_caps: (site.devices.iter())
                     .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
                     .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))

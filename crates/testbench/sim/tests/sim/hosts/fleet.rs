@@ -167,6 +167,7 @@ impl Fleet {
             keys: vec![key; sites[bus].neighbours.len()],
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
+            moved_in: BTreeMap::new(),
             earlier_caps: Vec::new(),
             earlier_bands: Vec::new(),
             serials: Default::default(),
@@ -229,6 +230,11 @@ impl Fleet {
         own.config = config.clone();
         own.host.as_mut().unwrap().reload(config, now, &mut out);
         self.carry_out(machine, out);
+    }
+
+    /// From now on a device counts as that of this bus, and only the machines that reach the bus's devices reach it.
+    pub fn move_device(&mut self, device: DeviceId, bus: usize) {
+        self.devices.get_mut(&device).unwrap().0 = bus;
     }
 
     /// Restarts the device of a bus. It comes back without a setpoint, and with its timer one second shorter.

@@ -1063,6 +1063,46 @@ fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     assert_eq!(fleet.held([1, 3]), [Some(2)]);
 }
 
+/// The battery of bus 1 goes to bus 4. Its new host reloads first, and cannot reach it.
+#[test]
+fn a_moved_device_is_waited_out_however_late_its_former_host_reloads() {
+    for (has_standbys, restarts) in [(false, false), (false, true), (true, false)] {
+        let without_battery_at = |bare| {
+            let case = chains_without(&[5], Some(bare));
+            case.with_each_bus(|spec| {
+                spec.devices.iter_mut().filter(|it| it.id == DeviceId(4)).for_each(|it| it.id = DeviceId(1))
+            })
+        };
+        let mut fleet = Fleet::new(without_battery_at(4), &[0, 0, 1, 1, 2], has_standbys);
+        fleet.run_session(1);
+        fleet.case = without_battery_at(1);
+        fleet.shrunk_at.insert(BusId(1), fleet.wall());
+        fleet.move_device(DeviceId(1), 4);
+        fleet.machines[2].out_of_reach.insert(2);
+        for (machine, seconds) in [(2, 60), (1, 0), (0, 1)] {
+            let mut config = fleet.config(machine, has_standbys);
+            for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
+                (bus.revision, bus.moved_in) = (1, [(DeviceId(1), 1)].into());
+            }
+            fleet.reload(machine, config);
+            if restarts {
+                fleet.start(machine);
+            }
+            fleet.run_for(seconds);
+        }
+        assert_eq!(fleet.held([4]), [Some(1)]);
+        fleet.run_session(2);
+        fleet.run_for(30);
+        assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(2)], vec![None]));
+        // That wait does not come again, even after a restart.
+        fleet.start(2);
+        fleet.run_for(90);
+        fleet.publish(3, fleet.wall());
+        fleet.run_for(15);
+        assert_eq!(fleet.held([3]), [Some(3)]);
+    }
+}
+
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
 fn remove_a_battery(has_standbys: bool) -> Fleet {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);

@@ -1,0 +1,19 @@
+# A moved device kept its former setpoint
+
+Found by a tester of the operator's tools.
+
+**How it showed.** `change` moved a battery to a bus on another host, which could not reach it yet. That host reloaded first, and the former one 50 s later.
+The battery showed `lapsed` and was left out. Its bus and the next applied session 2 while it held session 1 for 21 s, at 1.061 pu against 1.05, and no bus showed `proof_void`.
+
+**Cause.** The new bus counted the device's timer from its own reload, while the former host went on renewing the setpoint. Only the former bus and its neighbours waited for the right time.
+
+**Fix.** `change` notes in `sites.json` the revision in which a device has come from another bus. The device may have got another number, or have been removed by a change that is not installed yet,
+so any device counts that is new to its bus within a day of another bus's losing one. Until its bus has applied a session under that revision, the device does not show `lapsed`, and its timer is counted from each order to release.
+The last of those follows the commit, and no tree commits while a bus has an old bundle. If the former bus is in another tree, that rests on the procedure, which publishes nothing until all hosts have reloaded.
+
+**Cost.** If such a device does not answer, its bus and the adjacent ones apply the first commit a revert timer late. So they do after a later start with an empty disk. One that answers costs nothing. `sites.json` has a new field, `moved_in`.
+
+**Tests.** `hosts::a_moved_device_is_waited_out_...` in the simulator, and `bundles_remember_that_a_device_has_come_from_another_bus` in `provision`.
+
+**What the procedure sees to.** Two hosts that both reach the device undo each other's writes until the former has reloaded, so `released` is to be believed only after that, in step 5.
+A fleet that is provisioned anew knows nothing of the old one's hosts, so its procedure now waits twice `revert_s` before the first session. That has no test.
