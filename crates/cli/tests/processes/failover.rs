@@ -201,3 +201,17 @@ fn a_dead_host_whose_name_no_longer_resolves_keeps_no_other_from_starting() {
     start_all(&hosts[..2]);
     run_session(&hosts[..2], 1);
 }
+
+#[test]
+fn validate_names_the_devices_that_an_advisory_standby_lacks() {
+    let bench = Bench::new(1);
+    let hosts = bench.provision(3, "--links lan --failover");
+    let line = format!("validate {} {} {}", hosts[0].bundle, hosts[1].bundle, hosts[2].bundle);
+    bench.succeed(&line);
+    let unit = |id| format!("{{ device = {id}, address = '127.0.0.1:502', unit = {} }},", id + 1);
+    let units = format!("units = [{}]", String::from_iter((0..100).map(unit)));
+    hosts[..2].iter().for_each(|host| host.drive(&units));
+    assert_says(&bench.exits(&line, 1), &format!("{} is \"advisory\", but needs a driver", hosts[2].bundle));
+    hosts[2].drive(&units);
+    bench.succeed(&line);
+}

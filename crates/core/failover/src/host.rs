@@ -197,6 +197,12 @@ impl Failover {
             .fold(DeviceTiming::NONE, DeviceTiming::max)
     }
 
+    /// Whether this host only advises, and stands by for a home that has last told of driving its devices.
+    pub fn lacks_driver_of(&self, shard: HostId) -> bool {
+        let drives = |peer: &Peer| peer.host == shard && peer.state.device_timing_s != [0; 2];
+        self.device_timing_s == [0; 2] && self.other_candidates(shard).any(drives)
+    }
+
     /// Those hosts whose revert timer or write delay is longer than this host's, with both in seconds.
     pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
         let is_longer = |theirs: [u16; 2]| theirs.iter().zip(&self.device_timing_s).any(|(a, b)| a > b);

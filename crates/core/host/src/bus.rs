@@ -140,6 +140,15 @@ impl Bus {
         }
     }
 
+    /// Its devices may hold its home's setpoints, and this host cannot release them. So it waits them out like removed ones.
+    pub fn wait_without_driver(&mut self, timing: DeviceTiming, epoch: Epoch, now: Instant) {
+        if self.supervising.is_none() && !self.config.site.devices.is_empty() {
+            let mut supervisor = Supervisor::new(&[], &[], timing, now);
+            supervisor.wait_for_removed(false, timing, now);
+            self.supervising = Some(Supervising { supervisor, epoch });
+        }
+    }
+
     /// Starts a controller from the records, and gives it the held forecasts.
     ///
     /// Any wait for the disk counts as uptime, just like a pause: no former incarnation can have voted during it.
@@ -179,7 +188,9 @@ impl Bus {
                 controller.on_replaced_device(now.instant, position);
             }
         }
-        if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
+        if let Some(Supervising { supervisor, .. }) =
+            self.supervising.as_mut().filter(|_| settings.devices.is_some())
+        {
             for position in 0..self.config.site.equipment().count() {
                 controller.on_device_condition(now.instant, position, DeviceCondition::Unknown);
             }

@@ -44,8 +44,12 @@ impl<T: Tap> Host<T> {
         }
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
+        let lacks_driver =
+            self.failover.lacks_driver_of(shard.home) && bus.config.site.equipment().next().is_some();
         controller.set_hindrance(
-            lacks_lease.then_some(Hindrance::NoLease).or(is_held_over.then_some(Hindrance::HeldOver)),
+            (lacks_driver.then_some(Hindrance::NoDriver))
+                .or(lacks_lease.then_some(Hindrance::NoLease))
+                .or(is_held_over.then_some(Hindrance::HeldOver)),
         );
         let mut actions = std::mem::take(&mut self.actions);
         let timer = controller.poll(now.instant, &mut actions);

@@ -53,6 +53,9 @@ pub enum Hindrance {
     /// A device may not be at the fallback that a proof would take it at.
     #[error("a device is out of reach, and a host that has fallen silent may still be renewing its setpoint")]
     HeldOver,
+    /// Nobody would tell the devices anything.
+    #[error("its home drives its devices, but the standby that runs it has the driver \"advisory\"")]
+    NoDriver,
 }
 
 /// Setpoints that are not yet proved to keep a limit are no evidence against that limit: most iterates break one, and far

@@ -150,7 +150,7 @@ impl From<Objection> for Cause {
             Objection::UnknownPosition | Objection::UnknownFallback | Objection::UnknownCap => Self::Silent,
             Objection::Hindered(Hindrance::NoLease) => Self::NoLease,
             Objection::Hindered(Hindrance::HeldOver) => Self::Silent,
-            Objection::PartlyAdvisory => Self::DifferentSettings,
+            Objection::PartlyAdvisory | Objection::Hindered(Hindrance::NoDriver) => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices | Parameter::JumpFactor, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Infeasible(_) | Objection::Unsound(DeviceRange) => Self::Limit,

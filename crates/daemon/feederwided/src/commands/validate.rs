@@ -3,14 +3,15 @@
 use super::Load;
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
-use feederwide_node::{StoreError, check_store};
+use feederwide_node::{DevicesConfig, StoreError, check_store};
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// Which bundles to check.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 2 if a node would not start, and with 1 if it would lose a damaged store or keep no history."
+    after_help = "Exits with 2 if a node would not start, and with 1 if it would lose a damaged store, keep no history, or stand by without a driver."
 )]
 pub struct Args {
     /// The bundles. Their nodes may be running: no port is bound, and only a copy of each store is opened.
@@ -24,6 +25,7 @@ pub struct Args {
 /// Checks each bundle, and stops at the first that is not valid.
 pub fn run(args: &Args, load: Load) -> Result<Exit> {
     let mut exit = Exit::Success;
+    let (mut drivers, mut advisers) = (BTreeSet::new(), Vec::new());
     for dir in &args.bundles {
         let (mut bundle, _) = load(dir).map_err(bad_input)?;
         feederwide_node::validate(&bundle).map_err(bad_input)?;
@@ -34,6 +36,12 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
             let problem =
                 "is not read. If it is on the line that feeds the bus now, name that line's `parent`";
             writeln!(io::stdout(), "warning: {}: the meter of bus {bus} {problem}.", dir.display())?;
+        }
+        if let Some(plan) = &bundle.part.failover {
+            match bundle.config.devices {
+                DevicesConfig::Advisory {} => advisers.push((dir, bundle.part.clone())),
+                _ => drivers.extend([(bundle.part.fleet, plan.host)]),
+            }
         }
         let sites = &bundle.part.sites;
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
@@ -68,6 +76,16 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
             Err(refusal) => return Err(bad_input(anyhow!("{}: {refusal}", data_dir.display()))),
         };
         writeln!(io::stdout(), "{}: {finding}.", data_dir.display())?;
+    }
+    for (dir, part) in advisers {
+        let homes = part.shard_of();
+        let driven = part.sites.iter().filter(|site| drivers.contains(&(part.fleet, homes[&site.bus])));
+        let missing: String = driven.flat_map(|site| site.equipment()).map(|id| format!(" {id}")).collect();
+        if !missing.is_empty() {
+            exit = Exit::CheckFailed;
+            let problem = "is \"advisory\", but needs a driver and units as the standby for devices";
+            writeln!(io::stdout(), "{} {problem}{missing}.", dir.display())?;
+        }
     }
     Ok(exit)
 }
