@@ -51,6 +51,9 @@ While the settings name another serial than the record, a controller that starts
 
 **Cost.** A replacement needs an edit of `node.toml`, and is left out until then. So does an address that was wrong at the first start, if another device answered there. One more record for each bus with devices, written when a serial changes.
 
+**What that broke.** Its tester found that a replacement whose `SN` is not text, such as a filler of 0xFFFF, could never be let in: once a serial was expected, that was a fault. Now it counts as `""`
+(the end of `another_device_at_the_same_address_is_not_driven`).
+
 ## What is left
 
 Both need something that the node has not been told.

@@ -15,7 +15,7 @@ use super::ratings::{self, PowerLimit};
 use super::volt_var::VoltVar;
 use super::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
-use sunspec::client::{AsyncClient, AsyncDevice, Config};
+use sunspec::client::{AsyncClient, AsyncDevice, Config, ReadPointError};
 use sunspec::models::model1::Model1;
 use sunspec::models::model123::{Model123, VArPctMod};
 use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
@@ -28,14 +28,16 @@ pub(super) async fn list_models(connection: &Connection) -> Result<AsyncDevice<C
     client.device(0).await.map_err(|error| Fault::Discovery(error.to_string()))
 }
 
-/// The device's serial number, unless it gives none and none is expected.
+/// The device's serial number, unless it gives none and none is expected. One that is not text counts as none.
 pub(super) async fn identify(
     found: &AsyncDevice<Connection>,
     expected: Option<&str>,
 ) -> Result<Option<String>, Fault> {
     let has_serial = Model1::SN.offset + Model1::SN.length <= found.models.m1.len;
     let serial = match if has_serial { found.read_point(Model1::SN).await } else { Ok(String::new()) } {
-        Err(error) if expected.is_some() => return Err(Fault::Discovery(format!("model 1: {error}"))),
+        Err(error @ ReadPointError::Modbus(_)) if expected.is_some() => {
+            return Err(Fault::Discovery(format!("model 1: {error}")));
+        }
         serial => serial.unwrap_or_default().trim().to_owned(),
     };
     match expected {

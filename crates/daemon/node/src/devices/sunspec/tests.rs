@@ -609,6 +609,11 @@ async fn another_device_at_the_same_address_is_not_driven() {
             [named.answer(Request::Read, &first).await, unnamed.answer(Request::Read, &first).await];
         assert_eq!(answers.map(|answer| answer.is_ok()), expected);
     }
+
+    rig.served().words[serial] = 0xFFFF;
+    assert!(unnamed.answer(Request::Read, &first).await.is_err());
+    named.serial = Some(String::new());
+    assert!(named.answer(Request::Read, &first).await.is_ok(), "a serial that is not text cannot be named");
 }
 
 #[tokio::test]
