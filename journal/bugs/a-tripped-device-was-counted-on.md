@@ -63,3 +63,5 @@ A tester of the devices paused a host with standbys for 20 s. It had seen a batt
 Only the driver's task knew which points had shown a state, and each start of a shard makes that anew. Now the host saves this beside the serial numbers, and copies it to its standbys, so it outlasts reloads, restarts and takeovers too
 (`a_device_that_is_switched_off_is_still_known_to_be_after_a_restart_and_a_takeover`). It holds only for the same serial (`what_a_device_has_shown_before_vouches_for_its_zeros...`).
 The cost is for a device without a serial that is replaced by another without one, which fills these points with zeros. That is taken to be off until it gets a new number in the case.
+
+The tester of that fix found that switching the bus out and in again still forgot it, at 1.080 pu. The host carried only the serials over such a reload. Now it carries both (`a_device_that_is_off_is_still_known_to_be_after_its_bus_is_switched_out_and_in`).

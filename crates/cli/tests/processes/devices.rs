@@ -207,6 +207,25 @@ fn a_device_that_is_removed_from_a_switched_out_bus_is_no_longer_its_host_s_to_r
 }
 
 #[test]
+fn a_device_that_is_off_is_still_known_to_be_after_its_bus_is_switched_out_and_in() {
+    let rig = Rig::new(&[("solar", "704"), ("solar", "704")], 4);
+    rig.inverters.set_mood(1, "running");
+    rig.run_session(1);
+    rig.inverters.set_mood(1, "off");
+    rig.wait_for_problem(1, "following", "out of service");
+    let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n";
+    rig.bench.write("case/switches.csv", switches);
+    for (verb, buses) in [("open", 2), ("close", 3)] {
+        rig.bench.succeed(&format!("change case --{verb} 1 --bundles bundles"));
+        rig.host.signal(rustix::process::Signal::HUP);
+        wait_until("it has reloaded", || rig.host.buses().len() == buses);
+    }
+    rig.host.wait_until_ready();
+    rig.run_session(2);
+    assert_eq!(rig.bus_of(1)["applied"]["setpoints"][0]["p_kw"], 0.0, "it is counted on");
+}
+
+#[test]
 fn a_reload_does_not_forget_which_device_belongs_at_an_address() {
     let (rig, _) = Rig::pair(600);
     rig.inverters.set_mood(0, "replaced");

@@ -9,11 +9,11 @@ use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use crate::{refills, timers};
 use feederwide_controller::{
-    Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Serials, Slot, WIRE_VERSION,
-    addressee, version_of,
+    Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Serials, ShownStates, Slot,
+    WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::{BusId, HostId, Instant, Measurement};
+use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +41,8 @@ pub struct Host<T = ()> {
     pub(crate) unsaved_serials: BTreeSet<BusId>,
     /// Those of the devices that are switched out.
     pub(crate) former_serials: Serials,
+    /// And the states that those have shown.
+    pub(crate) former_shown: BTreeMap<DeviceId, ShownStates>,
     /// The last record of refills that this process has written, and the bus that has it.
     pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
     /// Likewise of other hosts' timers.
@@ -92,7 +94,8 @@ impl<T: Tap> Host<T> {
             .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
         let serials =
             saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Serials::SLOT)?));
-        let former_serials = Serials(serials.flat_map(|(serials, _)| serials.0).collect());
+        let (serials, shown): (Vec<_>, Vec<_>) = serials.unzip();
+        let former_serials = Serials(serials.into_iter().flat_map(|serials| serials.0).collect());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -108,6 +111,7 @@ impl<T: Tap> Host<T> {
             newly_followed: BTreeSet::new(),
             unsaved_serials: BTreeSet::new(),
             former_serials,
+            former_shown: shown.into_iter().flatten().collect(),
             saved_refills: None,
             saved_timers: None,
             schedule: Schedule::default(),

@@ -45,24 +45,27 @@ impl<T: Tap> Host<T> {
     /// Before a reload, which may move devices or switch their buses out.
     pub(crate) fn gather_serials(&mut self) {
         self.former_serials.0.extend(self.buses.iter().flat_map(|bus| bus.serials.0.clone()));
+        self.former_shown.extend(self.buses.iter().flat_map(|bus| bus.shown.clone()));
     }
 
     /// After it. Those of devices that have left the host are forgotten.
     pub(crate) fn share_out_serials(&mut self, former_sites: &[FormerSite]) {
         for Bus { config, serials, shown, .. } in &mut self.buses {
-            let before = shown.len();
-            shown.retain(|id, _| config.site.devices.iter().any(|device| device.id == *id));
+            let states =
+                config.site.devices.iter().filter_map(|device| self.former_shown.remove_entry(&device.id));
+            let has_other_states = std::mem::replace(shown, states.collect()) != *shown;
             let known = config.site.devices.iter().filter_map(|device| {
                 let former = self.former_serials.0.remove(&device.id);
                 Some((device.id, serials.0.get(&device.id).cloned().or(former)?))
             });
             let known = Serials(known.collect());
-            if std::mem::replace(serials, known) != *serials || shown.len() < before {
+            if std::mem::replace(serials, known) != *serials || has_other_states {
                 self.unsaved_serials.insert(config.site.bus);
             }
         }
         let switched_out = BTreeSet::from_iter(former_sites.iter().flat_map(|one| one.site.equipment()));
         self.former_serials.0.retain(|device, _| switched_out.contains(device));
+        self.former_shown.retain(|device, _| switched_out.contains(device));
     }
 
     pub(crate) fn save_serials(&mut self, now: Instant, out: &mut Vec<Output>) {
