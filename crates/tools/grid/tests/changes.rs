@@ -284,4 +284,11 @@ fn room_for_loads_that_jump_reaches_a_new_bus_and_is_not_taken_into_a_transfer()
     assert!(jumping(1.0).unwrap().contains("loads that jump"), "it is the long tie that makes them tell");
     make(&switching(&[1], &[]), &folder);
     assert!(switching(&[], &[2]).draft(folder.path()).is_err());
+
+    jumping(1.0);
+    let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,2,1,true,0,0,\n2,2,11,false,0.5,0.6,\n3,2,3,false,0,0,\n";
+    fs::write(folder.path().join("switches.csv"), switches).unwrap();
+    let refusal =
+        switching(&[1], &[2]).draft(folder.path()).err().expect("although those loads have no supply now");
+    assert!(refusal.to_string().contains("loads that jump"), "{refusal}");
 }

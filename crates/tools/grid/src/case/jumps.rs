@@ -68,12 +68,6 @@ impl Case {
         Some(sure.min(1.0 + sites.filter_map(share).fold(0.0, f64::max)))
     }
 
-    /// Whether its loads' jumps move some voltage by more than the tolerance covers, in the network as it is now.
-    pub(super) fn has_telling_jumps(&self) -> bool {
-        let mva = self.sites().iter().map(|site| site.jumps.as_ref().map_or(0.0, |jumps| jumps.own_mva));
-        effects(&self.network, mva.collect()).iter().any(|effect| effect.push_pu > Jumps::NEGLIGIBLE_PU)
-    }
-
     /// The `conditions` with the factor that their loads need.
     pub fn with_jump_factor(&self, conditions: Conditions) -> Conditions {
         let factor = self.jump_factor(|bus| conditions.phase_loads.get(&bus).map_or(&[], Vec::as_slice));
@@ -101,6 +95,12 @@ impl Case {
             .get(&0)
             .map_or(Ok(()), |&factor| self.check_jump_factor(path, session, factor))
     }
+}
+
+/// Whether the loads' jumps move some voltage by more than the tolerance covers.
+pub(super) fn are_telling(network: &Network) -> bool {
+    let mva = network.sites().iter().map(|site| site.jumps.as_ref().map_or(0.0, |jumps| jumps.own_mva));
+    effects(network, mva.collect()).iter().any(|effect| effect.push_pu > Jumps::NEGLIGIBLE_PU)
 }
 
 /// Roughly what further powers do at one bus.

@@ -87,13 +87,13 @@ impl Change {
         }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
-        let mut case = files.check(folder)?;
-        if is_transfer && case.has_telling_jumps() {
+        let (mut case, whole) = files.check(folder)?;
+        if is_transfer && super::jumps::are_telling(&whole) {
             let problem = "no bus can be fed in another way, since the limits need room for loads that jump. Import the circuit again as it will be";
             return Err(refuse(problem.to_owned()).into());
         }
         if files.rate_reactances(&case, self.rates_reactances) {
-            case = files.check(folder)?;
+            case = files.check(folder)?.0;
         }
         Ok(Draft { case, files })
     }
@@ -138,11 +138,12 @@ impl Files {
             .try_for_each(|sheet| sheet.write(folder))
     }
 
-    /// Reads a copy, and tells of any error as one in `folder`.
-    fn check(&self, folder: &Path) -> Result<Case, DraftError> {
+    /// Reads a copy, and tells of any error as one in `folder`. The network has the buses without supply too.
+    fn check(&self, folder: &Path) -> Result<(Case, Network), DraftError> {
         let copy = TempDir::new().map_err(DraftError::Copy)?;
         self.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
-        Ok(Case::read(copy.path()).map_err(|error| {
+        let read = Case::read(copy.path()).and_then(|case| Ok((case, read_network(copy.path())?.0)));
+        Ok(read.map_err(|error| {
             let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
             InputError { file, problem: format!("after the change, {}", error.problem), ..error }
         })?)
