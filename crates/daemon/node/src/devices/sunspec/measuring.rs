@@ -105,8 +105,9 @@ impl Sensors {
         self.0[0]?;
         let [watts, vars, volts, nominal, states @ ..] = read(device, self.0).await.ok()?;
         let [inverter, connection, older, is_on] = states.map(|state| state.map(|state| state as u16));
-        // That has no value for standby, so a device may show OFF only until it is told to wake.
-        let plain = is_on.map(|is_on| if is_on == 0 { InvSt::Standby } else { InvSt::Running }.to_repr());
+        // That has no value for standby, so a device that is connected may show OFF only until it is told to wake.
+        let off = if connection == Some(0) { InvSt::Off } else { InvSt::Standby };
+        let plain = is_on.map(|is_on| if is_on == 0 { off } else { InvSt::Running }.to_repr());
         let inverter = inverter.or(plain.filter(|_| older.is_none()));
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,

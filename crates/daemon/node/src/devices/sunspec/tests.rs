@@ -810,6 +810,11 @@ async fn a_battery_that_shows_only_that_it_is_on_or_off_is_not_counted_on_if_it_
         tokio::time::sleep(Duration::from_secs(5)).await;
         assert_eq!(gives(unit.read().await.unwrap()), is_on == 1);
     }
+    rig.set(points, &[ABSENT, 0]);
+    assert!(
+        !gives(unit.visit(Change::Hold(Session(3), Power::default().into(), None)).await),
+        "it is disconnected"
+    );
 }
 
 #[tokio::test]
