@@ -9,7 +9,8 @@ Found by a tester of the devices.
 **Fix.** A setpoint that was found is held against them too. The device shows `was_found_following` until its next order, and meanwhile voids the proof if it has a problem or no longer follows.
 
 **A bus that lost its disk between its release and its apply showed no `proof_void` either,** as a tester of the core found. Only a release that this incarnation had ordered counted.
-Now a bus that shows `local_control` is void while a device has no setpoint (`a_commit_that_a_bus_cannot_apply_is_void...`). That includes one that the commit had left out, since the bus cannot know.
+Now a bus that knows of a commit, and cannot apply it, is void while a device has no setpoint (`a_commit_that_a_bus_cannot_apply_is_void...`). That includes one that the commit had left out, since the bus cannot know.
+Going by the phase `local_control` failed: the tester of that fix saw the void end with the next forecast, although that session failed (`a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit`).
 
 **Cost.** A device's status has one more field. An uncapped inverter that is derated in that time voids the proof, even if it has too little sun to notice, since the node knows only its cap.
 A cap that was shed before the restart still stays as it was found, which is below what was committed.

@@ -8,6 +8,7 @@ After it was lowered from 180, a device that was lost in the first seconds held 
 **Cause.** A restarted node renews the timer that it finds, until it has marked the device. But it timed the next renewal, and the wait for a lost device, by its own `revert_s`.
 
 **Fix.** The next renewal comes within a third of the timer that was started. A lost device is waited out by the longest timer under which it has been found with a setpoint since its last release.
+The bus keeps that across a reload or a lost lease, which had made it forget, as the tester of the fix found (`a_longer_timer_that_was_found_outlasts_a_reload`).
 
 **Cost.** After a lowering, the first changeover can still wait as long as before. So can one for a device that something else has left in force with a long timer.
 

@@ -51,6 +51,9 @@ pub struct Status {
     /// counts on them, so it is void meanwhile.
     #[serde(skip)]
     pub held_up_by: Option<HoldUp>,
+    /// Whether it has caught up, and knows of a commit that it neither applies nor has released its devices for.
+    #[serde(skip)]
+    pub lacks_setpoints: bool,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
     /// What each device would inject if it were free to, by the newest forecast.
@@ -97,6 +100,7 @@ impl Status {
             cause: Some(Cause::NoLease),
             clock_error_s: None,
             held_up_by: None,
+            lacks_setpoints: false,
             corrupt_records: 0,
             preferred_mw: Vec::new(),
             meter: None,

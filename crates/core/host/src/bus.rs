@@ -50,6 +50,8 @@ pub(crate) struct Bus {
     pub former_caps: Vec<(DeviceId, f64, Capability)>,
     /// The timings that the host last drove devices with, before a reload.
     pub former_timing: Option<DeviceTiming>,
+    /// The [`Supervisor::found_revert`] of its last supervisor.
+    pub found_revert: Duration,
 }
 
 /// One incarnation of a bus's controller.
@@ -94,6 +96,7 @@ impl Bus {
             was_sole_holder: false,
             former_caps: Vec::new(),
             former_timing: None,
+            found_revert: Duration::ZERO,
             since: None,
             running: None,
         }
@@ -145,6 +148,7 @@ impl Bus {
         if self.supervising.is_none() && !self.config.site.devices.is_empty() {
             let mut supervisor = Supervisor::new(&[], &[], timing, now);
             supervisor.wait_for_removed(false, timing, now);
+            supervisor.recall_revert(self.found_revert);
             self.supervising = Some(Supervising { supervisor, epoch });
         }
     }

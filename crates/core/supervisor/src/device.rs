@@ -82,7 +82,7 @@ pub(crate) struct DeviceVisits {
     /// Whether an order or a probe has come since the device was last asked for a reading.
     needs_reading: bool,
     permit: Permit,
-    lapse: Lapse,
+    pub lapse: Lapse,
     /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
     timer_s: i32,
     mark_s: Option<i32>,

@@ -46,6 +46,15 @@ impl Lapse {
         }
     }
 
+    pub fn found_revert(&self) -> Duration {
+        self.found_revert
+    }
+
+    /// It may hold a setpoint under a timer of this length.
+    pub fn note_timer(&mut self, revert: Duration) {
+        self.found_revert = self.found_revert.max(revert);
+    }
+
     /// A write may be sent until this time, and not be seen to land.
     pub fn expect_write(&mut self, sent_by: Instant) {
         self.unsettled_until = self.unsettled_until.max(sent_by + self.timing.write_delay);
@@ -101,7 +110,7 @@ impl Lapse {
 
     /// The device was asked at this time, and had a setpoint in force under a timer of this length.
     pub fn note_in_force(&mut self, asked: Instant, timer_s: i32, terms: Terms) {
-        self.found_revert = self.found_revert.max(Duration::from_secs(timer_s.try_into().unwrap_or(0)));
+        self.note_timer(Duration::from_secs(timer_s.try_into().unwrap_or(0)));
         self.has_outstayed |= self.is_timer_out(asked, terms);
     }
 

@@ -114,6 +114,20 @@ impl Supervisor {
         self.devices[position].note_moved();
     }
 
+    /// The longest timer that a device, present or removed, has been found with and may still run on.
+    pub fn found_revert(&self) -> Duration {
+        let lapses = self.devices.iter().map(|own| own.lapse).chain(self.removed.map(|(lapse, _)| lapse));
+        lapses.map(|lapse| lapse.found_revert()).max().unwrap_or_default()
+    }
+
+    /// Takes over the [`found_revert`](Self::found_revert) of an earlier supervisor of the bus.
+    pub fn recall_revert(&mut self, revert: Duration) {
+        let lapses = self.devices.iter_mut().map(|own| &mut own.lapse);
+        lapses
+            .chain(self.removed.as_mut().map(|(lapse, _)| lapse))
+            .for_each(|lapse| lapse.note_timer(revert));
+    }
+
     /// Whether no former holder can be renewing a setpoint in any device, present or removed.
     pub fn has_shut_formers_out(&self) -> bool {
         self.devices.iter().all(DeviceVisits::has_shut_formers_out)

@@ -126,7 +126,7 @@ impl BusStatus {
         let hold_up = status.held_up_by.filter(|_| site.equipment().next().is_some());
         let deviation = status.devices.iter().find_map(|device| match &status.applied {
             Some(applied) => deviation(applied, device),
-            None => deviation_from_found(device, status.phase),
+            None => deviation_from_found(device, status.lacks_setpoints),
         });
         status.proof_void = hold_up.map(|hold_up| hold_up.to_string()).or(deviation);
         if let Some(why) = &status.proof_void {
@@ -178,10 +178,10 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
 }
 
 /// The same at a bus that does not know its setpoints, but keeps up those that it has found.
-fn deviation_from_found(status: &DeviceStatus, phase: Phase) -> Option<String> {
+fn deviation_from_found(status: &DeviceStatus, lacks_setpoints: bool) -> Option<String> {
     let DeviceStatus { device, state, problem, was_found_following, position, .. } = status;
     let has_none = position.is_none() && matches!(state, DeviceState::Released | DeviceState::Lapsed);
-    if has_none && phase == Phase::LocalControl {
+    if has_none && lacks_setpoints {
         return Some(HoldUp::UnknownSetpoints.to_string());
     }
     let why = problem.as_deref().or((*state != DeviceState::Following).then_some("it has dropped that"));
@@ -237,7 +237,7 @@ mod tests {
         let is_void = |state, problem: Option<&str>, was_found_following| {
             let problem = problem.map(String::from);
             let status = DeviceStatus { state, problem, was_found_following, ..DeviceStatus::default() };
-            deviation_from_found(&status, Phase::Idle).is_some()
+            deviation_from_found(&status, false).is_some()
         };
         assert!(
             is_void(DeviceState::Released, None, true)
@@ -251,14 +251,12 @@ mod tests {
 
     #[test]
     fn a_commit_that_a_bus_cannot_apply_is_void_if_a_device_has_no_setpoint() {
-        let is_void = |state, phase| {
-            deviation_from_found(&DeviceStatus { state, ..DeviceStatus::default() }, phase).is_some()
+        let is_void = |state, lacks_setpoints| {
+            deviation_from_found(&DeviceStatus { state, ..DeviceStatus::default() }, lacks_setpoints)
+                .is_some()
         };
-        assert!(is_void(DeviceState::Released, Phase::LocalControl));
-        assert!(
-            !is_void(DeviceState::Following, Phase::LocalControl)
-                && !is_void(DeviceState::Released, Phase::Released)
-        );
+        assert!(is_void(DeviceState::Released, true));
+        assert!(!is_void(DeviceState::Following, true) && !is_void(DeviceState::Released, false));
     }
 
     /// As when its writes wait for the lease.

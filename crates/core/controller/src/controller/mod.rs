@@ -495,6 +495,7 @@ impl Controller {
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),
             held_up_by: self.voting.held_up_by(self.site.bus, now),
+            lacks_setpoints: self.voting.lacks_setpoints(),
             corrupt_records: self.corrupt_records,
             preferred_mw: self
                 .iteration

@@ -86,6 +86,11 @@ impl Voting {
         })
     }
 
+    pub fn lacks_setpoints(&self) -> bool {
+        let has_commit = self.agreement.is_caught_up() && self.agreement.committed() > Default::default();
+        has_commit && self.agreement.applying().is_none() && self.released_at.is_none()
+    }
+
     /// The `iteration` has what is known now of the devices.
     pub fn applied(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;

@@ -572,6 +572,46 @@ fn with_one_long_timer(revert_s: u64) -> Fleet {
     fleet
 }
 
+/// Every step of the fleet checks the second promise.
+#[test]
+fn a_longer_timer_that_was_found_outlasts_a_reload() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], false);
+    let restart = |fleet: &mut Fleet, revert_s| {
+        fleet.machines[2].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
+        fleet.start(2);
+    };
+    restart(&mut fleet, 180);
+    fleet.run_session(1);
+    restart(&mut fleet, 30);
+    fleet.run_for(2);
+    fleet.machines[2].out_of_reach.insert(2);
+    let mut config = fleet.machines[2].config.clone();
+    config.buses[0].revision += 1;
+    fleet.reload(2, config);
+    fleet.run_for(20);
+    fleet.run_session(2);
+    fleet.run_for(200);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
+
+#[test]
+fn a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], false);
+    let lacking = |fleet: &Fleet| [3, 4].map(|machine| fleet.statuses(machine)[0].lacks_setpoints);
+    fleet.run_session(1);
+    assert_eq!(lacking(&fleet), [false; 2]);
+    fleet.machines[4].disk.clear();
+    fleet.start(4);
+    fleet.run_for(20);
+    fleet.kill(0);
+    fleet.run_session(2);
+    assert_eq!(lacking(&fleet), [false, true]);
+    fleet.start(0);
+    fleet.run_for(70);
+    fleet.run_session(3);
+    assert_eq!(lacking(&fleet), [false; 2]);
+}
+
 /// The home is heard throughout, and hands over since its bundle is behind. Every step of the fleet checks the second promise.
 #[test]
 fn a_standby_waits_out_the_longer_timer_of_a_home_that_hands_over() {
