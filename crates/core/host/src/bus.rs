@@ -133,6 +133,7 @@ impl Bus {
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }
+            supervisor.recall_revert(self.found_revert);
             let (_, revision) = last_applied(site.bus, commit);
             for (position, device) in site.devices.iter().enumerate() {
                 if self.config.moved_in.get(&device.id) > Some(&revision) {
