@@ -31,3 +31,4 @@ Now a limit that stands at the value to which it reverts is not in force (`a_res
 
 **Still open: a derating below the `fallback_kw` switches the cap off** (`known_issue_a_derating_below_the_cap_switches_that_off`), so an inverter whose node is down as that passes gives all its sun. The proof counts on its nameplate meanwhile.
 No share is right for both kinds of `WMax`. One that keeps 20 of 40 kW afterwards allows 5 kW under a `WMax` of 10, and so halves an inverter whose installer has set that for good. Nothing was tried.
+The tester of these fixes found that the driver then has no cap to know a resting limit by. So an inverter without `WSet` that refuses writes is still waited for without end (`known_issue_a_resting_cap...`). Its neighbours show `proof_void`.

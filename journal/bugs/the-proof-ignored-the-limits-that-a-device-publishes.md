@@ -63,6 +63,7 @@ It therefore begins at the published limit. After 15 s it turns to the preferred
 | three | 58 of 60 | 16 | 44 | 0 |
 
 With three, 8 of the sessions that now fail had broken a limit, and 6 had not. The proof for several devices at once is loose (`known_issue_several_loads_that_are_left_out...`). Best effort fails there too.
+The tester of the fix found that a single load fails safe sessions too if it is large for its feeder: on 7 of 20 random chains (`known_issue_one_large_load...`). The cause was not traced. The fix stays, since the same case broke its limit before.
 The evening's sessions took 2.8 s on average with one load, and 8.5 s with three, against 1.8 s. Curves may be switched off meanwhile, as for an unknown cap.
 
 **Still open: unbalanced feeders.** The same fix was tried there, and undone. At noon one such load failed 10 of 30 sessions, and three failed all 30, although every one of the former commits had kept its limits at both ends.

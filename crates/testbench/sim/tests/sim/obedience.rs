@@ -399,6 +399,31 @@ fn known_issue_on_an_unbalanced_feeder_a_load_that_is_left_out_is_proved_only_at
     assert_both_ends_hold("0,2,battery,70,0,300,150,30", "2,,5,1,,\n2,0,0,,0,70", |case| case.unbalanced(1));
 }
 
+/// The setpoints for all that it prefers would also keep the limits while it takes next to nothing.
+#[test]
+#[should_panic(expected = "it is left out")]
+fn known_issue_one_large_load_that_is_left_out_under_a_limit_can_fail_safe_sessions() {
+    let chain = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1
+                 1,0,0.6,0.3,,0.95,1.05\n2,1,0.6,0.3,,0.95,1.05\n3,2,0.6,0.3,,0.95,1.05";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,3,battery,70,0,300,2000,30\n1,1,flex,40,0,55,3000,100";
+    let case = |range| {
+        small_case(
+            Some(chain),
+            devices,
+            &format!("1,,3,1,,\n2,,3,1,,\n3,,3,1,,\n3,0,0,,-70,70\n1,1,-35,,{range}"),
+        )
+    };
+    let whole = record_of(&case("-35,-35"), &Options::default());
+    let battery = whole.setpoints.iter().find(|row| row.device.0 == 0).unwrap().setpoint.power();
+    for p in [-0.001, -0.035] {
+        let found = problem_of(&case("-40,0"), 1).assess(&[Power { p, q: 0.0 }, battery]);
+        assert!(found.worst_excess <= 1.0, "at {p} MW: {found}");
+    }
+    let mut limited = taking_at_most(0.001);
+    limited.devices.resolution.capability.p_max = 0.07;
+    assert!(!record_of(&case("-40,-10"), &limited).setpoints.is_empty(), "it is left out");
+}
+
 /// The setpoints for their published limits would also keep the network's if they took all that they prefer.
 #[test]
 #[should_panic(expected = "three loads")]

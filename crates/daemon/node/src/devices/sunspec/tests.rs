@@ -1087,6 +1087,21 @@ async fn known_issue_a_derating_below_the_cap_switches_that_off() {
     assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 1, "its cap is switched off");
 }
 
+/// One that refuses writes is then waited for without end.
+#[tokio::test]
+#[should_panic(expected = "it rests at its cap")]
+async fn known_issue_a_resting_cap_is_taken_for_a_setpoint_under_a_deeper_derating() {
+    let mut rig = Rig::new().await;
+    rig.served().words[at(CONTROLS, Model704::W_SET_ENA)] = ABSENT;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
+    unit.visit(hold()).await;
+    assert!(!unit.visit(Change::Release).await.contents.is_in_force);
+    rig.served().words[at(RATINGS, Model702::W_MAX)] = 1000;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
+    assert!(!unit.read().await.unwrap().contents.is_in_force, "it rests at its cap");
+}
+
 /// `WMaxLimPct` is a share of `WMax`, so the cap rises with that.
 #[tokio::test]
 #[should_panic(expected = "its cap has risen")]
