@@ -82,6 +82,8 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     pub(crate) has_working_disk: bool,
     device_timing_s: [u16; 2],
+    /// The longest revert timer that it has found running in a device. The others are told of it as if it were its own.
+    found_revert_s: u16,
     /// The timings of hosts that have been retired, and until when a device may still have them.
     retired: BTreeMap<HostId, ([u16; 2], Instant)>,
     wall_clock: WallClock,
@@ -111,6 +113,7 @@ impl Failover {
             rate_bit_s: None,
             has_working_disk: true,
             device_timing_s: [0; 2],
+            found_revert_s: 0,
             retired: BTreeMap::new(),
             wall_clock: WallClock::default(),
             booted_at: now,
@@ -341,6 +344,11 @@ impl Failover {
         }
     }
 
+    /// Says what the longest revert timer is that this host has found running in a device, and may still be.
+    pub fn set_found_revert(&mut self, revert: Duration) {
+        self.found_revert_s = revert.as_secs_f64().ceil() as u16;
+    }
+
     /// Says whether a shard that runs here has devices yet to be marked. A former holder keeps those up meanwhile.
     pub fn set_marking(&mut self, shard: HostId, is_marking: bool) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
@@ -502,7 +510,7 @@ impl Failover {
             state: HostState {
                 is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
                 has_working_disk: self.has_working_disk,
-                device_timing_s: self.device_timing_s,
+                device_timing_s: [self.device_timing_s[0].max(self.found_revert_s), self.device_timing_s[1]],
                 revisions: run_by_both.clone().map(|seat| (seat.home(), seat.revision)).collect(),
             },
             wall: self.wall_clock.own(now),

@@ -50,8 +50,8 @@ pub(crate) struct Bus {
     pub former_caps: Vec<(DeviceId, f64, Capability)>,
     /// The timings that the host last drove devices with, before a reload.
     pub former_timing: Option<DeviceTiming>,
-    /// The [`Supervisor::found_revert`] of its last supervisor.
-    pub found_revert: Duration,
+    /// The [`Supervisor::found_revert`] of its last supervisor, and when that was last polled.
+    pub found: (Duration, Instant),
 }
 
 /// One incarnation of a bus's controller.
@@ -96,7 +96,7 @@ impl Bus {
             was_sole_holder: false,
             former_caps: Vec::new(),
             former_timing: None,
-            found_revert: Duration::ZERO,
+            found: Default::default(),
             since: None,
             running: None,
         }
@@ -119,6 +119,12 @@ impl Bus {
         self.records.drop_tickets();
     }
 
+    /// The longest timer that its supervisors have found in a device, unless that has long run out since the last one.
+    pub fn found_revert(&self, now: Instant) -> Duration {
+        let (revert, polled_at) = self.found;
+        if now < polled_at + 2 * revert { revert } else { Duration::ZERO }
+    }
+
     /// Starts a supervisor, if it needs one and has none.
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
         let site = &self.config.site;
@@ -133,7 +139,7 @@ impl Bus {
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }
-            supervisor.recall_revert(self.found_revert);
+            supervisor.recall_revert(self.found_revert(now));
             let (_, revision) = last_applied(site.bus, commit);
             for (position, device) in site.devices.iter().enumerate() {
                 if self.config.moved_in.get(&device.id) > Some(&revision) {
@@ -149,7 +155,7 @@ impl Bus {
         if self.supervising.is_none() && !self.config.site.devices.is_empty() {
             let mut supervisor = Supervisor::new(&[], &[], timing, now);
             supervisor.wait_for_removed(false, timing, now);
-            supervisor.recall_revert(self.found_revert);
+            supervisor.recall_revert(self.found_revert(now));
             self.supervising = Some(Supervising { supervisor, epoch });
         }
     }

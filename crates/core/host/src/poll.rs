@@ -196,7 +196,7 @@ impl<T: Tap> Host<T> {
         let mut outputs = Vec::new();
         let was_held_over = supervisor.may_be_held_over();
         let timer = supervisor.poll(now, terms, &mut outputs);
-        bus.found_revert = supervisor.found_revert();
+        bus.found = (supervisor.found_revert(), now);
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
         }

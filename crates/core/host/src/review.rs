@@ -78,6 +78,12 @@ impl<T: Tap> Host<T> {
         let is_check_due = self.handback_check_due <= now;
         if is_check_due {
             self.handback_check_due = now + CHECK_INTERVAL;
+            let found = self
+                .buses
+                .iter()
+                .filter(|_| self.settings.devices.is_some())
+                .map(|bus| bus.found_revert(now));
+            self.failover.set_found_revert(found.max().unwrap_or_default());
         }
         let is_settled = |&place: &usize| {
             self.buses[place].running.as_ref().is_some_and(|own| own.controller.is_settled(now))

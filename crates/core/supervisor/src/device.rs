@@ -618,6 +618,9 @@ impl DeviceVisits {
     /// Ends a visit that has failed.
     fn fail(&mut self, problem: String, asked: Instant, turn: &mut Turn) {
         let has_lapsed = self.lapse.has_lapsed(asked, turn.terms);
+        if has_lapsed {
+            self.lapse.forget_timer();
+        }
         let is_met = self.has_met_goal() || (has_lapsed && self.goal == Goal::Release);
         self.progress = if is_met { Progress::Met } else { Progress::Unmet };
         (self.stage, self.blocked_since) =

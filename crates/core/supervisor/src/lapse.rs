@@ -55,6 +55,11 @@ impl Lapse {
         self.found_revert = self.found_revert.max(revert);
     }
 
+    /// It [`has_lapsed`](Self::has_lapsed), so no timer that was found in it still runs.
+    pub fn forget_timer(&mut self) {
+        self.found_revert = Duration::ZERO;
+    }
+
     /// A write may be sent until this time, and not be seen to land.
     pub fn expect_write(&mut self, sent_by: Instant) {
         self.unsettled_until = self.unsettled_until.max(sent_by + self.timing.write_delay);

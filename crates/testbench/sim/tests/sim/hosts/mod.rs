@@ -595,6 +595,30 @@ fn a_longer_timer_that_was_found_outlasts_a_reload() {
 }
 
 #[test]
+fn and_a_takeover() {
+    let mut fleet = with_standbys();
+    let restart = |fleet: &mut Fleet, revert_s| {
+        for machine in 0..5 {
+            fleet.machines[machine].config.settings.devices.as_mut().unwrap().revert =
+                Duration::from_secs(revert_s);
+            fleet.start(machine);
+        }
+    };
+    restart(&mut fleet, 180);
+    fleet.run_for(20);
+    fleet.run_session(2);
+    restart(&mut fleet, 30);
+    fleet.run_for(12);
+    fleet.machines.iter_mut().for_each(|machine| _ = machine.out_of_reach.insert(2));
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(15);
+    fleet.machines[2].is_cut = false;
+    fleet.run_session(3);
+    fleet.run_for(300);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+}
+
+#[test]
 fn a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit() {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], false);
     let lacking = |fleet: &Fleet| [3, 4].map(|machine| fleet.statuses(machine)[0].lacks_setpoints);
