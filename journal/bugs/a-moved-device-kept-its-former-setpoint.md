@@ -8,8 +8,10 @@ The battery showed `lapsed` and was left out. Its bus and the next applied sessi
 **Cause.** The new bus counted the device's timer from its own reload, while the former host went on renewing the setpoint. Only the former bus and its neighbours waited for the right time.
 
 **Fix.** `change` notes in `sites.json` the revision in which a device has come from another bus. The device may have got another number, or have been removed by a change that is not installed yet,
-so any device counts that is new to its bus within a day of another bus's losing one. Until its bus has applied a session under that revision, the device does not show `lapsed`, and its timer is counted from each order to release.
+so any device counts that is new to its bus within a day of another bus's losing one. Until its bus has released for a commit under that revision, the device does not show `lapsed`, and its timer is counted from each order to release.
 The last of those follows the commit, and no tree commits while a bus has an old bundle. If the former bus is in another tree, that rests on the procedure, which publishes nothing until all hosts have reloaded.
+
+At first every later commit began the count again, so that with a long timer or frequent sessions the bus never applied. The tester of the fix found that (`commits_in_quick_succession_do_not_begin_that_wait_again`).
 
 **Cost.** If such a device does not answer, its bus and the adjacent ones apply the first commit a revert timer late. So they do after a later start with an empty disk. One that answers costs nothing. `sites.json` has a new field, `moved_in`.
 

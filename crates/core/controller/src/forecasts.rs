@@ -151,6 +151,12 @@ pub fn last_applied(bus: BusId, commit: Option<&[u8]>) -> (SessionId, u64) {
     }
 }
 
+/// By the same record: the revision of the newest commit.
+pub fn commit_revision(bus: BusId, commit: Option<&[u8]>) -> Option<u64> {
+    let Record::Commit(record) = Records::of_bus(bus).open(Slot(0), commit?)? else { return None };
+    Some(record.commit?.revision)
+}
+
 /// A bus remembers this many refusals, so that a client's mistakes do not push out the one that matters.
 const REFUSED_MAX: usize = 8;
 

@@ -50,7 +50,7 @@ pub use feederwide_link::{
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
 pub use followed::Followed;
 pub use forecast::ForecastError;
-pub use forecasts::{ForecastKind, ForecastRecord, Forecasts, last_applied};
+pub use forecasts::{ForecastKind, ForecastRecord, Forecasts, commit_revision, last_applied};
 pub use meter::MeterState;
 pub use serials::{Serials, ShownStates};
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};

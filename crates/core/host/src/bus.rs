@@ -7,7 +7,7 @@ use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Serials,
-    ShownStates, Slot, last_applied,
+    ShownStates, Slot, commit_revision, last_applied,
 };
 use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
@@ -143,11 +143,21 @@ impl Bus {
             let (_, revision) = last_applied(site.bus, commit);
             for (position, device) in site.devices.iter().enumerate() {
                 if self.config.moved_in.get(&device.id) > Some(&revision) {
-                    supervisor.note_moved(position);
+                    supervisor.set_moved(position, true);
                 }
             }
             self.supervising = Some(Supervising { supervisor, epoch });
         }
+    }
+
+    /// The positions of the moved devices that the newest commit shows their former hosts to have left.
+    pub fn arrived_devices(&self) -> Vec<usize> {
+        let (site, moved_in) = (&self.config.site, &self.config.moved_in);
+        let commit = self.records.durable().get(&Slot(0)).filter(|_| !moved_in.is_empty());
+        let revision = commit_revision(site.bus, commit.map(|record| &record[..]));
+        let has_arrived =
+            |&at: &usize| moved_in.get(&site.devices[at].id).is_some_and(|&it| Some(it) <= revision);
+        (0..site.devices.len()).filter(has_arrived).collect()
     }
 
     /// Its devices may hold its home's setpoints, and this host cannot release them. So it waits them out like removed ones.

@@ -114,7 +114,11 @@ impl<T: Tap> Host<T> {
             }
             Action::Command { ticket, order, already_released } => {
                 if bus.supervising.is_some() {
-                    self.tell_supervisor(place, |own| own.command(ticket, &order, &already_released));
+                    let arrived = bus.arrived_devices();
+                    self.tell_supervisor(place, |own| {
+                        own.command(ticket, &order, &already_released);
+                        arrived.into_iter().for_each(|position| own.set_moved(position, false));
+                    });
                 } else {
                     self.tell_controller(place, |controller| controller.on_done(ticket));
                 }

@@ -101,7 +101,7 @@ pub(crate) struct DeviceVisits {
     own_until: Instant,
     /// By what the controller was last told.
     is_left_out: bool,
-    /// Whether it has come from another bus, and this one has applied nothing since. Only a commit shows that the former
+    /// Whether it has come from another bus, and this one has had no commit since. Only a commit shows that the former
     /// host has left it, so until then its timer is counted from each order to release.
     is_moved: bool,
     /// Whether that count is to begin with the next poll.
@@ -177,8 +177,8 @@ impl DeviceVisits {
         }
     }
 
-    pub fn note_moved(&mut self) {
-        self.is_moved = true;
+    pub fn set_moved(&mut self, is_moved: bool) {
+        self.is_moved = is_moved;
     }
 
     pub fn assign(&mut self, goal: Goal, is_met: bool) {

@@ -109,9 +109,9 @@ impl Supervisor {
         self.removed = Some((lapse, now));
     }
 
-    /// The device at `position` has come from another bus, whose host may renew its setpoint until the next commit.
-    pub fn note_moved(&mut self, position: usize) {
-        self.devices[position].note_moved();
+    /// Whether the device at `position` has come from another bus, whose host may renew its setpoint until the next commit.
+    pub fn set_moved(&mut self, position: usize, is_moved: bool) {
+        self.devices[position].set_moved(is_moved);
     }
 
     /// The longest timer that a device, present or removed, has been found with and may still run on.

@@ -1224,6 +1224,22 @@ fn a_standby_that_only_advises_confirms_no_release_that_it_has_not_made() {
     }
 }
 
+#[test]
+fn commits_in_quick_succession_do_not_begin_that_wait_again() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 0, 1, 1, 2], false);
+    fleet.run_session(1);
+    fleet.machines[2].out_of_reach.insert(2);
+    let mut config = fleet.config(2, false);
+    (config.buses[0].revision, config.buses[0].moved_in) = (1, [(DeviceId(4), 1)].into());
+    fleet.reload(2, config);
+    for session in 2..9 {
+        fleet.run_for(25);
+        fleet.publish(session, fleet.wall());
+    }
+    fleet.run_for(15);
+    assert_eq!(fleet.held([3]), [Some(8)]);
+}
+
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
 fn remove_a_battery(has_standbys: bool) -> Fleet {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
