@@ -19,3 +19,6 @@ At first every later commit began the count again, so that with a long timer or 
 
 **What the procedure sees to.** Two hosts that both reach the device undo each other's writes until the former has reloaded, so `released` is to be believed only after that, in step 5.
 A fleet that is provisioned anew knows nothing of the old one's hosts, so its procedure now waits twice `revert_s` before the first session. That has no test.
+
+The new host waits by its own `revert_s`, which the tester of the fix made 90 s shorter than the former host's: 1.061 pu for 35 s (`known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer`).
+It cannot read the device, and need not be adjacent to the former host. `change` does not know the timers either, since each host's `node.toml` is its operator's. Waiting for the longest that is allowed would cost an hour at each move, so the procedure waits instead.

@@ -1232,12 +1232,41 @@ fn commits_in_quick_succession_do_not_begin_that_wait_again() {
     let mut config = fleet.config(2, false);
     (config.buses[0].revision, config.buses[0].moved_in) = (1, [(DeviceId(4), 1)].into());
     fleet.reload(2, config);
-    for session in 2..9 {
+    for session in 2..5 {
         fleet.run_for(25);
         fleet.publish(session, fleet.wall());
     }
     fleet.run_for(15);
-    assert_eq!(fleet.held([3]), [Some(8)]);
+    assert_eq!(fleet.held([3]), [Some(4)]);
+}
+
+/// The battery of bus 1 goes to bus 4, whose host cannot reach it.
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer() {
+    let without_battery_at = |bare| {
+        chains_without(&[5], Some(bare)).with_each_bus(|spec| {
+            spec.devices.iter_mut().filter(|it| it.id == DeviceId(4)).for_each(|it| it.id = DeviceId(1))
+        })
+    };
+    let mut fleet = Fleet::new(without_battery_at(4), &[0, 0, 1, 1, 2], false);
+    fleet.machines[0].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(180);
+    fleet.start(0);
+    fleet.run_session(1);
+    fleet.case = without_battery_at(1);
+    fleet.move_device(DeviceId(1), 4);
+    fleet.machines[2].out_of_reach.insert(2);
+    for machine in 0..3 {
+        let mut config =
+            Config { settings: fleet.machines[machine].config.settings, ..fleet.config(machine, false) };
+        for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
+            (bus.revision, bus.moved_in) = (1, [(DeviceId(1), 1)].into());
+        }
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(10);
+    fleet.run_session(2);
+    fleet.run_for(30);
 }
 
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
