@@ -22,3 +22,6 @@ A fleet that is provisioned anew knows nothing of the old one's hosts, so its pr
 
 The new host waits by its own `revert_s`, which the tester of the fix made 90 s shorter than the former host's: 1.061 pu for 35 s (`known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer`).
 It cannot read the device, and need not be adjacent to the former host. `change` does not know the timers either, since each host's `node.toml` is its operator's. Waiting for the longest that is allowed would cost an hour at each move, so the procedure waits instead.
+
+That tester also added the device under a new number first, and removed the old one in a second change, which showed the first bug again (`known_issue_a_device_that_is_added_before_it_is_removed...`).
+The first change describes two devices, and sessions may commit on it, so no revision shows when the former host has left the one that there is.

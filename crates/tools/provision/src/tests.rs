@@ -227,6 +227,16 @@ fn bundles_remember_that_a_device_has_come_from_another_bus() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it may be the same")]
+fn known_issue_a_device_that_is_added_before_it_is_removed_does_not_count_as_moved() {
+    let chain = Chain::new();
+    chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n8,1,solar,60,,0,1,1,6\n");
+    chain.change();
+    chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+    assert!(chain.change().iter().any(|part| !part.moved_in.is_empty()), "it may be the same");
+}
+
 /// It goes as bus 4 is switched out, meanwhile, or as that is switched in again.
 #[test]
 fn a_bus_that_is_switched_out_remembers_that_it_has_lost_a_device() {
