@@ -434,6 +434,17 @@ def test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_p
         from_opendss(quiet(*(f"new pvsystem.on{phase} bus1=c.{phase}.4 phases=1 kv=2.4 kva=300 pmpp=300" for phase in "123")))
 
 
+@pytest.mark.parametrize("sessions", [3, pytest.param(289, id="known_issue", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a longer run than a day is sampled"))])
+def test_such_a_neutral_is_refused_although_the_totals_hide_the_session_that_loads_it(circuit, sessions):
+    grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
+    mill = "new load.mill bus1=sourcebus.1 phases=1 kv=7.2 kw=0.1 pf=1"
+    master = circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", mill, then="setkvbase c kvll=4.16")
+    kw = pd.DataFrame(0.1, index=range(sessions), columns=["mill", "shop"])
+    kw.loc[0, "mill"], kw.loc[1, "shop"] = 600, 400
+    with pytest.raises(ImportMismatch, match="under the loads of session 2"):
+        from_opendss(master, profiles={("load", "kw"): kw}, step_min=5, sessions=sessions)
+
+
 def test_the_rating_of_a_neutral_is_not_given_up_unasked(circuit):
     master = circuit(STATION, FOUR_WIRES)
     from_opendss(master)

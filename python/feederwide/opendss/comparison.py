@@ -1,6 +1,7 @@
 """An imported case's power flow against OpenDSS's, with the devices injecting the same in both."""
 
 import copy
+import math
 from itertools import combinations
 
 import numpy as np
@@ -11,6 +12,8 @@ from .circuit import some, with_circuit
 
 TOOL = "OpenDSS with the file's load models"
 CHARGING_MARGIN = 1.25
+SPREAD_SESSIONS_MAX = 288
+SPREAD_BUS_SESSIONS_MAX = 40_000
 
 
 def compare(case, imported, mismatches):
@@ -37,7 +40,8 @@ def compare(case, imported, mismatches):
 def compare_sessions(case, imported, drawn, master, load_scale, mismatches):
     """The same under the loads of the sessions, if the tree only approximates the circuit. `case` still has the snapshot's.
 
-    The error grows with the loads and their unbalance, so the sessions are those in which a connection has most, or stands out most.
+    The error grows with the loads and their unbalance, so the sessions include those in which a connection has most, or stands out most.
+    Totals hide streets that are unbalanced in opposite ways. So more are spread over the run: up to a day's, and fewer of a large circuit.
     """
     loads = [customer for customer in imported.customers if not customer.device]
     if imported.is_exact or not loads:
@@ -45,7 +49,9 @@ def compare_sessions(case, imported, drawn, master, load_scale, mismatches):
     legs = [(load.number, leg, drawn[load.name.lower()] / len(load.connections)) for load in loads for leg in load.connections]
     buses, connections, powers = (np.array(column) for column in zip(*legs))
     totals = np.array([powers[connections == connection].sum(axis=0) for connection in sorted(set(connections))])
-    sessions = sorted({*abs(totals).argmax(axis=1), *abs(totals - totals.mean(axis=0)).argmax(axis=1)})
+    count = min(SPREAD_SESSIONS_MAX, math.ceil(SPREAD_BUS_SESSIONS_MAX / len(case.buses)))
+    spread = range(0, powers.shape[1], math.ceil(powers.shape[1] / count))
+    sessions = sorted({*spread, *abs(totals).argmax(axis=1), *abs(totals - totals.mean(axis=0)).argmax(axis=1)})
     states = [{load.name: drawn[load.name.lower()][session] for load in loads} for session in sessions]
     loaded, worst = copy.copy(case), []
     for session, theirs in zip(sessions, with_circuit(master, load_scale, lambda circuit: under_loads(circuit, states))):
