@@ -17,8 +17,22 @@ At first every later commit began the count again, so that with a long timer or 
 
 **Tests.** `hosts::a_moved_device_is_waited_out_...` in the simulator, and `bundles_remember_that_a_device_has_come_from_another_bus` in `provision`.
 
-**What the procedure sees to.** Two hosts that both reach the device undo each other's writes until the former has reloaded, so `released` is to be believed only after that, in step 5.
-A fleet that is provisioned anew knows nothing of the old one's hosts, so its procedure now waits twice `revert_s` before the first session. That has no test.
+## Provisioning anew
+
+The same tester foresaw this for a bus that goes to another host as a fleet without standbys is provisioned anew, and the simulator showed it, with a former host that is not adjacent to the new one.
+
+**Fix.** `provision` notes in `moved_in` each device that the replaced bundle of its host's name lacks. Its revision is 0, and its bus treats it as above until it has applied any session. The cost is the same.
+
+**Tests.** `hosts::a_new_fleet_waits_out_a_device_that_has_come_from_another_host`, and `a_new_fleet_notes_the_devices_that_have_come_from_another_host` in `provision`.
+
+## What is left
+
+Without the old bundles, a new fleet looks like a first one. To treat every device as moved would delay any fleet's first commit, and that after each lost disk, beside every device that does not answer. So the procedure waits instead.
+The test is `known_issue_a_new_fleet_without_the_old_bundles_does_not_wait_for_a_former_host`.
+
+Two hosts that both reach a moved device undo each other's writes until the former has reloaded. That one knows nothing of the change, and takes the release for a device that has dropped its setpoint, which it must restore.
+The new one cannot tell whether another renewal is to come. It could withhold `released` until the next commit, but the procedure needs that before it. So `released` is to be believed only in step 5, after every host has reloaded.
+The test is `known_issue_a_former_host_undoes_the_release_of_a_moved_device`.
 
 The new host waits by its own `revert_s`, which the tester of the fix made 90 s shorter than the former host's: 1.061 pu for 35 s (`known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer`).
 It cannot read the device, and need not be adjacent to the former host. `change` does not know the timers either, since each host's `node.toml` is its operator's. Waiting for the longest that is allowed would cost an hour at each move, so the procedure waits instead.

@@ -16,3 +16,5 @@ Withdrawing the second after a refusal would lose the first too, needs a host th
 
 **What this does not cover.** Over HTTP, or if the broker has lost the first copy, a host that never had it takes the second, and `publish` reports the others' refusals. No host sees another's rows, so the client must repeat the same table, as the manual says.
 A repeat with `--history` can differ by itself, since a host that was silent now gives its readings. Each plant's row is then still one of two plans for the same table.
+To ask the hosts first would not do, since the one with the first copy may be away by then. Only a digest of the whole table, compared in the vote, would. That was not tried: every client would have to compute it, and one that gives each host only its own rows has no whole table.
+The test is `known_issue_over_http_a_repeat_with_another_table_is_mixed_with_the_first`.

@@ -294,6 +294,31 @@ fn a_repeat_with_another_table_leaves_the_first_retained() {
     assert!(bench.exits(&line, 1).contains("0 of 3 hosts"), "a true repeat is sent");
 }
 
+/// The last host is away for the first table. The second has 1 kW more of each load.
+#[test]
+#[should_panic(expected = "rows of both tables")]
+fn known_issue_over_http_a_repeat_with_another_table_is_mixed_with_the_first() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(2, "--links lan");
+    hosts.iter().for_each(Host::wait_until_ready);
+    hosts[1].kill();
+    let line = format!("{} --wait-s 5 --issued-unix-s {}", publish(&bench, 1), unix_s());
+    assert!(bench.exits(&line, 1).contains("1 of 2 hosts"));
+    let heavier = |row: &str| {
+        let mut cells = Vec::from_iter(row.split(',').map(str::to_owned));
+        if cells[2].is_empty() {
+            cells[3] = (cells[3].parse::<f64>().unwrap() + 1.0).to_string();
+        }
+        cells.join(",")
+    };
+    bench.edit("session-1.csv", |table| Vec::from_iter(table.lines().map(heavier)).join("\n"));
+    hosts[1].start();
+    assert!(bench.exits(&line, 1).contains(&format!("{} refused it", hosts[0].name())));
+    let has = |phase: &str| hosts[0].buses().iter().any(|bus| bus["phase"] == phase);
+    wait_until("the session has ended", || has("applied") || has("failed"));
+    assert!(!has("applied"), "it has committed on rows of both tables");
+}
+
 #[test]
 fn at_the_broker_a_host_reads_only_its_own_rows_and_writes_no_forecast() {
     let bench = Bench::new(1);

@@ -140,9 +140,10 @@ impl Bus {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }
             supervisor.recall_revert(self.found_revert(now));
-            let (_, revision) = last_applied(site.bus, commit);
+            let (applied, revision) = last_applied(site.bus, commit);
             for (position, device) in site.devices.iter().enumerate() {
-                if self.config.moved_in.get(&device.id) > Some(&revision) {
+                let moved_in = self.config.moved_in.get(&device.id);
+                if moved_in.is_some_and(|&it| it > revision || applied == SessionId(0)) {
                     supervisor.set_moved(position, true);
                 }
             }

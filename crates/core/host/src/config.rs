@@ -56,7 +56,7 @@ pub struct BusConfig {
     pub home: HostId,
     /// When a change last took a device from it. An empty or old disk cannot tell that.
     pub shrunk_at: Option<UnixTime>,
-    /// The devices that may have come from another bus, each with the revision in which it did.
+    /// The devices that may have come from another bus or host, each with the revision in which it did.
     pub moved_in: BTreeMap<DeviceId, u64>,
     /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
     pub earlier_caps: Vec<(DeviceId, f64)>,

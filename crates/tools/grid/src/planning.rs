@@ -212,6 +212,18 @@ mod tests {
         assert_eq!([0..0, 100..160, 600..900, 60..1800].map(is_planned), [true, true, false, false]);
     }
 
+    /// The home is dead, and its standby has read 3 kW for the five minutes since.
+    #[test]
+    #[should_panic(expected = "on a dark day")]
+    fn known_issue_after_a_takeover_a_plant_is_planned_for_a_clear_sky() {
+        let clear = DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 40.0 };
+        let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
+        let rows = String::from_iter((0..300).map(|ago_s| format!("-{ago_s},7,3\n")));
+        sun.read(Path::new("history.csv"), format!("unix_s,device,p_kw\n{rows}").as_bytes()).unwrap();
+        sun.doubt(&[DeviceId(7)].into());
+        assert!(!sun.ranges().is_empty(), "40 kW are counted on, on a dark day");
+    }
+
     #[test]
     fn a_limit_on_export_outlasts_a_cloud() {
         let planned = |p_kw: f64| {

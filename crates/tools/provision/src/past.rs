@@ -5,7 +5,7 @@ use feederwide_model::{BusId, ControlMode, DeviceId, Site};
 use feederwide_node::{Part, SITES_FILE};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -19,6 +19,8 @@ pub struct Past {
     pub(crate) bands: BTreeMap<DeviceId, [f64; 2]>,
     /// The bus that first fed each bus. A meter that names no parent is on that line.
     pub(crate) first_parents: BTreeMap<BusId, BusId>,
+    /// The devices in each bundle of a fleet that is being replaced, by the name of its host.
+    devices_on: BTreeMap<String, BTreeSet<DeviceId>>,
 }
 
 /// What every version of a bundle says of those. An upgrade provisions anew from bundles that nothing else reads.
@@ -85,6 +87,8 @@ impl Past {
             if entry.file_name().to_string_lossy().starts_with('.') {
                 continue;
             }
+            let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
+            past.devices_on.insert(entry.file_name().to_string_lossy().into(), devices.collect());
             let fed = part.sites.iter().filter(|site| site.line.is_some());
             past.note_parents(
                 fed.filter_map(|site| Some((site.bus, *site.neighbours.first()?))),
@@ -106,6 +110,11 @@ impl Past {
         let parents = part.sites.iter().filter_map(|site| Some((site.bus, parent_of(site)?)));
         self.note_parents(parents, &part.first_parents);
         self
+    }
+
+    /// Whether a fleet is being replaced in which this host lacks this device.
+    pub(crate) fn is_new_to(&self, host: &str, device: DeviceId) -> bool {
+        !self.devices_on.is_empty() && !self.devices_on.get(host).is_some_and(|own| own.contains(&device))
     }
 
     pub(crate) fn caps_of(&self, device: DeviceId) -> &[f64] {

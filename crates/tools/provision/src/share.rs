@@ -291,7 +291,8 @@ impl Division<'_> {
     /// The revision in which each device has come from another bus, which is `this` one for those that do so now.
     ///
     /// It may have got another number, or have been removed by an earlier change that is not installed yet. So any device
-    /// counts that is new to its bus, if another bus has lately lost one.
+    /// counts that is new to its bus, if another bus has lately lost one. In a fleet that replaces another, so does any
+    /// that is new to its host, with revision 0.
     fn moved_in(
         &self,
         old: &Shares,
@@ -306,7 +307,11 @@ impl Division<'_> {
         };
         let moved = self.case.sites().iter().flat_map(placed_devices).filter(is_moved);
         let earlier = old.values().flat_map(|share| share.part.moved_in.clone());
-        earlier.chain(moved.map(|(_, id)| (id, this))).collect()
+        let hosted =
+            self.case.network().devices().iter().map(|(bus, it)| (&self.hosts[self.host_of[*bus]], it.id));
+        let rehosted =
+            hosted.filter(|(host, id)| self.past.is_new_to(&host.name, *id)).map(|(_, id)| (id, 0));
+        earlier.chain(rehosted).chain(moved.map(|(_, id)| (id, this))).collect()
     }
 
     fn is_removed(&self, bus: BusId) -> bool {

@@ -237,6 +237,18 @@ fn known_issue_a_device_that_is_added_before_it_is_removed_does_not_count_as_mov
     assert!(chain.change().iter().any(|part| !part.moved_in.is_empty()), "it may be the same");
 }
 
+#[test]
+fn a_new_fleet_notes_the_devices_that_have_come_from_another_host() {
+    for (listed, moved) in [("ash\nelm", vec![]), ("elm\nash", vec![(DeviceId(7), 0)])] {
+        let chain = Chain::new();
+        let (case, past) = (chain.case(), Past::read(&chain.path("bundles")).unwrap().unwrap());
+        fs::remove_dir_all(chain.path("bundles")).unwrap();
+        let division = Division::new(&case, Host::parse_list(listed).unwrap()).unwrap().after(past);
+        division.provision(&chain.path("bundles"), &Settings::default()).unwrap();
+        assert_eq!(Vec::from_iter(chain.change().into_iter().flat_map(|part| part.moved_in)), moved);
+    }
+}
+
 /// It goes as bus 4 is switched out, meanwhile, or as that is switched in again.
 #[test]
 fn a_bus_that_is_switched_out_remembers_that_it_has_lost_a_device() {

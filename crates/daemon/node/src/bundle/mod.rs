@@ -87,7 +87,7 @@ pub struct Part {
     /// For each of its buses that a change has taken a device from, when that last was.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
-    /// For each of its devices that may have come from another bus, the revision of its site in which it did.
+    /// For each of its devices that may have come from another bus or host, the revision of its site in which it did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub moved_in: BTreeMap<DeviceId, u64>,
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.

@@ -2,7 +2,7 @@
 
 mod fleet;
 
-use feederwide_controller::{Address, Cause, ForecastKind, Phase, Slot};
+use feederwide_controller::{Address, Cause, ForecastKind, Key, Phase, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
@@ -1127,28 +1127,33 @@ fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     assert_eq!(fleet.held([1, 3]), [Some(2)]);
 }
 
+/// A chain of five, in which battery 1 is at bus 1 or bus 4.
+fn with_moving_battery_not_at(bare: usize) -> Case {
+    chains_without(&[5], Some(bare)).with_each_bus(|spec| {
+        spec.devices.iter_mut().filter(|it| it.id == DeviceId(4)).for_each(|it| it.id = DeviceId(1))
+    })
+}
+
+fn reload_with_moved_battery(fleet: &mut Fleet, machine: usize, has_standbys: bool) {
+    let mut config = fleet.config(machine, has_standbys);
+    for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
+        (bus.revision, bus.moved_in) = (1, [(DeviceId(1), 1)].into());
+    }
+    fleet.reload(machine, config);
+}
+
 /// The battery of bus 1 goes to bus 4. Its new host reloads first, and cannot reach it.
 #[test]
 fn a_moved_device_is_waited_out_however_late_its_former_host_reloads() {
     for (has_standbys, restarts) in [(false, false), (false, true), (true, false)] {
-        let without_battery_at = |bare| {
-            let case = chains_without(&[5], Some(bare));
-            case.with_each_bus(|spec| {
-                spec.devices.iter_mut().filter(|it| it.id == DeviceId(4)).for_each(|it| it.id = DeviceId(1))
-            })
-        };
-        let mut fleet = Fleet::new(without_battery_at(4), &[0, 0, 1, 1, 2], has_standbys);
+        let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], has_standbys);
         fleet.run_session(1);
-        fleet.case = without_battery_at(1);
+        fleet.case = with_moving_battery_not_at(1);
         fleet.shrunk_at.insert(BusId(1), fleet.wall());
         fleet.move_device(DeviceId(1), 4);
         fleet.machines[2].out_of_reach.insert(2);
         for (machine, seconds) in [(2, 60), (1, 0), (0, 1)] {
-            let mut config = fleet.config(machine, has_standbys);
-            for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
-                (bus.revision, bus.moved_in) = (1, [(DeviceId(1), 1)].into());
-            }
-            fleet.reload(machine, config);
+            reload_with_moved_battery(&mut fleet, machine, has_standbys);
             if restarts {
                 fleet.start(machine);
             }
@@ -1164,6 +1169,66 @@ fn a_moved_device_is_waited_out_however_late_its_former_host_reloads() {
         fleet.publish(3, fleet.wall());
         fleet.run_for(15);
         assert_eq!(fleet.held([3]), [Some(3)]);
+    }
+}
+
+/// Bus 4 goes from machine 0 to machine 2, which cannot reach its battery. Machine 0 is the last to get its new bundle.
+fn provision_anew(moved_in: &[(DeviceId, u64)]) -> Fleet {
+    let mut fleet = Fleet::new(chains_without(&[6], Some(5)), &[0, 1, 1, 1, 0, 2], false);
+    fleet.run_session(1);
+    fleet.homes[4] = 2;
+    fleet.machines[2].out_of_reach.insert(2);
+    for (machine, seconds) in [(2, 0), (1, 90), (0, 1)] {
+        let (mut config, key) = (fleet.config(machine, false), Key([8; 32]).into());
+        config.failover.keys.values_mut().for_each(|old| *old = key);
+        for bus in &mut config.buses {
+            bus.keys.fill(key);
+            bus.moved_in.extend(moved_in.iter().copied());
+        }
+        (fleet.machines[machine].config, fleet.machines[machine].disk) = (config, Default::default());
+        fleet.start(machine);
+        fleet.run_for(seconds);
+    }
+    fleet.run_for(4);
+    assert_eq!(fleet.held([4]), [Some(1)]);
+    fleet.run_session(2);
+    fleet.run_for(30);
+    assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(2)], vec![None]));
+    fleet
+}
+
+#[test]
+fn a_new_fleet_waits_out_a_device_that_has_come_from_another_host() {
+    let mut fleet = provision_anew(&[(DeviceId(4), 0)]);
+    // That wait does not come again, even after a restart.
+    fleet.start(2);
+    fleet.run_for(90);
+    fleet.publish(3, fleet.wall());
+    fleet.run_for(15);
+    assert_eq!(fleet.held([3]), [Some(3)]);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_new_fleet_without_the_old_bundles_does_not_wait_for_a_former_host() {
+    provision_anew(&[]);
+}
+
+/// The battery of bus 1 goes to bus 4, whose host reloads first.
+#[test]
+#[should_panic(expected = "has its old setpoint again")]
+fn known_issue_a_former_host_undoes_the_release_of_a_moved_device() {
+    let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
+    fleet.run_session(1);
+    fleet.case = with_moving_battery_not_at(1);
+    fleet.move_device(DeviceId(1), 4);
+    reload_with_moved_battery(&mut fleet, 2, false);
+    let mut was_released = false;
+    for _ in 0..60 {
+        fleet.run_for(1);
+        let is_released = fleet.held([4]) == [None];
+        assert!(is_released || !was_released, "it has its old setpoint again");
+        was_released = is_released;
     }
 }
 
@@ -1195,6 +1260,23 @@ fn a_standby_that_only_advises_commits_nothing_for_a_home_that_drives() {
     fleet.run_for(60);
     fleet.run_session(3);
     assert_eq!(fleet.held([1]), [Some(3)]);
+}
+
+#[test]
+#[should_panic(expected = "nothing is driven")]
+fn known_issue_a_standby_that_only_advises_and_loses_its_disk_commits_for_a_home_that_drives() {
+    let case = chains(&[3]).with_each_bus(|spec| spec.devices.retain(|device| device.id == DeviceId(1)));
+    let case = crate::changed(case, 1..=4, |all| all.ranges.truncate(1));
+    let mut fleet = stand_by_without_a_driver(case, &[0, 2]);
+    let first = Group::plan(&[0, 1, 2].map(HostId))[1].standbys[0].0 as usize;
+    fleet.kill(1);
+    fleet.run_for(30);
+    fleet.machines[first].disk.clear();
+    fleet.start(first);
+    fleet.run_for(120);
+    fleet.run_session(2);
+    let is_applied = fleet.statuses(first).iter().any(|status| status.phase == Phase::Applied);
+    assert!(!is_applied || fleet.held([1]) == [Some(2)], "it shows `applied`, and nothing is driven");
 }
 
 /// The home dies at each step of a session, up to its release. Every step of the fleet checks the second promise.
@@ -1244,16 +1326,11 @@ fn commits_in_quick_succession_do_not_begin_that_wait_again() {
 #[test]
 #[should_panic(expected = "hold different sessions")]
 fn known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer() {
-    let without_battery_at = |bare| {
-        chains_without(&[5], Some(bare)).with_each_bus(|spec| {
-            spec.devices.iter_mut().filter(|it| it.id == DeviceId(4)).for_each(|it| it.id = DeviceId(1))
-        })
-    };
-    let mut fleet = Fleet::new(without_battery_at(4), &[0, 0, 1, 1, 2], false);
+    let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
     fleet.machines[0].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(180);
     fleet.start(0);
     fleet.run_session(1);
-    fleet.case = without_battery_at(1);
+    fleet.case = with_moving_battery_not_at(1);
     fleet.move_device(DeviceId(1), 4);
     fleet.machines[2].out_of_reach.insert(2);
     for machine in 0..3 {
