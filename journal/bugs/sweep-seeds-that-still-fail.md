@@ -42,5 +42,8 @@ Likewise 104001206 with `--failover` is a changeover that a change interrupts. S
 **A false time from a backup: 101076398, `false-time-from-a-backup`.** This is open. Bus 15's wall clock is 51 minutes ahead, and so is the time of issue of its first forecast. It comes back with a disk from that session, and sends that session's iterate for 6 s, until its clock is right.
 The iterate has its own session's number, and no neighbour takes it in. No fix was tried. The test is `known_issue_a_bus_whose_clock_is_ahead_sends_...`.
 
+**A missing report: 130000825.** This is open, and was not traced. The source's wall clock is 17 hours ahead, its forecast is misdated, and its only neighbour is switched and killed. The check says that it "reported nothing by the deadline".
+The kept record has `in_doubt` 30 s after that forecast, and `failed` after 39 s. `verify` of that record names something else: a release with no newer commit as the switching ends, at the source, which has no device. The test is `known_issue_a_report_of_a_misdated_session_is_missed_during_a_switch`.
+
 **Two that seem to be faults of the checks,** which have been left as they are. In 101078784 with `--failover`, `killed-as-it-releases`, a device is released 0.1 s before its host is killed, and the release is in no log. A later session leaves the device out, so it looks like a fallback without a cause.
 In 104001894 with `--failover`, `recalled-after-a-reload`, a bus has "voted without having saved an iterate". Its log has no new vote then, so it has probably recalled the one on its disk after a reload. Seed 101058248 has the same message, and was not traced. The tests begin with `known_issue_the_check_`.

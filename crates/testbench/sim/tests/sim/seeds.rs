@@ -72,6 +72,12 @@ fn the_central_solver_leaves_a_start_from_which_no_step_leads_back() {
     assert!(feederwide_central::optimum(&crate::problem_of(&case, 2)).unwrap().is_some());
 }
 
+#[test]
+#[should_panic(expected = "reported nothing by the deadline")]
+fn known_issue_a_report_of_a_misdated_session_is_missed_during_a_switch() {
+    clean_sweep(130000825..130000826, small_scenario);
+}
+
 fn strained_and_unbalanced(seed: u64) -> (Case, Options) {
     let (case, options) = small_scenario(seed);
     strained(case.unbalanced(seed), options)
