@@ -145,7 +145,7 @@ struct State {
     is_left_out: bool,
     /// The most that it injects without a setpoint, if that is known.
     cap_mw: Option<f64>,
-    /// Whether it has been ready since its site last changed, and so has that site's fallback curve.
+    /// Whether it has been ready since its site last changed, and then kept no other fallback curve than that site's.
     has_answered: bool,
     /// The narrowest voltage limits for which an earlier case gave it such a curve.
     earlier_band: Option<[f64; 2]>,
@@ -297,7 +297,7 @@ impl Devices {
     }
 
     /// Returns whether that changes the problem.
-    pub fn set_condition(&mut self, device: usize, condition: DeviceCondition) -> bool {
+    pub fn set_condition(&mut self, device: usize, mut condition: DeviceCondition) -> bool {
         if let Some(stepper) = device.checked_sub(self.states.len()).map(|place| &mut self.steppers[place]) {
             let before = (stepper.position(), stepper.is_lost(), stepper.doubted_at());
             stepper.set_condition(condition);
@@ -305,11 +305,12 @@ impl Devices {
         }
         let state = &mut self.states[device];
         let before = (state.resolution(), state.capability);
-        state.condition = Some(condition);
-        state.has_answered |= matches!(condition, DeviceCondition::Ready(_));
-        if let DeviceCondition::Ready(resolution) = condition {
+        if let DeviceCondition::Ready(resolution) = &mut condition {
+            // That is taken out, since it does not change the problem.
+            state.has_answered = !std::mem::take(&mut resolution.keeps_other_curve);
             state.capability = resolution.capability;
         }
+        state.condition = Some(condition);
         if condition != DeviceCondition::Unknown {
             let stays_out = state.is_left_out && !state.is_probing;
             state.is_probing = false;
@@ -641,6 +642,20 @@ mod tests {
         assert!(!is_borne_out(0.03, |devices| devices.set_cap(0, None)));
         assert!(!is_borne_out(0.03, |devices| devices.set_cap(0, Some(0.04))));
         assert!(!is_borne_out(0.03, |devices| devices.set_condition(0, ready_for(0.0))));
+    }
+
+    #[test]
+    fn an_earlier_curve_counts_until_the_inverter_is_found_without_it() {
+        let (site, _) = with_one(DeviceKind::Solar, DeviceRange { p_ref: 0.03, p_min: 0.0, p_max: 0.03 });
+        let ready = |keeps_other_curve| {
+            DeviceCondition::Ready(Resolution { keeps_other_curve, ..Resolution::default() })
+        };
+        let mut devices = Devices::new(&site);
+        devices.set_condition(0, ready(true));
+        assert_eq!(devices.answered(), [false]);
+        assert!(!devices.set_condition(0, ready(false)), "the problem is posed again");
+        devices.set_condition(0, DeviceCondition::OutOfReach);
+        assert_eq!(devices.answered(), [true]);
     }
 
     #[test]

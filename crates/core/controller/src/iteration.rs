@@ -55,7 +55,7 @@ pub(crate) struct Checkpoint<'a> {
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
     left_out: Vec<bool>,
-    /// And whether it has answered since the site changed.
+    /// And whether it has answered since the site changed, without another fallback curve.
     answered: Vec<bool>,
     /// And its cap, as it was last read back.
     caps_mw: Vec<Option<f64>>,

@@ -32,6 +32,9 @@ pub struct Resolution {
     pub q: Option<Levels>,
     /// Whether the device can hold only a fixed `q`, whatever its case says.
     pub lacks_curves: bool,
+    /// Whether, without a setpoint, it may follow another curve than the fallback that its site gives it.
+    #[serde(default)]
+    pub keeps_other_curve: bool,
     /// What the device can really give, which may be less than its registers take and its case says.
     pub capability: Capability,
 }

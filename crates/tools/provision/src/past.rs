@@ -121,8 +121,9 @@ impl Past {
         self.caps.get(&device).map_or(&[], Vec::as_slice)
     }
 
-    pub(crate) fn capped(&self) -> impl Iterator<Item = DeviceId> {
-        self.caps.keys().copied()
+    /// Those that have or had a cap or a curve.
+    pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.caps.keys().chain(self.bands.keys()).copied()
     }
 
     fn note_bands(&mut self, bands: impl IntoIterator<Item = (DeviceId, [f64; 2])>) {

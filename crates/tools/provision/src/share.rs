@@ -71,7 +71,7 @@ impl Division<'_> {
         let site_revisions = site_revisions(old, self.case.sites(), this);
         let moved_in = self.moved_in(old, &shrunk_at, this);
         let mut fleet_keys = FleetKeys::kept_from(old);
-        let removed_caps = self.keepers_of_removed_caps(old, &past, &parts);
+        let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
@@ -86,14 +86,13 @@ impl Division<'_> {
                 .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
             let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
             part.first_parents = refed.chain(kept).collect();
-            for (&device, bus) in self.case.unsupplied_devices() {
-                part.earlier_bands.extend(past.bands.get_key_value(&device).filter(|_| is_kept(bus)));
-                if is_kept(bus) && !past.caps_of(device).is_empty() {
+            let unsupplied = self.case.unsupplied_devices().iter().filter(|(_, bus)| is_kept(bus));
+            let removed = removed.iter().filter(|&(_, &keeper)| keeper == host);
+            for &device in unsupplied.map(|(device, _)| device).chain(removed.map(|(device, _)| device)) {
+                part.earlier_bands.extend(past.bands.get_key_value(&device));
+                if !past.caps_of(device).is_empty() {
                     part.earlier_caps.insert(device, past.caps_of(device).to_vec());
                 }
-            }
-            for (&device, _) in removed_caps.iter().filter(|&(_, &keeper)| keeper == host) {
-                part.earlier_caps.insert(device, past.caps_of(device).to_vec());
             }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
             // A removed bus's devices must let go as well, however late its own host hears of the change.
@@ -155,8 +154,8 @@ impl Division<'_> {
         unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
     }
 
-    /// A device that has left the case can come back, still lost. A host that had its caps keeps them, or else the first.
-    fn keepers_of_removed_caps(
+    /// A device that has left the case can come back, still lost. A host that had its past keeps that, or else the first.
+    fn keepers_of_removed_devices(
         &self,
         old: &Shares,
         past: &Past,
@@ -167,10 +166,10 @@ impl Division<'_> {
                 && !self.case.unsupplied_devices().contains_key(device)
         };
         let mut keepers =
-            BTreeMap::from_iter(past.capped().filter(is_removed).map(|device| (device, parts[0].0)));
+            BTreeMap::from_iter(past.devices().filter(is_removed).map(|device| (device, parts[0].0)));
         for (host, Share { part, .. }) in parts.iter().filter_map(|(host, _)| old.get_key_value(host)) {
             let present = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
-            for device in present.chain(part.earlier_caps.keys().copied()) {
+            for device in present.chain(part.earlier_caps.keys().chain(part.earlier_bands.keys()).copied()) {
                 keepers.entry(device).and_modify(|keeper| *keeper = *host);
             }
         }

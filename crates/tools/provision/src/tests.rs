@@ -339,6 +339,25 @@ fn bundles_remember_the_narrowest_limits_under_which_a_device_had_a_curve() {
 }
 
 #[test]
+fn a_device_that_is_removed_and_added_again_keeps_its_earlier_band() {
+    for is_provisioned in [false, true] {
+        let chain = Chain::new();
+        chain.edit("devices.csv", "fallback_kw\n7,4,solar,60,,0,1,1,6", "control\n8,4,solar,60,,0,1,1,curve");
+        chain.change();
+        chain.edit("devices.csv", "8,4,solar,60,,0,1,1,curve\n", "");
+        chain.change();
+        chain.edit("buses.csv", "0.9,1.1", "0.9,1.15");
+        chain.change();
+        if is_provisioned {
+            chain.provision_anew();
+        }
+        chain.edit("devices.csv", "control\n", "control\n8,4,solar,60,,0,1,1,curve\n");
+        let bands = chain.change().into_iter().flat_map(|part| part.earlier_bands);
+        assert_eq!(Vec::from_iter(bands), [(DeviceId(8), [0.9, 1.1])], "{is_provisioned}");
+    }
+}
+
+#[test]
 fn a_device_that_is_removed_and_added_again_keeps_its_earlier_caps() {
     for is_provisioned in [false, true] {
         let chain = Chain::new();

@@ -294,7 +294,7 @@ impl Controller {
         self.iteration.add_earlier_cap(&self.site, device, cap_mw);
     }
 
-    /// Takes, at the boot, narrower voltage limits whose fallback curve a device keeps until it has answered.
+    /// Takes, at the boot, narrower voltage limits whose fallback curve a device keeps until it is found without it.
     pub fn on_earlier_band(&mut self, device: usize, band: [f64; 2]) {
         self.iteration.set_earlier_band(device, band);
     }

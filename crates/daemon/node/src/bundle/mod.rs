@@ -94,7 +94,7 @@ pub struct Part {
     /// A device that is switched out or removed has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
-    /// For each of its devices that was given a fallback curve under narrower voltage limits, or is switched out, the narrowest.
+    /// For each of its devices that was given a fallback curve under narrower voltage limits, or is switched out or removed, the narrowest.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
     /// For each of its buses that is switched out or is fed from another bus than at first, that first parent.

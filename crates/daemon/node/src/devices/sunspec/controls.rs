@@ -49,7 +49,7 @@ impl Controls {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
         let (mut lacks_cap, mut lacks_curve) = (self.real.cap.is_some() && !real.is_set_up, false);
-        let mut timers_s = Vec::new();
+        let (mut timers_s, mut keeps_other_curve) = (Vec::new(), false);
         if let Some(control) = &self.reactive {
             let found = control.read(device).await?;
             is_whole &= found.is_set_up;
@@ -67,6 +67,8 @@ impl Controls {
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             lacks_curve = !keeps_fallback;
+            // One that is set up holds a session's curve, and reverts to the fallback.
+            keeps_other_curve = found.is_in_force && !found.is_set_up;
             curve = Some(found.value);
         }
         if let Some(ramp) = self.ramp {
@@ -83,6 +85,7 @@ impl Controls {
         }
         if !device.holds(&self.leftovers).await? {
             (is_whole, lacks_cap) = (false, true);
+            keeps_other_curve |= self.volt_var.is_none();
         }
         timers_s.retain(|&timer_s| timer_s != real.timer_s);
         timers_s.dedup();
@@ -105,7 +108,7 @@ impl Controls {
             cap_mw: Some(cap_mw),
             contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
             odd_timer_s,
-            resolution: Resolution { p, q, lacks_curves: curved.is_none(), capability },
+            resolution: Resolution { p, q, lacks_curves: curved.is_none(), keeps_other_curve, capability },
             lacks_fallback: lacks_cap || lacks_curve,
             lacks_cap,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),

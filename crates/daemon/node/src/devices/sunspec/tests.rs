@@ -434,6 +434,33 @@ async fn a_cap_and_a_curve_that_the_case_no_longer_has_are_switched_off() {
 }
 
 #[tokio::test]
+async fn an_earlier_fallback_curve_is_reported_for_as_long_as_the_device_may_follow_it() {
+    let keeps_it = |reading: Reading| reading.resolution.keeps_other_curve;
+    for (before, device, change) in [
+        (Change::Fallback, CURVED, Change::Fallback),
+        (Change::Fallback, CURVED, hold()),
+        (hold(), CURVED, Change::Release),
+        (Change::Fallback, DEVICE, Change::Fallback),
+    ] {
+        let mut rig = Rig::new().await;
+        assert!(!keeps_it(rig.unit(device, 1).read().await.unwrap()));
+        let target = Target { device: CURVED, fallback_curve: Curve::flat(0.001) };
+        let mut earlier = Visits::new(target, rig.gateways.route(rig.address, 1));
+        earlier.visit(Change::Mark(30)).await;
+        assert!(!keeps_it(earlier.visit(before).await));
+        let mut unit = rig.unit(device, 1);
+        assert!(keeps_it(unit.read().await.unwrap()));
+        if before == Change::Fallback && device == CURVED {
+            rig.served().rule = Box::new(|span| span.start != at(VOLT_VAR, Model705::ADPT_CRV_REQ));
+            unit.write(change).await.unwrap_err();
+            assert!(keeps_it(unit.read().await.unwrap()), "the new one is stored, but not adopted");
+            rig.served().rule = Box::new(|_| true);
+        }
+        assert!(!keeps_it(unit.visit(change).await));
+    }
+}
+
+#[tokio::test]
 async fn reactive_power_is_released_although_the_case_now_fixes_the_power_factor() {
     let mut rig = Rig::new().await;
     rig.unit(DEVICE, 1).visit(hold()).await;
