@@ -47,9 +47,15 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
             .all(|event| event.kind != Kind::Decide || event.time_s <= time_s)
     };
     let around = last.into_iter().chain(moves.find(|event| event.time_s > time_s).filter(was_decided));
-    // A bus that is stopped for a change of its site releases again, for the commit that it has applied.
+    // A bus that is stopped for a change of its site releases again, for the commit that it has applied. Unlike a lost
+    // lease, a reload starts the next controller at once.
     let is_reload = |&&(at_s, at, change): &&(f64, usize, Change)| {
-        at == bus && change == Change::LeaseEnded && at_s <= time_s
+        at == bus
+            && change == Change::LeaseEnded
+            && at_s <= time_s
+            && history.changes.iter().any(|&(then_s, at, next)| {
+                (then_s, at) == (at_s, bus) && matches!(next, Change::Restarted | Change::StartedOn(_))
+            })
     };
     let reloaded_s = history.changes.iter().rfind(is_reload).map_or(-NEVER, |&(at_s, ..)| at_s);
     around.filter(|event| event.kind == Kind::Release).filter_map(move |release| {

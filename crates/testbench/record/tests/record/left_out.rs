@@ -120,18 +120,19 @@ fn a_release_stays_the_fallback_if_the_old_setpoint_arrives_only_after_the_decis
 fn a_second_release_is_the_fallback_only_after_a_reload_that_no_setpoint_has_followed() {
     let script = script();
     let bus = script.case.sites()[script.case.network().devices()[script.left_out.unwrap()].0].bus;
-    let is_found = |stopped: BusId, stopped_s: f64, reason: &str| {
+    let is_found_after = |stopped: BusId, stopped_s: f64, reason: &str, down_s: f64| {
         let verdict = script.verdict(with_fault(Hit::Device, bus, 350.0), |record| {
             record.fallbacks[0].time_s = 200.0;
             let release = record.events.iter().find(|row| row.bus == bus && row.kind == Kind::Release);
             let again = EventRow { time_s: 200.0, ..release.unwrap().clone() };
             let crash = EventRow::new(stopped_s, stopped, Kind::Crash, None);
-            let restart = EventRow::new(stopped_s, stopped, Kind::Restart, None);
+            let restart = EventRow::new(stopped_s + down_s, stopped, Kind::Restart, None);
             record.events.extend([EventRow { reason: Some(reason.into()), ..crash }, restart, again]);
         });
         verdict.breaches.iter().any(|breach| breach.detail.contains("fell back"))
     };
-    assert!(!is_found(bus, 100.0, "lease"));
+    let is_found = |stopped, stopped_s, reason| is_found_after(stopped, stopped_s, reason, 0.0);
+    assert!(!is_found(bus, 100.0, "lease") && is_found_after(bus, 100.0, "lease", 0.1));
     assert!(is_found(bus, 100.0, "kill") && is_found(BusId(bus.0 + 1), 100.0, "lease"));
     assert!(is_found(bus, 11.5, "lease") && is_found(bus, 250.0, "lease"));
 }
