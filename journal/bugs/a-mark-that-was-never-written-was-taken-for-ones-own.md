@@ -8,6 +8,7 @@ The home kept session 1 up beside neighbours that applied session 2, and all sho
 **Cause.** A supervisor took a mark for its own from the moment that it asked for the write. Its holdover was still unbroken from before the contact, so the standby's mark continued it.
 
 **Fix.** A holdover counts a mark only if the write was read back, or the lease has been confirmed since the mark was found. With the default timer, two hosts now [never choose the same](a-paused-holder-finds-its-mark-again.md), so there it counts at once.
+That was false beside a standby with a timer under 30 s, as the tester of that fix found. A host that has heard of one now has no marks of its own (`a_home_has_no_marks_of_its_own_beside...`).
 
 **Cost.** With a timer of under 30 s, if a mark lands without an answer, and a split begins before the lease is next confirmed, that device falls back.
 

@@ -68,7 +68,7 @@ impl Terms {
 const MOST_CANDIDATES: i32 = 4;
 
 /// A shorter timer cannot spare two marks for each of those.
-const LEAST_SHARED_REVERT_S: i32 = 30;
+pub const LEAST_SHARED_REVERT_S: i32 = 30;
 
 /// Whether no other host can choose the marks of one with this `rank`.
 pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {

@@ -237,6 +237,12 @@ impl Fleet {
         self.devices.get_mut(&device).unwrap().0 = bus;
     }
 
+    /// The length of the timer in the device of a bus.
+    pub fn mark(&mut self, bus: usize) -> i32 {
+        let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
+        registers.serve(self.now, Request::Read).unwrap().unwrap().contents.timer_s
+    }
+
     /// Restarts the device of a bus. It comes back without a setpoint, and with its timer one second shorter.
     pub fn restart_device(&mut self, bus: usize) {
         let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();

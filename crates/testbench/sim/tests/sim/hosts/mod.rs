@@ -618,6 +618,23 @@ fn and_a_takeover() {
     assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
 }
 
+/// That standby's marks are 26 to 23, so none is the home's alone, and it must not hold one over unconfirmed.
+#[test]
+fn a_home_has_no_marks_of_its_own_beside_a_standby_with_a_short_timer() {
+    for (revert_s, expected) in [(30, 26), (26, 29)] {
+        let mut fleet = with_standbys();
+        fleet.machines[3].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
+        fleet.start(3);
+        fleet.run_for(60);
+        assert_eq!(fleet.mark(2), 30);
+        let mut config = fleet.config(2, true);
+        config.buses.iter_mut().for_each(|bus| bus.revision += 1);
+        fleet.reload(2, config);
+        fleet.run_for(9);
+        assert_eq!(fleet.mark(2), expected, "{revert_s}");
+    }
+}
+
 #[test]
 fn a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit() {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], false);
