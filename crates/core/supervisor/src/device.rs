@@ -278,16 +278,25 @@ impl DeviceVisits {
             *until = self.shedding.due(now).map_or(*until, |due| due.min(*until));
         }
         let is_unblocked = self.blocked_since.is_some() && self.permit.allows_change(terms, now);
+        let wanted_at = if terms.is_holdover { self.next_use_in_holdover(now, terms) } else { Some(now) };
         match self.stage {
+            Stage::Asking { .. } => Some(next_tick),
+            _ if wanted_at.is_none_or(|at| now < at) => wanted_at,
             Stage::Resting { until } if now < until && !self.needs_reading && !is_unblocked => Some(until),
             Stage::Retrying { at } if now < at => Some(at),
-            Stage::Asking { .. } => Some(next_tick),
             Stage::Resting { .. } | Stage::Retrying { .. } => {
                 (self.stage, self.needs_reading) = (Stage::Asking { since: now, change: None }, false);
                 turn.out.push(Output::Request(self.reporter.position, Request::Read));
                 Some(next_tick)
             }
         }
+    }
+
+    /// When a visit can next lead to a write, if ever. Any other would only take the device's gateway from a successor.
+    fn next_use_in_holdover(&self, now: Instant, terms: Terms) -> Option<Instant> {
+        let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
+        // Marks that hosts share could come round between two renewals.
+        (now < self.own_until).then_some(if has_own_marks(self.timing, self.rank) { due } else { now })
     }
 
     fn take_reading(&mut self, reading: Reading, asked: Instant, change: Option<Change>, turn: &mut Turn) {
@@ -403,7 +412,8 @@ impl DeviceVisits {
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
             Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
                 self.progress = Progress::Met;
-                self.report(DeviceState::Unconfirmed, Some(CHANGED.into()), turn);
+                let may_be_successor = turn.terms.is_holdover && (is_in_force || !is_marked);
+                self.report(DeviceState::Unconfirmed, (!may_be_successor).then(|| CHANGED.into()), turn);
             }
             Goal::Hold(..) | Goal::Release => {}
         }

@@ -40,6 +40,8 @@ struct Incarnation {
     extended: Option<Instant>,
     cap_mw: Option<f64>,
     limits: Option<Capability>,
+    /// How many have been logged.
+    problems: u32,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ struct Bench {
     refusal: Option<(Refused, Cause)>,
     reading_time: Duration,
     capability: Capability,
+    readings: u32,
 }
 
 fn setpoint(session: u32) -> Setpoint {
@@ -86,6 +89,7 @@ impl Incarnation {
             extended: None,
             cap_mw: None,
             limits: None,
+            problems: 0,
         }
     }
 
@@ -179,6 +183,7 @@ impl Bench {
             own.supervisor.on_answer(0, Err(Failure::silence(request)));
         }
         while let Some(request) = poll(own) {
+            self.readings += u32::from(request == Request::Read);
             if let (Request::Write { change, .. }, Some((is_refused, cause))) = (request, &self.refusal)
                 && is_refused(change)
             {
@@ -234,7 +239,7 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Condition(_, condition) => own.condition = condition,
             Output::Cap(_, cap_mw) => own.cap_mw = cap_mw,
             Output::Limits(_, limits) => own.limits = Some(limits),
-            Output::Problem(..) => {}
+            Output::Problem(_, problem) => own.problems += u32::from(problem.is_some()),
         }
     }
     asked
@@ -304,9 +309,43 @@ fn a_restart_with_a_shorter_timer_waits_out_the_longer_one_that_it_has_found() {
 
 #[test]
 fn a_mark_that_was_cut_short_costs_no_setpoint() {
-    let mut bench = Bench { is_half_marked: true, ..Bench::following().0 };
-    bench.run(&mut Incarnation::new(), 100.0);
-    assert_eq!(bench.modes, []);
+    for (rank, odd_timer_s) in [(None, None), (Some(0), Some(26)), (Some(0), Some(29)), (Some(1), Some(26))] {
+        let mut bench = Bench { is_half_marked: true, odd_timer_s, ..Bench::following().0 };
+        bench.run(&mut Incarnation { rank, ..Incarnation::new() }, 100.0);
+        assert_eq!(bench.modes, [], "{rank:?} {odd_timer_s:?}");
+    }
+}
+
+/// A home comes back to devices that have 16 s left, and that take turns at a gateway. Each request takes 0.8 s.
+fn take_over_behind_a_gateway(count: usize) {
+    let mut bench = Bench::following().0;
+    let (began, turn) = (bench.now + Duration::from_secs(14), Duration::from_millis(800));
+    let (mut devices, mut queue) = (vec![bench.device.clone(); count], Vec::new());
+    let supervisor = Supervisor::new(&vec![INVERTER; count], &[], DeviceTiming::default(), began);
+    let mut own = Incarnation { supervisor, rank: Some(0), ..Incarnation::new() };
+    let setpoints = vec![Some(setpoint(1)); count];
+    own.order(&Order::Apply { session: Session(1), setpoints, positions: Vec::new() });
+    for now in (0..100).map(|turns| began + turn * turns) {
+        (own.now, own.confirmed_at) = (now, now);
+        own.supervisor.poll(now, own.terms(), &mut queue);
+        queue.retain(|output| matches!(output, Output::Request(..)));
+        if let Some(Output::Request(at, request)) = (!queue.is_empty()).then(|| queue.remove(0)) {
+            own.supervisor.on_answer(at, devices[at].serve(now, request).unwrap());
+        }
+        bench.modes.extend(devices.iter_mut().flat_map(|device| device.take_changes(now)));
+    }
+    assert!(bench.modes.is_empty(), "the setpoints are kept");
+}
+
+#[test]
+fn a_new_holder_keeps_the_setpoints_of_four_devices_behind_a_slow_gateway() {
+    take_over_behind_a_gateway(4);
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_new_holder_is_too_late_for_some_of_eight() {
+    take_over_behind_a_gateway(8);
 }
 
 #[test]
@@ -825,6 +864,31 @@ fn is_held_over(bench: &mut Bench, own: &mut Incarnation) -> bool {
     (own.holds_over, own.is_cut_off) = (true, true);
     bench.run(own, 100.0);
     bench.device.expiry().is_some_and(|expiry| expiry > bench.now)
+}
+
+#[test]
+fn a_holdover_visits_only_to_renew_unless_hosts_share_marks() {
+    for (rank, readings) in [(Some(0), 4..=4), (None, 19..=100)] {
+        let (mut bench, mut own) = (Bench::default(), Incarnation { rank, ..Incarnation::new() });
+        bench.change_over(&mut own, 1);
+        bench.readings = 0;
+        assert!(is_held_over(&mut bench, &mut own));
+        assert!(readings.contains(&bench.readings), "{}", bench.readings);
+    }
+}
+
+#[test]
+fn a_holdover_leaves_a_device_that_a_successor_has_marked_and_reports_no_problem() {
+    let (mut bench, mut own) = (Bench::default(), Incarnation { rank: Some(1), ..Incarnation::new() });
+    bench.change_over(&mut own, 1);
+    bench.run(&mut Incarnation { rank: Some(0), ..Incarnation::new() }, 3.0);
+    (own.holds_over, own.is_cut_off, bench.readings) = (true, true, 0);
+    while bench.readings == 0 {
+        bench.tick(&mut own);
+    }
+    assert_eq!(own.problems, 0);
+    bench.run(&mut own, 100.0);
+    assert!(bench.readings <= 2, "{}", bench.readings);
 }
 
 /// Its clock stands still as it regains the lease. Five successors bring its mark round.
