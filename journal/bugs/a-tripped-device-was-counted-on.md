@@ -55,7 +55,7 @@ Holding it at 0 for longer might keep it from ever waking, so every other sessio
 **A battery with a curve never counted as told to wake for reactive power,** at 0.933 pu. The least that the curve asks for at any voltage was taken, which is 0. Now its proved point counts (`a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_on_for_them`).
 
 **A battery that shows only `St` of model 701 was counted on after it went from ON to OFF,** at 1.080 pu. Where a device has no other state, that OFF now counts as standby (`a_battery_that_shows_only_that_it_is_on_or_off...`).
-Taking it for out of service failed: the tester of that fix found that a battery which shows OFF while it idles was then held at 0 for good. The next found that standby hid a disconnection, which now counts first.
+Taking it for out of service failed: the tester of that fix found that a battery which shows OFF while it idles was then held at 0 for good. The next found that standby hid a disconnection, which now counts first, and the one after that a `ConnSt` which has only ever been 0 must not (`a_connection_that_has_only_ever_been_zero...`).
 
 ## A pause made a node forget that a battery was off
 

@@ -15,8 +15,6 @@ use crate::devices::{Answers, News};
 use crate::{SunSpecMeter, clock};
 use feederwide_model::{DeviceTiming, METER_INTERVAL, Measurement, Power, Terminals};
 use std::convert::Infallible;
-use sunspec::EnumValue;
-use sunspec::models::model701::InvSt;
 use sunspec::models::{Models, model101::Model101, model121::Model121, model201::Model201};
 use sunspec::models::{model701::Model701, model702::Model702};
 use sunspec::{Model, ModelAddr, Point, Value};
@@ -105,17 +103,13 @@ impl Sensors {
         self.0[0]?;
         let [watts, vars, volts, nominal, states @ ..] = read(device, self.0).await.ok()?;
         let [inverter, connection, older, is_on] = states.map(|state| state.map(|state| state as u16));
-        // That has no value for standby, so a device that is connected may show OFF only until it is told to wake.
-        let off = if connection == Some(0) { InvSt::Off } else { InvSt::Standby };
-        let plain = is_on.map(|is_on| if is_on == 0 { off } else { InvSt::Running }.to_repr());
-        let inverter = inverter.or(plain.filter(|_| older.is_none()));
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,
             q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,
         });
         let v_pu =
             volts.zip(nominal.filter(|&nominal| nominal > 0.0)).map(|(volts, nominal)| volts / nominal);
-        Some((power.map(|power| Terminals { power, v_pu }), State { inverter, connection, older }))
+        Some((power.map(|power| Terminals { power, v_pu }), State { inverter, connection, older, is_on }))
     }
 }
 

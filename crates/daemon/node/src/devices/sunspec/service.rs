@@ -19,12 +19,14 @@ const WAKING_TIME: Duration = Duration::from_secs(5);
 /// Each point is absent unless the device implements it.
 #[derive(Clone, Copy)]
 pub(super) struct State {
-    /// `InvSt` of model 701. For a device with neither that nor an `older` state, what the `St` of model 701 amounts to.
+    /// `InvSt` of model 701.
     pub inverter: Option<u16>,
     /// Its `ConnSt`.
     pub connection: Option<u16>,
     /// `St` of models 101 to 103, which counts only without an `InvSt`.
     pub older: Option<u16>,
+    /// `St` of model 701, which counts only without either.
+    pub is_on: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -66,10 +68,13 @@ impl Service {
     pub fn note(&mut self, device: &Device, state: State, terminals: Option<Terminals>) {
         self.shown.inverter |= state.inverter > Some(0);
         self.shown.connection |= state.connection > Some(0);
-        let inverter = state.inverter.filter(|_| self.shown.inverter).map(InvSt::from_repr);
-        let older = state.older.filter(|_| inverter.is_none()).map(St::from_repr);
         let may_be_disconnected = state.connection.map(ConnSt::from_repr) == Some(ConnSt::Disconnected);
         let is_disconnected = may_be_disconnected && self.shown.connection;
+        // That has no value for standby, so a device that is connected may show OFF only until it is told to wake.
+        let plain = state.is_on.filter(|_| state.inverter.or(state.older).is_none() && !is_disconnected);
+        let plain = plain.map(|is_on| if is_on == 0 { InvSt::Standby } else { InvSt::Running });
+        let inverter = state.inverter.filter(|_| self.shown.inverter).map(InvSt::from_repr).or(plain);
+        let older = state.older.filter(|_| inverter.is_none()).map(St::from_repr);
         let is_busy =
             terminals.is_some_and(|at| at.power.p.hypot(at.power.q) > IDLE_SHARE * device.s_max_mva);
         let is_solar = device.kind == DeviceKind::Solar;

@@ -845,6 +845,19 @@ async fn a_battery_that_shows_only_that_it_is_on_or_off_is_not_counted_on_if_it_
 }
 
 #[tokio::test]
+async fn a_connection_that_has_only_ever_been_zero_does_not_make_that_off_a_trip() {
+    use sunspec::models::model701::Model701;
+    let (mut rig, points) = Rig::with_states().await;
+    let operating = points[2] - at(0, Model701::W) + at(0, Model701::ST);
+    let mut unit = rig.unit(BATTERY, 1);
+    rig.set(points, &[ABSENT, 0, 0, ABSENT]);
+    for is_on in [1, 0] {
+        rig.served().words[operating] = is_on;
+        assert!(unit.read().await.unwrap().resolution.capability.p_max > 0.0, "{is_on}");
+    }
+}
+
+#[tokio::test]
 async fn the_older_state_counts_if_model_701_lacks_its_own() {
     let (off, sleeping, fault) = (1, 2, 7);
     for (device, inverter, older, expected) in [
