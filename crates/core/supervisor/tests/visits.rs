@@ -307,6 +307,19 @@ fn a_restart_with_a_shorter_timer_waits_out_the_longer_one_that_it_has_found() {
     assert!(bench.release(&mut own) < 50.0, "the longer timer is over");
 }
 
+/// The host tells its whole group of a timer that it has found.
+#[test]
+fn the_timer_of_a_setpoint_that_no_node_has_written_is_not_remembered() {
+    for (is_whole, expected_s) in [(true, 180), (false, 0)] {
+        let mut bench = Bench::default();
+        bench.change_over(&mut with_timer(180), 1);
+        bench.is_half_marked = !is_whole;
+        let mut own = Incarnation { is_cut_off: true, has_standbys: false, ..Incarnation::new() };
+        bench.run(&mut own, 3.0);
+        assert_eq!(own.supervisor.found_revert().as_secs(), expected_s);
+    }
+}
+
 #[test]
 fn a_mark_that_was_cut_short_costs_no_setpoint() {
     for (rank, odd_timer_s) in [(None, None), (Some(0), Some(26)), (Some(0), Some(29)), (Some(1), Some(26))] {
