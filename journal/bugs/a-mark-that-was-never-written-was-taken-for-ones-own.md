@@ -13,3 +13,6 @@ That was false beside a standby with a timer under 30 s, as the tester of that f
 **Cost.** With a timer of under 30 s, if a mark lands without an answer, and a split begins before the lease is next confirmed, that device falls back.
 
 **Test.** `a_mark_that_got_no_answer_is_one_s_own_only_if_the_lease_has_been_confirmed_since_it_was_found`.
+
+**What is left.** Until the next commit, a standby whose timer has just been lowered tells of the longer one that it has found, so the home still trusts its marks. The next tester showed the first bug again that way (`known_issue_nor_should_it_while...`).
+Telling the two timers apart needs another field between hosts. That was not built.

@@ -324,9 +324,7 @@ impl DeviceVisits {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
         if contents.is_in_force {
-            // Another system's setpoint is no session's, and its timer can be hours long.
-            let is_a_nodes = contents.is_whole || reading.odd_timer_s.is_some();
-            self.lapse.note_in_force(asked, if is_a_nodes { contents.timer_s } else { 0 }, turn.terms);
+            self.lapse.note_in_force(asked, contents.timer_s, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
             }

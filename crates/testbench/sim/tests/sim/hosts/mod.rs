@@ -635,6 +635,23 @@ fn a_home_has_no_marks_of_its_own_beside_a_standby_with_a_short_timer() {
     }
 }
 
+/// It tells of the 30 s that it has found in its own device.
+#[test]
+#[should_panic(expected = "26 is that standby's mark too")]
+fn known_issue_nor_should_it_while_that_timer_has_only_just_been_lowered() {
+    let mut fleet = with_standbys();
+    let mut config = fleet.config(3, true);
+    config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(26);
+    fleet.reload(3, config);
+    fleet.run_for(20);
+    assert_eq!(fleet.mark(2), 30);
+    let mut config = fleet.config(2, true);
+    config.buses.iter_mut().for_each(|bus| bus.revision += 1);
+    fleet.reload(2, config);
+    fleet.run_for(9);
+    assert_eq!(fleet.mark(2), 29, "26 is that standby's mark too");
+}
+
 #[test]
 fn a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit() {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], false);
