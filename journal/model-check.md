@@ -79,6 +79,8 @@ changes without the deadline, or in one session, are searched with forecasts in 
 | two pairs are joined | 4 buses | 10,083,142 |
 | a bus moves between two overlapping sessions | 3 buses | 665,079 |
 
+Since those counts, the first of these has found [a doubt without a vote](bugs/a-moved-bus-reported-another-trees-failure.md), which is a known issue. It now excuses that of the one moved bus, and nothing else, and ends after 10,744,482 states.
+
 **Mistyped numbers.** The first session has the number 900. Sessions are ordered by their times of issue, so these searches demand all that the others do, also when the sessions overlap and a disk is lost.
 In the searches of *namesakes* the first two sessions have one number, and must have one outcome between them. A voter may stay in doubt there.
 

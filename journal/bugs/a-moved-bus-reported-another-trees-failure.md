@@ -46,6 +46,12 @@ A relay now tells a restarted centre that it does not recall a session whose ref
 A centre that has lost a neighbour cannot know. In another run it voted, the lost neighbour took the commit, and its disk is from before the vote. Disk and messages are the same, and `failed` would be untrue.
 See the search `known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session`.
 
+**A leaf that is rewired within its tree** doubts such a session too, and that is open. The deep search that moves the centre at the deadline found it. In the chain 0-1-2, bus 2 is moved to bus 0 during a session, and nobody votes.
+Buses 0 and 2 have reloaded, and bus 1 has not. Buses 0 and 1 report `failed`. Bus 2 reports `in_doubt`, and keeps to that after bus 1 has reloaded.
+It is a cost of [taking no other tree's word](a-wiped-tree-that-was-joined-failed-its-own-commit.md#joined-and-parted-again). Its informant is bus 0, which has restarted since the forecast. And the tree that it sees is not the named one, since bus 1 still counts bus 2 as well.
+Without that rule all three report `failed` here, but the rule is what prevents a false `failed` elsewhere, so it stays. No narrower rule has been tried, and none is shown to be impossible.
+`known_issue_a_leaf_that_is_rewired_within_its_tree_doubts_the_interrupted_session` replays the steps. The deep search now lets bus 2 doubt once it is rewired, and demands all the rest.
+
 If the clocks are further behind, and no neighbour tells it of the session before that time comes again, nothing can help. In another run the clocks are right, the bus is new, and the forecast is a new one that still names the old network, which must be reported as failed.
 Disk, clocks and neighbours are the same. See `known_issue_a_moved_bus_that_loses_its_disk_as_the_clocks_go_back_...`.
 

@@ -39,7 +39,7 @@ A change is now also told by the trees that the bus and its informant have seen,
 A third search drew joins, partings, old bundles, restarts and disks that held the vote. Of 20,000 variants, 3,139 had the false `failed` before, and none has it now. Those with a doubt in the other tree went from 521 to 528.
 The four seeds above pass, as do 96011024, 96012445, 96013013, 96016908 and 96021963.
 
-**Cost.** One more field in the recovery reply.
+**Cost.** One more field in the recovery reply. And a leaf that is rewired within its tree [can doubt the session that the change has interrupted](a-moved-bus-reported-another-trees-failure.md).
 
 **What failed.** Going by the boots as they are moved when the clocks jump: a bus whose clock had stood still then doubted sessions that it used to fail. And treating every session without an informant as another tree's, of which a bus says nothing if it had ended before the boot.
 A bus without the forecast goes by its last tree from before any newer session. Keeping that even if it knew of none made seed 104000629 doubt, which is kept as `rumour-while-joining`.

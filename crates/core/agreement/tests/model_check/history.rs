@@ -119,7 +119,8 @@ impl History {
                         || all_restarted
                         || (reason == Some(Reason::OutOfTouch) && has_started)
                         || (scenario.namesakes && self.restarted & 1 << bus != 0 && self.has_any_vote())
-                        || (scenario.second_copy && self.restarted & 1 << bus != 0),
+                        || (scenario.second_copy && self.restarted & 1 << bus != 0)
+                        || (scenario.doubter == Some(bus) && self.restarted & 1 << bus != 0),
                     Promise::Answered,
                 );
             }

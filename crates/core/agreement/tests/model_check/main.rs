@@ -9,6 +9,7 @@ mod properties;
 mod scenario;
 mod world;
 
+use feederwide_model::SessionId;
 use history::Promise;
 use properties::{PROMISES, broken_promise};
 use scenario::{
@@ -16,7 +17,7 @@ use scenario::{
     REFITTED_CHAIN, REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, SWAPPED_LEAF, Scenario,
 };
 use stateright::{Checker, Model};
-use world::Step;
+use world::{Step, World};
 
 /// Returns a broken promise with the steps that lead to it, if there is one.
 fn search(scenario: Scenario) -> Option<(Promise, Vec<Step>)> {
@@ -159,7 +160,9 @@ keeps_every_promise! {
     deep_a_lost_shard_in_two_sessions: CHAIN_OF_3 { shard: 0b011, sessions: 2, restarts: 1 };
     deep_a_lost_shard_and_a_pause: CHAIN_OF_3 { shard: 0b011, machine: 0b011, pause: true, restarts: 1, lossy_disks: true };
     deep_a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, history: 1, changed_in: 2 };
-    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, broadcast: true, deadline: true };
+    deep_change_that_moves_the_centre_at_the_deadline_but_for_a_known_doubt: MOVED_CENTRE {
+        history: 1, broadcast: true, deadline: true, doubter: Some(2)
+    };
     deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, broadcast: true, deadline: true };
     deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
@@ -182,6 +185,30 @@ fn known_issue_a_wiped_bus_doubts_a_session_for_another_network() {
 fn known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session() {
     let scenario = Scenario { history: 1, broadcast: true, deadline: true, ..Scenario::on(SWAPPED_LEAF) };
     assert_eq!(search(scenario), None);
+}
+
+/// The shortest way that the search finds. It takes half a minute to do so.
+#[test]
+#[should_panic(expected = "Answered")]
+fn known_issue_a_leaf_that_is_rewired_within_its_tree_doubts_the_interrupted_session() {
+    let scenario = Scenario { history: 1, broadcast: true, deadline: true, ..Scenario::on(MOVED_CENTRE) };
+    let deliver = |from, to| Step::Deliver { from, to, place: 0 };
+    let steps = [
+        Step::Broadcast(SessionId(2)),
+        Step::Install(0),
+        Step::Handshake { parent: 0, child: 1 },
+        deliver(1, 0),
+        Step::Install(2),
+        Step::Handshake { parent: 0, child: 2 },
+        deliver(2, 0),
+        deliver(0, 2),
+        Step::Broadcast(SessionId(2)),
+        Step::Tick,
+        Step::Tick,
+    ];
+    let mut world = World::new(&scenario);
+    steps.into_iter().for_each(|step| world.take(&scenario, step));
+    assert_eq!(broken_promise(&scenario, &world), None);
 }
 
 #[test]

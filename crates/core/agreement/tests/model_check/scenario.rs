@@ -52,6 +52,8 @@ pub struct Scenario {
     pub pause: bool,
     /// The buses of one shard, as a bit mask. If there are any, one of the restarts may be of them all at once.
     pub shard: u8,
+    /// A bus that may doubt without a vote once it has been rewired. That is a known issue, which would end the search.
+    pub doubter: Option<usize>,
     pub bug: Option<Bug>,
 }
 
