@@ -364,6 +364,9 @@ impl Past {
     pub fn rules_out_a_vote(self, session: SessionId, issued: Option<UnixTime>, is_fresh: bool) -> bool {
         let unproved = if is_fresh && self.watermark.is_some() {
             self.answers.seen_vote.min(self.answers.voted)
+        } else if self.answers.unknown_up_to.is_some_and(|unknown| session <= unknown) {
+            // That survivor is younger than the session, which only another bus's boot covers.
+            self.answers.voted.max(self.answers.seen_vote)
         } else {
             self.answers.voted
         };
