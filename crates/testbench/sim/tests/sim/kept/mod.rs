@@ -295,6 +295,8 @@ recovers! {
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
     a_survivor_that_is_younger_than_a_session_rules_out_no_vote_in_it: "younger-survivor", 70 s, Uniform, 107005913;
+    #[should_panic(expected = "reported a committed session as failed")]
+    known_issue_a_survivor_behind_wiped_buses_covers_a_session_that_they_deny: "survivor-behind-old-bundles", 70 s, Field, 2002148;
     a_release_for_a_change_can_be_the_fallback_of_a_later_session: "released-for-a-change", 150 s, Field, 101005168;
     a_bus_that_hears_of_a_session_while_joining_goes_by_the_first_tree_that_it_learns: "rumour-while-joining", 70 s, Radio, 104000629;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
