@@ -25,7 +25,7 @@ A machine that replaces a paused one has the same two marks, and brings that one
 
 In each case the woken host reads what it would after no pause.
 
-- A timer of under 30 s cannot spare eight lengths, since a device must survive a takeover on the shortest. All hosts then share two to four marks, as before.
+- A timer of under 23 s cannot spare eight lengths, since a device must survive a takeover on the shortest. Such hosts share two or three marks, as before. That was 30 s until [another fix](a-mark-that-was-never-written-was-taken-for-ones-own.md#beside-a-standby-with-a-short-timer).
   The test is `known_issue_with_a_short_revert_timer_a_paused_holder_finds_its_mark_again`.
 - Another machine can get the paused one's rank: its replacement, or another standby if a host of the group is retired meanwhile. The test is `known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round`.
 - A new holder can be paused between reading a device and marking it. If its predecessor's mark has come round when it wakes, it marks the device and holds over. The true holder undoes that within a second, unless it has lost the device.

@@ -227,14 +227,9 @@ impl Failover {
         }
     }
 
-    /// This host's place among those that can run a shard, unless another has told of a revert timer below `least_revert_s`.
-    pub fn rank(&self, shard: HostId, least_revert_s: i32) -> Option<usize> {
-        let is_short = |peer: &Peer| (1..least_revert_s).contains(&peer.state.device_timing_s[0].into());
-        self.seat(shard)?
-            .member
-            .group()
-            .rank_of(self.own.host)
-            .filter(|_| !self.other_candidates(shard).any(is_short))
+    /// This host's place among those that can run a shard.
+    pub fn rank(&self, shard: HostId) -> Option<usize> {
+        self.seat(shard)?.member.group().rank_of(self.own.host)
     }
 
     /// The host that holds a shard's lease, as far as this one can tell.

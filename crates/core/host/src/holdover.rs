@@ -12,7 +12,7 @@ use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Stat
 use feederwide_failover::Failover;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, SessionId};
-use feederwide_supervisor::{LEAST_SHARED_REVERT_S, Terms};
+use feederwide_supervisor::Terms;
 use std::time::Duration;
 
 /// From the last renewal of the lease. Whenever a split begins, the next session's deadline is within this.
@@ -50,7 +50,7 @@ impl Shard {
                 renew_until: confirmed_at + HOLDOVER,
                 confirmed_at,
                 is_holdover: true,
-                rank: failover.rank(self.home, LEAST_SHARED_REVERT_S),
+                rank: failover.rank(self.home),
                 ..Terms::RENEW_ONLY
             },
             (None, Some(gained)) if self.guard == Guard::Standbys => {
@@ -58,7 +58,7 @@ impl Shard {
                 Terms {
                     formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER),
                     others_timing: failover.others_device_timing(self.home),
-                    rank: failover.rank(self.home, LEAST_SHARED_REVERT_S),
+                    rank: failover.rank(self.home),
                     ..terms
                 }
             }

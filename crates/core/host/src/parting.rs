@@ -210,8 +210,7 @@ impl<T: Tap> Host<T> {
         lease.filter(is_fresh).map_or(Terms::RENEW_ONLY, |lease| Terms {
             change_until: lease.expires,
             confirmed_at: lease.confirmed_at(),
-            rank: home
-                .and_then(|home| self.failover.rank(home, feederwide_supervisor::LEAST_SHARED_REVERT_S)),
+            rank: home.and_then(|home| self.failover.rank(home)),
             ..Terms::RENEW_ONLY
         })
     }

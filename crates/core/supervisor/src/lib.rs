@@ -26,7 +26,7 @@ mod shedding;
 mod status;
 mod stepper;
 
-pub use permit::{LEAST_SHARED_REVERT_S, Terms};
+pub use permit::Terms;
 pub use registers::{Answer, Cause, Change, Contents, Failure, Reading, Request, Values, Writes};
 pub use status::{DeviceState, DeviceStatus};
 

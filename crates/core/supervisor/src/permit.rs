@@ -67,26 +67,31 @@ impl Terms {
 /// A home and its standbys.
 const MOST_CANDIDATES: i32 = 4;
 
-/// A shorter timer cannot spare two marks for each of those.
-pub const LEAST_SHARED_REVERT_S: i32 = 30;
+/// Each has two, so that every start changes the mark.
+const RANKED_MARKS: i32 = 2 * MOST_CANDIDATES;
 
-/// Whether no other host can choose the marks of one with this `rank`.
+/// Every length from this on belongs to one rank. A shorter timer cannot spare so many marks, and hosts share its lengths.
+const LEAST_RANKED_S: i32 = 23;
+
+/// The home's marks are this length, and every fourth from it.
+const HOME_MARK_S: i32 = 30;
+
+/// Whether no other host can choose the marks of one with this `rank`, whatever its timer is. That needs no word from it.
 pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
-    rank.is_some() && timing.revert.as_secs() as i32 >= LEAST_SHARED_REVERT_S
+    rank.is_some() && timing.revert.as_secs() as i32 + 1 - RANKED_MARKS >= LEAST_RANKED_S
 }
 
 /// The mark for a device whose timer has this length. Marks count down from the revert time and start again: 30, 29, 28,
 /// 27, 26, 30. Only after a whole round of successors can a former holder find its own.
 ///
 /// A host with a `rank` takes only every fourth: 30 and 26 at the home, 29 and 25 at the first standby, and so on. So no
-/// other host ever brings its mark back, however long it is paused, and whatever their timers are.
+/// other host ever brings its mark back, however long it is paused, unless that is below [`LEAST_RANKED_S`].
 pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming, rank: Option<usize>) -> i32 {
     let revert_s = timing.revert.as_secs() as i32;
-    let rank = rank.filter(|_| has_own_marks(timing, rank));
-    let count = (revert_s / 6).max(rank.map_or(2, |_| 2 * MOST_CANDIDATES));
-    let is_own = |mark_s: &i32| {
-        rank.is_none_or(|rank| (mark_s + rank as i32 - LEAST_SHARED_REVERT_S) % MOST_CANDIDATES == 0)
-    };
+    let rank = rank.filter(|_| revert_s >= LEAST_RANKED_S);
+    let count = (revert_s / 6).max(rank.map_or(2, |_| RANKED_MARKS));
+    let is_own =
+        |mark_s: &i32| rank.is_none_or(|rank| (mark_s + rank as i32 - HOME_MARK_S) % MOST_CANDIDATES == 0);
     let marks = (revert_s + 1 - count..=revert_s).rev().filter(is_own);
     marks.clone().find(|&mark_s| mark_s < found_s).or(marks.max()).unwrap_or(revert_s)
 }
@@ -141,6 +146,23 @@ mod tests {
                 let mark_s = mark_after(found_s, timing, Some(rank));
                 assert!(mark_s != found_s && (revert_s * 3 / 4 + 1..=revert_s).contains(&mark_s));
                 assert_eq!(*ranks.entry(mark_s).or_insert(rank), rank);
+            }
+        }
+    }
+
+    #[test]
+    fn no_host_with_a_shorter_timer_chooses_a_mark_that_another_counts_as_its_own() {
+        let hosts = (4..100).flat_map(|revert_s| (0..4).map(move |rank| (revert_s, Some(rank))));
+        let mut ranks = std::collections::BTreeMap::new();
+        for (revert_s, rank) in hosts.rev() {
+            let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..Default::default() };
+            for found_s in 0..110 {
+                let mark_s = mark_after(found_s, timing, rank);
+                assert!(mark_s != found_s && (revert_s * 2 / 3..=revert_s).contains(&(mark_s as u64)));
+                if has_own_marks(timing, rank) {
+                    ranks.entry(mark_s).or_insert(rank);
+                }
+                assert!(ranks.get(&mark_s).is_none_or(|&owner| owner == rank), "{revert_s}: {mark_s}");
             }
         }
     }

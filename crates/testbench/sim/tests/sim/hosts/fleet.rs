@@ -22,6 +22,8 @@ pub struct Machine {
     pub is_cut: bool,
     /// The machines whose buses' devices it cannot reach.
     pub out_of_reach: BTreeSet<usize>,
+    /// Whether its marks get lost on their way to the devices.
+    pub loses_marks: bool,
     /// For how long its monotonic clock has stood still.
     pub lost: Duration,
     /// How far its wall clock is behind.
@@ -38,13 +40,14 @@ pub struct Machine {
 impl Machine {
     fn new(config: Config, disk: BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Self {
         let (host, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes) = Default::default();
-        let (in_hand, reading_time, reads) = Default::default();
+        let (in_hand, reading_time, reads, loses_marks) = Default::default();
         Self {
             config,
             host,
             disk,
             is_cut,
             out_of_reach,
+            loses_marks,
             lost,
             wall_lag_s,
             in_hand,
@@ -359,6 +362,7 @@ impl Fleet {
                         Request::Write { until, .. } if own.in_hand.is_some() && until <= self.now => {
                             Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }))
                         }
+                        Request::Write { change: Change::Mark(_), .. } if own.loses_marks => None,
                         _ => is_in_reach.then(|| registers.serve(self.now, request)).flatten(),
                     };
                     let answer = answer.unwrap_or(Err(Failure::silence(request)));

@@ -618,38 +618,54 @@ fn and_a_takeover() {
     assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
 }
 
-/// That standby's marks are 26 to 23, so none is the home's alone, and it must not hold one over unconfirmed.
+/// In a split the home regains its lease for a moment, and its new mark is lost. Its first standby takes over, and then
+/// loses the device. That one's timer is lowered before the stage `lowered_at`. Every step checks the second promise.
+fn lose_a_mark_beside_a_standby_with(revert_s: u64, lowered_at: usize) {
+    let mut fleet = with_standbys();
+    let lower = |fleet: &mut Fleet, stage| {
+        if stage == lowered_at {
+            let mut config = fleet.config(3, true);
+            config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
+            fleet.reload(3, config);
+        }
+    };
+    lower(&mut fleet, 0);
+    fleet.run_for(20);
+    fleet.run_session(2);
+    lower(&mut fleet, 1);
+    fleet.run_for(20);
+    cut_all(&mut fleet, true);
+    fleet.run_for(20);
+    fleet.machines[2].loses_marks = true;
+    [0, 1, 2].into_iter().for_each(|machine| fleet.machines[machine].is_cut = false);
+    await_middle_bus(&mut fleet);
+    fleet.run_for(2);
+    assert_eq!(fleet.mark(2), 30, "its new mark is lost");
+    (0..5).for_each(|machine| fleet.machines[machine].is_cut = machine == 2);
+    lower(&mut fleet, 2);
+    fleet.run_for(25);
+    assert!(fleet.held([2]) == [Some(2)] && fleet.mark(2) < 30, "the standby has marked it");
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.run_for(20);
+    fleet.publish(3, fleet.wall());
+    fleet.run_for(100);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+}
+
 #[test]
-fn a_home_has_no_marks_of_its_own_beside_a_standby_with_a_short_timer() {
-    for (revert_s, expected) in [(30, 26), (26, 29)] {
-        let mut fleet = with_standbys();
-        fleet.machines[3].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
-        fleet.start(3);
-        fleet.run_for(60);
-        assert_eq!(fleet.mark(2), 30);
-        let mut config = fleet.config(2, true);
-        config.buses.iter_mut().for_each(|bus| bus.revision += 1);
-        fleet.reload(2, config);
-        fleet.run_for(9);
-        assert_eq!(fleet.mark(2), expected, "{revert_s}");
-    }
+fn a_home_does_not_take_the_mark_of_a_standby_with_a_short_timer_for_its_own() {
+    [26, 22].into_iter().for_each(|revert_s| lose_a_mark_beside_a_standby_with(revert_s, 0));
 }
 
 /// It tells of the 30 s that it has found in its own device.
 #[test]
-#[should_panic(expected = "26 is that standby's mark too")]
-fn known_issue_nor_should_it_while_that_timer_has_only_just_been_lowered() {
-    let mut fleet = with_standbys();
-    let mut config = fleet.config(3, true);
-    config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(26);
-    fleet.reload(3, config);
-    fleet.run_for(20);
-    assert_eq!(fleet.mark(2), 30);
-    let mut config = fleet.config(2, true);
-    config.buses.iter_mut().for_each(|bus| bus.revision += 1);
-    fleet.reload(2, config);
-    fleet.run_for(9);
-    assert_eq!(fleet.mark(2), 29, "26 is that standby's mark too");
+fn nor_while_that_timer_has_only_just_been_lowered() {
+    lose_a_mark_beside_a_standby_with(26, 1);
+}
+
+#[test]
+fn nor_if_it_is_lowered_while_the_home_is_cut_off() {
+    lose_a_mark_beside_a_standby_with(26, 2);
 }
 
 #[test]
@@ -795,7 +811,7 @@ fn a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end() {
 /// The standby gives it the home's mark and values again, while the home is not looking. Every step checks the second promise.
 #[test]
 fn a_device_that_restarts_during_a_takeover_is_still_waited_out() {
-    let mut fleet = with_a_lonely_site(29); // with a longer timer, hosts share no marks
+    let mut fleet = with_a_lonely_site(22); // with a longer timer, hosts share no marks
     fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
     fleet.machines[2].is_cut = true;
     fleet.machines[2].out_of_reach.insert(2);
@@ -835,12 +851,40 @@ fn a_paused_holder_never_finds_its_mark_again() {
     (1..=10).for_each(|starts| wake_a_home_after_starts_elsewhere(with_standbys(), starts));
 }
 
+fn with_timers_of(revert_s: u64) -> Fleet {
+    let mut fleet = with_a_lonely_site(revert_s);
+    fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
+    fleet
+}
+
+#[test]
+fn nor_does_it_with_a_timer_of_24_s() {
+    (1..=5).for_each(|starts| wake_a_home_after_starts_elsewhere(with_timers_of(24), starts));
+}
+
 #[test]
 #[should_panic(expected = "hold different sessions")]
 fn known_issue_with_a_short_revert_timer_a_paused_holder_finds_its_mark_again() {
-    let mut fleet = with_a_lonely_site(24);
-    fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
-    wake_a_home_after_starts_elsewhere(fleet, 4);
+    wake_a_home_after_starts_elsewhere(with_timers_of(22), 3);
+}
+
+/// Its holders die one after the other, at any time between two renewals.
+#[test]
+fn a_device_outlasts_takeovers_on_the_shortest_marks_of_ranks() {
+    for seconds in 0..6 {
+        let mut fleet = with_timers_of(23);
+        for _ in 0..6 {
+            let runs_it = |&machine: &usize| fleet.statuses(machine).iter().any(|it| it.bus == BusId(2));
+            let holder = (0..5).find(runs_it).unwrap();
+            fleet.kill(holder);
+            fleet.run_for(20 + seconds);
+            assert_eq!(fleet.held(0..5), [Some(2)]);
+            if holder != 2 {
+                fleet.start(holder);
+                fleet.run_for(20);
+            }
+        }
+    }
 }
 
 /// The middle home restarts, and its standby has just stopped the shard in order to hand it back.
