@@ -105,10 +105,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
     }
-    let is_complete = outcomes
-        .iter()
-        .flatten()
-        .all(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Covered(_) | Outcome::Unsupplied));
+    let is_complete = outcomes.iter().flatten().all(Outcome::is_success);
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
 }
 
@@ -231,6 +228,10 @@ fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io
         match outcome {
             Outcome::Saved(time) => times.push(time.as_secs_f64()),
             Outcome::Refused(reason) => problems.push(format!("{name} refused it: {reason}")),
+            Outcome::Late(reason) => problems.push(format!("{name} has a newer forecast: {reason}")),
+            Outcome::Superseded => {
+                covered.push(format!("{name} took it earlier, and has a newer forecast by now"))
+            }
             &Outcome::Covered(standby) => {
                 covered.push(format!("{name} did not answer, but {} stands in for it", names[standby]))
             }

@@ -201,6 +201,90 @@ fn a_broker_that_restarts_mid_session_does_not_even_cost_that_session() {
     wait_until_applied(&hosts, 2);
 }
 
+/// The first `publish` stands for one whose answers were lost, and the third for its repeat.
+fn a_repeat_after_a_newer_session_is_not_called_refused(bench: &Bench, hosts: &[Host], options: &str) {
+    start_all(hosts);
+    let first = format!("{}{options}", publish(bench, 1));
+    let said = bench.succeed(&first);
+    let issued = said.lines().next().unwrap().rsplit(' ').next().unwrap().trim_end_matches('.');
+    let repeat = format!("{first} --issued-unix-s {issued}");
+    wait_until_applied(hosts, 1);
+    bench.succeed(&format!("{}{options}", publish(bench, 2)));
+    wait_until_applied(hosts, 2);
+    let said = bench.succeed(&repeat);
+    assert_eq!(said.matches("took it earlier").count(), hosts.len(), "{said}");
+
+    let said = bench.exits(&repeat.replace("--energy-price 80", "--energy-price 60"), 1);
+    assert!(!said.contains("took it earlier"), "that is another forecast: {said}");
+
+    hosts[1].kill();
+    hosts[1].start();
+    let said = bench.exits(&repeat, 1);
+    assert!(said.contains("cannot tell whether it took") && !said.contains("refused"), "{said}");
+}
+
+#[test]
+fn over_http_a_repeat_after_a_newer_session_is_not_called_refused() {
+    let bench = Bench::new(2);
+    a_repeat_after_a_newer_session_is_not_called_refused(&bench, &bench.provision(2, "--links lan"), "");
+}
+
+#[test]
+fn through_a_broker_a_repeat_after_a_newer_session_is_not_called_refused() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    a_repeat_after_a_newer_session_is_not_called_refused(&bench, &hosts, " --broker broker");
+}
+
+/// The last host is away for session 2, and must still find that at the broker after a slip that the others have refused.
+fn a_refused_forecast_leaves_the_running_one_retained(slip: impl Fn(&Bench) -> String) {
+    let bench = Bench::new(3);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    start_all(&hosts);
+    bench.succeed(&to_broker(&bench, 1, ""));
+    wait_until_applied(&hosts, 1);
+    hosts[1].kill();
+    let second = bench.start(&to_broker(&bench, 2, "--wait-s 600"));
+    let retained = |host: &Host| {
+        let line = format!("mosquitto_sub -t feederwide/{}/forecast -W 10 -C 1", host.name());
+        String::from_utf8(broker.client(Some(host), &line).stdout).unwrap()
+    };
+    wait_until("one host has the second", || hosts[0].status()["oldest_session"] == 2);
+    wait_until("it is retained", || hosts.iter().all(|host| retained(host).contains(r#""session":2,"#)));
+    drop(second);
+    let before = Vec::from_iter(hosts.iter().map(retained));
+    let said = bench.exits(&format!("{} --wait-s 20", slip(&bench)), 1);
+    assert!(said.contains(&format!("{} refused it", hosts[0].name())), "{said}");
+    assert!(hosts.iter().map(retained).eq(before), "it has replaced the retained one");
+    hosts[1].start();
+    wait_until_applied(&hosts, 2);
+}
+
+#[test]
+fn a_lower_number_that_is_refused_leaves_the_running_forecast_retained() {
+    a_refused_forecast_leaves_the_running_one_retained(|bench| to_broker(bench, 1, ""));
+}
+
+#[test]
+fn a_time_in_the_future_that_is_refused_leaves_the_running_forecast_retained() {
+    let options = format!("--issued-unix-s {}", unix_s() + 3600.0);
+    a_refused_forecast_leaves_the_running_one_retained(|bench| to_broker(bench, 3, &options));
+}
+
+#[test]
+fn a_forecast_that_follows_another_closely_is_retained_although_no_host_answers() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    bench.exits(&to_broker(&bench, 1, "--wait-s 3"), 1);
+    bench.exits(&to_broker(&bench, 2, "--wait-s 6"), 1);
+    let line = format!("mosquitto_sub -t feederwide/{}/forecast -W 60 -C 1", hosts[1].name());
+    let retained = String::from_utf8(broker.client(Some(&hosts[1]), &line).stdout).unwrap();
+    assert!(retained.contains(r#""session":2,"#), "{retained}");
+}
+
 /// A broker that is busy with the handshakes of 12,000 hosts is as good as down.
 #[test]
 #[should_panic(expected = "the broker at")]

@@ -29,7 +29,7 @@ pub use bundle::*;
 pub use clock::unix_micros;
 pub use daemon::{die_with_parent, run, validate};
 pub use feederwide_controller::ForecastKind;
-pub use forecast::{BadForecast, Heading, Row, RowsWanted, Submission};
+pub use forecast::{BadForecast, EarlierCopy, Heading, Row, RowsWanted, Submission};
 pub use http::{Role, Trust, listen};
 pub use status::{BusStatus, NodeStatus, Powers};
 pub use store::{STORE_VERSION, StoreCounters, StoreError, check_store};

@@ -42,7 +42,13 @@ async fn answer(mut subscription: Subscription, bundle: Bundle) {
                     .records(submission.kind(), &bundle.part.sites)
                     .err()
                     .map(|error| error.to_string());
-                subscription.confirm(&Receipt { id, error, is_early: false, stands_in_for: Vec::new() });
+                subscription.confirm(&Receipt {
+                    id,
+                    error,
+                    earlier_copy: None,
+                    is_early: false,
+                    stands_in_for: Vec::new(),
+                });
             }
             Arrival::Unreadable(error) => eprintln!("{}: {error}", bundle.config.name),
         }

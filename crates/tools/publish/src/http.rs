@@ -45,7 +45,7 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
                         Ok::<_, ()>(if status.is_success() {
                             Outcome::Saved(began.elapsed())
                         } else {
-                            refusal(answer)
+                            refusal(answer, began.elapsed())
                         })
                     };
                     known.get_or_try_init(ask).await.ok().cloned()
@@ -60,7 +60,7 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
                 let cover = async move {
                     takeover.await;
                     Some(match post.await? {
-                        Outcome::Saved(_) => Outcome::Covered(standby),
+                        own if own.was_taken() => Outcome::Covered(standby),
                         refusal => refusal,
                     })
                 };
@@ -119,7 +119,8 @@ async fn is_named_as_holder(standby: HostId, homes: Vec<(Client, HostId)>) -> bo
     JoinSet::from_iter(homes.into_iter().map(ask)).join_all().await.contains(&true)
 }
 
-fn refusal(answer: String) -> Outcome {
-    let json: Option<serde_json::Value> = serde_json::from_str(&answer).ok();
-    Outcome::Refused(json.and_then(|json| Some(json["error"].as_str()?.to_owned())).unwrap_or(answer))
+fn refusal(answer: String, time: Duration) -> Outcome {
+    let json: serde_json::Value = serde_json::from_str(&answer).unwrap_or_default();
+    let error = json["error"].as_str().map_or(answer, str::to_owned);
+    Outcome::of_answer(Some(error), serde_json::from_value(json["earlier_copy"].clone()).ok(), time)
 }

@@ -11,6 +11,7 @@ pub use fleet::{Batch, Fleet};
 pub use http::{clients_of, histories, over_http};
 pub use mqtt::{Conflict, through_broker};
 
+use feederwide_node::EarlierCopy;
 use std::time::Duration;
 
 /// While a host does not answer, its standbys are asked this often whether they run its buses. The first pause leaves
@@ -24,12 +25,37 @@ pub enum Outcome {
     Saved(Duration),
     /// The host refused it, for this reason.
     Refused(String),
+    /// The host took an earlier copy, and has a newer forecast by now.
+    Superseded,
+    /// The host has a newer forecast, as this says, and cannot tell whether it took an earlier copy.
+    Late(String),
     /// The host did not answer, and need not: the standby at this place among the hosts runs its buses, and has answered.
     Covered(usize),
     /// The host is not waited for: none of its buses has supply.
     Unsupplied,
     /// The host did not answer in time.
     Unanswered,
+}
+
+impl Outcome {
+    /// That of an answer which came after this `time`.
+    fn of_answer(error: Option<String>, earlier_copy: Option<EarlierCopy>, time: Duration) -> Self {
+        match (error, earlier_copy) {
+            (_, Some(EarlierCopy::Taken)) => Self::Superseded,
+            (Some(error), Some(EarlierCopy::Unknown)) => Self::Late(error),
+            (Some(error), None) => Self::Refused(error),
+            (None, _) => Self::Saved(time),
+        }
+    }
+
+    fn was_taken(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Superseded)
+    }
+
+    /// Whether the message got as far as it had to.
+    pub fn is_success(&self) -> bool {
+        self.was_taken() || matches!(self, Self::Covered(_) | Self::Unsupplied)
+    }
 }
 
 /// By batch, and then by host.

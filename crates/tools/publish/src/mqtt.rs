@@ -2,6 +2,7 @@
 
 use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_node::Submission;
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
@@ -13,6 +14,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// If no host has answered by then, or in half the wait, a forecast that is on trial is retained all the same.
+const LONGEST_TRIAL: Duration = Duration::from_secs(10);
 
 /// The limit of the protocol itself. With less, one host could break the connection by sending a large receipt.
 const MESSAGE_BYTES_MAX: usize = 1 << 28;
@@ -34,6 +38,9 @@ pub struct Conflict(String);
 /// message again and again, and a delivery that learns of a newer one no longer has its messages retained. Since a
 /// host may lie, that takes the newer forecast itself, which only a publisher can write, and a receipt if that seems early.
 ///
+/// A forecast that the hosts refuse must not replace one whose session may still be running, or a host that is away would get
+/// the wrong one. So while the broker has such a one, this is on trial: it is retained only once some host has taken it.
+///
 /// If this `may_repeat` an earlier delivery, what is retained for every host is read first, and a [`Conflict`] is an error.
 /// The hosts that have the first forecast would refuse this one, but one that is away would take it into the same session.
 pub fn through_broker(
@@ -47,7 +54,7 @@ pub fn through_broker(
     let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let delivered =
-        runtime.block_on(Delivery::new(fleet, batches).run(&broker, &login.password, may_repeat, wait));
+        runtime.block_on(Delivery::new(fleet, batches, wait).run(&broker, &login.password, may_repeat, wait));
     delivered.with_context(|| format!("the broker at {}", login.address))
 }
 
@@ -67,12 +74,18 @@ struct Delivery<'a> {
     rivals: Vec<f64>,
     /// Whether one of those is from the past, or some host has taken one.
     is_overtaken: bool,
+    /// Whether the broker has retained another forecast, whose session may not be over.
+    is_contested: bool,
+    /// Until when that keeps this one from being retained. After a refusal, only a host that takes it ends the trial.
+    trial_ends: Option<Instant>,
+    /// The batch and host of each message that was sent on trial, and is yet to be retained.
+    on_trial: BTreeSet<(usize, usize)>,
     /// The batch and host of each message that was refused as being from the future, and so must never come again.
     early: BTreeSet<(usize, usize)>,
 }
 
 impl<'a> Delivery<'a> {
-    fn new(fleet: &'a Fleet, batches: &'a [Batch]) -> Self {
+    fn new(fleet: &'a Fleet, batches: &'a [Batch], wait: Duration) -> Self {
         let messages = batches.len() * fleet.hosts.len();
         let silence = |host| fleet.silence_of(host);
         let outcomes = vec![Vec::from_iter((0..fleet.hosts.len()).map(silence)); batches.len()];
@@ -87,6 +100,9 @@ impl<'a> Delivery<'a> {
             ask_again_at: None,
             rivals: Vec::new(),
             is_overtaken: false,
+            is_contested: false,
+            trial_ends: Some(Instant::now() + LONGEST_TRIAL.min(wait / 2)),
+            on_trial: BTreeSet::new(),
             early: BTreeSet::new(),
         }
     }
@@ -139,6 +155,7 @@ impl<'a> Delivery<'a> {
                     sleep(RETRY_AFTER).await;
                 }
             }
+            self.retain_after_trial(&client);
         }
         if self.unanswered > 0 && self.unconfirmed > 0 {
             bail!("{} messages were not published: {problem}", self.unconfirmed);
@@ -167,7 +184,7 @@ impl<'a> Delivery<'a> {
         for (batch, outcomes) in self.batches.iter().zip(&self.outcomes) {
             let silent = (0..outcomes.len()).filter(|&host| outcomes[host] == Outcome::Unanswered);
             let standbys = silent.clone().flat_map(|host| self.fleet.standbys_of(host));
-            let standbys = standbys.filter(|&standby| matches!(outcomes[standby], Outcome::Saved(_)));
+            let standbys = standbys.filter(|&standby| outcomes[standby].was_taken());
             for host in BTreeSet::from_iter(silent.filter(|_| self.unconfirmed == 0).chain(standbys)) {
                 // One that finds the queue full is asked the next time.
                 let _ = self.send(client, batch, host, QoS::AtMostOnce);
@@ -178,6 +195,8 @@ impl<'a> Delivery<'a> {
 
     fn publish(&mut self, client: &AsyncClient) -> Result<()> {
         self.unconfirmed = 0;
+        self.on_trial.clear();
+        let is_on_trial = self.is_on_trial();
         for (place, batch) in self.batches.iter().enumerate() {
             for host in 0..batch.bodies.len() {
                 if self.early.contains(&(place, host)) {
@@ -185,22 +204,42 @@ impl<'a> Delivery<'a> {
                 } else {
                     self.send(client, batch, host, QoS::AtLeastOnce)?;
                     self.unconfirmed += 1;
+                    self.on_trial.extend(is_on_trial.then_some((place, host)));
                 }
             }
         }
-        self.ask_again_at = Some(Instant::now() + ASK_STANDBYS_EVERY);
+        let soon = Instant::now() + ASK_STANDBYS_EVERY;
+        self.ask_again_at = Some(self.trial_ends.filter(|_| is_on_trial).map_or(soon, |end| end.min(soon)));
         Ok(())
+    }
+
+    fn is_on_trial(&self) -> bool {
+        self.is_contested && self.trial_ends.is_none_or(|end| Instant::now() < end)
+    }
+
+    /// What finds the queue full, or no connection, is sent after a later event.
+    fn retain_after_trial(&mut self, client: &AsyncClient) {
+        while self.ask_again_at.is_some()
+            && !(self.is_on_trial() || self.is_overtaken)
+            && let Some(&(batch, host)) = self.on_trial.first()
+            && self.send(client, &self.batches[batch], host, QoS::AtLeastOnce).is_ok()
+        {
+            self.on_trial.pop_first();
+            self.unconfirmed += 1;
+        }
     }
 
     fn send(&self, client: &AsyncClient, batch: &Batch, host: usize, qos: QoS) -> Result<()> {
         let (topic, options) = (batch.id.topic.of(&self.fleet.hosts[host].name), PublishOptions::new(qos));
-        Ok(client.try_publish(topic, batch.bodies[host].clone(), options.retain(!self.is_overtaken))?)
+        let is_retained = !self.is_overtaken && !self.is_on_trial();
+        Ok(client.try_publish(topic, batch.bodies[host].clone(), options.retain(is_retained))?)
     }
 
-    /// Has the broker forget the message, unless a later forecast may have taken its place.
+    /// Has the broker forget the message, unless it was never retained, or a later forecast may have taken its place.
     fn withdraw(&mut self, client: &AsyncClient, batch: usize, host: usize) {
         self.early.insert((batch, host));
-        if self.rivals.is_empty() {
+        self.on_trial.remove(&(batch, host));
+        if self.rivals.is_empty() && !self.is_on_trial() {
             let topic = self.batches[batch].id.topic.of(&self.fleet.hosts[host].name);
             let options = PublishOptions::new(QoS::AtLeastOnce).retain(true);
             self.unconfirmed += usize::from(client.try_publish(topic, Vec::new(), options).is_ok());
@@ -225,24 +264,37 @@ impl<'a> Delivery<'a> {
     fn note_rival(&mut self, message: &Publish) {
         let issued =
             serde_json::from_slice(&message.payload).ok().and_then(|it: Submission| it.issued_unix_s);
-        let is_new =
-            |&issued: &f64| Some(issued) > self.batches[0].id.issued_unix_s && !self.rivals.contains(&issued);
+        let (own, now) =
+            (self.batches[0].id.issued_unix_s, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let may_be_running =
+            |issued: f64| issued + DEADLINE.as_secs_f64() > own.map_or(now, |own| own.min(now));
+        self.is_contested |= message.retain && issued != own && issued.is_some_and(may_be_running);
+        let is_new = |&issued: &f64| Some(issued) > own && !self.rivals.contains(&issued);
         let Some(issued) = issued.filter(is_new) else { return };
         self.rivals.push(issued);
-        self.is_overtaken |= UNIX_EPOCH.elapsed().is_ok_and(|now| issued <= now.as_secs_f64());
+        self.is_overtaken |= issued <= now;
     }
 
     fn note(&mut self, client: &AsyncClient, message: &Publish) -> Option<()> {
         let host = *self.places.get(Topic::host_in(&message.topic)?)?;
         let payload = Some(&message.payload).filter(|payload| payload.len() <= RECEIPT_BYTES_MAX)?;
-        let Receipt { id, error, is_early, stands_in_for } = serde_json::from_slice(payload).ok()?;
+        let Receipt { id, error, earlier_copy, is_early, stands_in_for } =
+            serde_json::from_slice(payload).ok()?;
         self.is_overtaken |=
             error.is_none() && id.issued_unix_s.is_some_and(|issued| self.rivals.contains(&issued));
         let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
         if is_early {
             self.withdraw(client, batch, host);
         }
-        self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
+        let outcome = Outcome::of_answer(error, earlier_copy, elapsed);
+        match outcome {
+            // A provisional forecast is taken whatever its session.
+            _ if batch > 0 => {}
+            Outcome::Saved(_) => self.trial_ends = Some(self.began),
+            _ if self.is_on_trial() => self.trial_ends = None,
+            _ => {}
+        }
+        self.settle(batch, host, outcome);
         let fleet = self.fleet;
         for home in stands_in_for.into_iter().filter_map(|home| fleet.place_of(home)) {
             if elapsed >= ASK_STANDBYS_EVERY && fleet.standbys_of(home).any(|standby| standby == host) {

@@ -6,6 +6,7 @@ mod intake;
 mod tests;
 
 pub use csv::Heading;
+pub use intake::EarlierCopy;
 pub(crate) use intake::{Intake, NotTaken};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};

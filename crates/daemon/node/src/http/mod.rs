@@ -13,7 +13,7 @@ pub(crate) use server::{serve, tls_acceptor};
 pub use trust::Trust;
 
 use crate::engine::Engine;
-use crate::forecast::{Heading, Intake, NotTaken, Submission};
+use crate::forecast::{EarlierCopy, Heading, Intake, NotTaken, Submission};
 use crate::history::{History, Span, Unanswered};
 use crate::{Bundle, BusStatus};
 use axum::body::Bytes;
@@ -209,23 +209,25 @@ async fn take_forecast(
 struct Problem {
     status: StatusCode,
     error: String,
+    earlier_copy: Option<EarlierCopy>,
 }
 
 impl Problem {
     fn new(status: StatusCode, error: impl ToString) -> Self {
-        Self { status, error: error.to_string() }
+        Self { status, error: error.to_string(), earlier_copy: None }
     }
 }
 
 impl From<NotTaken> for Problem {
     fn from(error: NotTaken) -> Self {
-        use ForecastError::{Conflicting, Stale};
         let status = match error {
-            NotTaken::Refused { refusal: Stale { .. } | Conflicting(_), .. } => StatusCode::CONFLICT,
+            NotTaken::Refused { refusal: ForecastError::Conflicting(_), .. }
+            | NotTaken::Superseded
+            | NotTaken::Late(..) => StatusCode::CONFLICT,
             NotTaken::Undecided(..) => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::UNPROCESSABLE_ENTITY,
         };
-        Self::new(status, error)
+        Self { earlier_copy: error.earlier_copy(), ..Self::new(status, error) }
     }
 }
 
@@ -233,6 +235,10 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let challenge =
             (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.status, challenge, Json(json!({ "error": self.error }))).into_response()
+        let mut body = json!({ "error": self.error });
+        if let Some(copy) = self.earlier_copy {
+            body["earlier_copy"] = json!(copy);
+        }
+        (self.status, challenge, Json(body)).into_response()
     }
 }

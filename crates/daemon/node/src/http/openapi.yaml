@@ -123,7 +123,12 @@ components:
       description: What is wrong, in words.
       content:
         application/json:
-          schema: { type: object, required: [error], properties: { error: { type: string } } }
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { type: string }
+              earlier_copy: { type: string, enum: [taken, unknown], description: "With 409, for a forecast that came after a newer one: whether the node took exactly this one before. Its session may then have been applied." }
   schemas:
     Forecast:
       type: object

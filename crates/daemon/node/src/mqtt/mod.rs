@@ -5,7 +5,7 @@ mod subscription;
 pub(crate) use subscription::take_forecasts;
 pub use subscription::{Arrival, Subscription};
 
-use crate::{BundleError, Endpoint, ForecastKind, files};
+use crate::{BundleError, EarlierCopy, Endpoint, ForecastKind, files};
 use feederwide_model::{HostId, Session};
 use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
@@ -68,8 +68,11 @@ pub struct Receipt {
     /// The forecast.
     #[serde(flatten)]
     pub id: MessageId,
-    /// Why it was refused. Without this, it is on the node's disk.
+    /// Why it was refused. Without this, the node has saved it.
     pub error: Option<String>,
+    /// Only if it came after a newer forecast.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_copy: Option<EarlierCopy>,
     /// Whether that was for being from the future. The publisher then withdraws it, or it would come again at its time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_early: bool,

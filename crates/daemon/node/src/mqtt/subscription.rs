@@ -148,8 +148,8 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
             Arrival::Forecast(id, submission) => {
                 early_refusals.retain(|(_, at, _)| at.elapsed() < EARLY_REFUSAL_STANDS);
                 let refusal = early_refusals.iter().find(|(early, ..)| *early == id);
-                let (error, is_early, saved) = if let Some((.., error)) = refusal {
-                    (Some(error.clone()), true, None)
+                let (error, earlier_copy, is_early, saved) = if let Some((.., error)) = refusal {
+                    (Some(error.clone()), None, true, None)
                 } else {
                     let (error, saved) = match intake.give(submission, id.topic.kind()).await {
                         // Without a receipt, the publisher asks again.
@@ -158,12 +158,14 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                         Err(why) => (Some(why), None),
                     };
                     let is_early = matches!(error, Some(NotTaken::Refused { refusal: FromTheFuture(_), .. }));
-                    let error = error.map(|why| why.to_string());
+                    let earlier_copy = error.as_ref().and_then(NotTaken::earlier_copy);
+                    let error =
+                        error.filter(|why| !matches!(why, NotTaken::Superseded)).map(|why| why.to_string());
                     if let Some(error) = error.clone().filter(|_| is_early) {
                         early_refusals.push_front((id, Instant::now(), error));
                         early_refusals.truncate(EARLY_REFUSALS_MAX);
                     }
-                    (error, is_early, saved)
+                    (error, earlier_copy, is_early, saved)
                 };
                 let (engine, confirm, bad_messages) =
                     (intake.engine.clone(), subscription.confirmer(), Arc::clone(&bad_messages));
@@ -180,7 +182,7 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                         Some(_) => {}
                     }
                     let stands_in_for = engine.ask(|engine| engine.status()).await.stands_in_for();
-                    confirm(&Receipt { id, error, is_early, stands_in_for });
+                    confirm(&Receipt { id, error, earlier_copy, is_early, stands_in_for });
                 };
                 while receipts.try_join_next().is_some() {}
                 if receipts.len() < WAITING_RECEIPTS_MAX {
