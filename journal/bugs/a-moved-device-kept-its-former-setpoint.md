@@ -25,6 +25,33 @@ The same tester foresaw this for a bus that goes to another host as a fleet with
 
 **Tests.** `hosts::a_new_fleet_waits_out_a_device_that_has_come_from_another_host`, and `a_new_fleet_notes_the_devices_that_have_come_from_another_host` in `provision`.
 
+## The former host's timer was longer
+
+The new host waited by its own `revert_s`, which the tester of the fix made 90 s shorter than the former host's: 1.061 pu for 35 s. It cannot read the device, and need not be adjacent to the former host.
+
+**Fix.** `change` and `provision` read the timers in the `node.toml` of each bundle that had the device, and note the longest for both buses in `earlier_timers`. The procedure installs that file from the bundle, so it is the one that the host has run with.
+The former bus could have withheld its vote instead. That would fail its whole tree's sessions after every removal and every later loss of its disk, and do nothing for a move to another tree.
+
+**Cost.** The wait for a moved device that does not answer now includes the former host's `write_delay_s`, 10 s by default. If several buses have lost a device within a day, it goes by the longest of their timers.
+
+**Tests.** `hosts::a_moved_device_is_waited_out_by_its_former_hosts_timer`, and `bundles_tell_the_timer_of_a_device_s_former_host` in `provision`.
+
+## Added before it was removed
+
+That tester also added the device under a new number first, and removed the old one in a second change, which showed the first bug again. Sessions may commit in between, so the first change's revision does not show when the former host has left.
+
+**Fix.** `change` notes in `added_in` when a number was new. If another number leaves the case from another bus within a day, the new one counts as moved in that later change, and its bus gets that revision.
+
+**Cost.** Such a removal also affects the hosts of the devices that were added in the last day, and their buses are under local control until the next commit.
+
+**Tests.** `a_device_that_is_added_before_another_number_is_removed_counts_as_moved` and `other_losses_leave_the_bus_of_a_new_device_alone` in `provision`.
+`bundles_remember_that_a_device_has_come_from_another_bus` had added its bystander just before, which is now such a case, so it provisions anew in between.
+
+## The note was lost
+
+A developer read that `moved_in` went only with the buses that had supply, and not into a new fleet. So it was lost if the new bus was switched out and in, or the fleet provisioned anew, before the former host had got the move.
+Now it is kept as the earlier caps are (`a_move_outlasts_a_switching_and_a_new_fleet`). In the new fleet, such a device costs what one from another host does.
+
 ## What is left
 
 Without the old bundles, a new fleet looks like a first one. To treat every device as moved would delay any fleet's first commit, and that after each lost disk, beside every device that does not answer. So the procedure waits instead.
@@ -34,8 +61,4 @@ Two hosts that both reach a moved device undo each other's writes until the form
 The new one cannot tell whether another renewal is to come. It could withhold `released` until the next commit, but the procedure needs that before it. So `released` is to be believed only in step 5, after every host has reloaded.
 The test is `known_issue_a_former_host_undoes_the_release_of_a_moved_device`.
 
-The new host waits by its own `revert_s`, which the tester of the fix made 90 s shorter than the former host's: 1.061 pu for 35 s (`known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer`).
-It cannot read the device, and need not be adjacent to the former host. `change` does not know the timers either, since each host's `node.toml` is its operator's. Waiting for the longest that is allowed would cost an hour at each move, so the procedure waits instead.
-
-That tester also added the device under a new number first, and removed the old one in a second change, which showed the first bug again (`known_issue_a_device_that_is_added_before_it_is_removed...`).
-The first change describes two devices, and sessions may commit on it, so no revision shows when the former host has left the one that there is.
+`change` cannot know of a timer that was raised only on the host and not in its bundle, nor tell a second number that was added more than a day earlier from another device. The procedure rules out both.

@@ -49,8 +49,10 @@ A bus without devices waits with the default timings if its host knows no others
 
 **Tests.** `buses_that_are_removed_with_a_device_are_released_...` in `provision`, and `hosts::a_host_that_restarts_without_its_driver_waits_...` in the simulator.
 
-**Left.** A host that restarts as `advisory` cannot tell that its timer was longer than the default: `known_issue_a_host_that_restarts_without_its_driver_...`. Only its former `node.toml` said so.
-A removed bus's host that hears no farewell, and is switched off or restarted, leaves the devices to their timers. The procedure waits for those.
+A host that restarted as `advisory` could not tell that its timer had been longer than the default, and a removed bus's neighbour went by its own. `change` now [notes the timers](a-moved-device-kept-its-former-setpoint.md#the-former-hosts-timer-was-longer) with the removal
+(`hosts::a_host_that_restarts_without_its_driver_waits_for_a_long_timer_too`). So the wait after a later loss of the disk goes by those, also if they have been shortened since.
+
+**Left.** A removed bus's host that hears no farewell, and is switched off or restarted, leaves the devices to their timers. The procedure waits for those.
 
 The tester of the farewell to removed buses found two more ways in which it is not heard: the host between is switched off first, or the keys are rotated before the bundles are installed. The far host then renews until it is dealt with, and no controller can know when that is.
 So the procedure now always waits twice `revert_s` after the last host, if a bus with devices was removed. That has no test.

@@ -137,14 +137,18 @@ impl Bus {
             let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
             self.held_over.take().into_iter().for_each(|earlier| supervisor.follow(earlier, now));
             if has_lost_device {
-                supervisor.wait_for_removed(self.was_sole_holder, timing, now);
+                supervisor.wait_for_removed(
+                    self.was_sole_holder,
+                    timing.max(self.config.earlier_timing),
+                    now,
+                );
             }
             supervisor.recall_revert(self.found_revert(now));
             let (applied, revision) = last_applied(site.bus, commit);
             for (position, device) in site.devices.iter().enumerate() {
                 let moved_in = self.config.moved_in.get(&device.id);
                 if moved_in.is_some_and(|&it| it > revision || applied == SessionId(0)) {
-                    supervisor.set_moved(position, true);
+                    supervisor.set_moved(position, self.config.earlier_timing);
                 }
             }
             self.supervising = Some(Supervising { supervisor, epoch });

@@ -58,6 +58,8 @@ pub struct BusConfig {
     pub shrunk_at: Option<UnixTime>,
     /// The devices that may have come from another bus or host, each with the revision in which it did.
     pub moved_in: BTreeMap<DeviceId, u64>,
+    /// The longest timings of the hosts that drove the devices which it has lost, or which have come to it.
+    pub earlier_timing: DeviceTiming,
     /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
     pub earlier_caps: Vec<(DeviceId, f64)>,
     /// Likewise the narrowest voltage limits under which they were given a fallback curve.

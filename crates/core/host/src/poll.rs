@@ -117,7 +117,7 @@ impl<T: Tap> Host<T> {
                     let arrived = bus.arrived_devices();
                     self.tell_supervisor(place, |own| {
                         own.command(ticket, &order, &already_released);
-                        arrived.into_iter().for_each(|position| own.set_moved(position, false));
+                        arrived.into_iter().for_each(|position| own.set_arrived(position));
                     });
                 } else {
                     self.tell_controller(place, |controller| controller.on_done(ticket));

@@ -106,6 +106,8 @@ pub(crate) struct DeviceVisits {
     is_moved: bool,
     /// Whether that count is to begin with the next poll.
     must_recount: bool,
+    /// By how much the former host's last write may outlast a timer of ours.
+    former_excess: Duration,
     /// When a write last went unanswered, or the start.
     doubted_at: Instant,
     /// Since when a write has been waiting for the lease.
@@ -149,6 +151,7 @@ impl DeviceVisits {
             is_left_out: false,
             is_moved: false,
             must_recount: false,
+            former_excess: Duration::ZERO,
             doubted_at: now,
             blocked_since: None,
             permitted_until: None,
@@ -177,8 +180,14 @@ impl DeviceVisits {
         }
     }
 
-    pub fn set_moved(&mut self, is_moved: bool) {
-        self.is_moved = is_moved;
+    pub fn set_moved(&mut self, former: DeviceTiming) {
+        self.is_moved = true;
+        self.former_excess =
+            (former.write_delay + former.longest_hold()).saturating_sub(self.timing.longest_hold());
+    }
+
+    pub fn set_arrived(&mut self) {
+        self.is_moved = false;
     }
 
     pub fn assign(&mut self, goal: Goal, is_met: bool) {
@@ -260,7 +269,8 @@ impl DeviceVisits {
         }
         (self.polled_at, self.rank) = (now, terms.rank);
         if std::mem::take(&mut self.must_recount) {
-            self.lapse.note_timer_started(now);
+            // Until it has arrived, no wait is long enough, and this one only holds up the next.
+            self.lapse.note_timer_started(if self.is_moved { now } else { now + self.former_excess });
         }
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
             match answer {

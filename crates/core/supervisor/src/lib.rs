@@ -109,9 +109,15 @@ impl Supervisor {
         self.removed = Some((lapse, now));
     }
 
-    /// Whether the device at `position` has come from another bus, whose host may renew its setpoint until the next commit.
-    pub fn set_moved(&mut self, position: usize, is_moved: bool) {
-        self.devices[position].set_moved(is_moved);
+    /// The device at `position` has come from another bus, whose host may renew its setpoint until the next commit, with
+    /// these timings.
+    pub fn set_moved(&mut self, position: usize, former: DeviceTiming) {
+        self.devices[position].set_moved(former);
+    }
+
+    /// A commit has shown that host to have left it.
+    pub fn set_arrived(&mut self, position: usize) {
+        self.devices[position].set_arrived();
     }
 
     /// The longest timer that a device, present or removed, has been found with and may still run on.

@@ -13,7 +13,7 @@ use feederwide_failover::Group;
 use feederwide_faults::{Effect, ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, Settings};
-use feederwide_model::{Fingerprint, HostId};
+use feederwide_model::{DeviceTiming, Fingerprint, HostId};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
@@ -150,6 +150,7 @@ impl<'a> Placement<'a> {
                 home: self.home_of(bus),
                 shrunk_at: None,
                 moved_in: Default::default(),
+                earlier_timing: DeviceTiming::NONE,
                 earlier_caps: options.earlier_caps.clone(),
                 earlier_bands: options.earlier_bands.clone(),
                 serials: Default::default(),

@@ -3,6 +3,7 @@
 mod broker;
 mod failover;
 mod hosts;
+mod moves;
 mod partition;
 mod past;
 mod regroup;
@@ -76,7 +77,7 @@ pub struct Division<'a> {
     runnable_on: Vec<Vec<usize>>,
     /// By host: the token that a new bundle of it gets.
     new_tokens: Vec<String>,
-    /// That of the fleet that this one replaces.
+    /// That of the fleet that this one replaces, or the timers of the one that is being changed.
     past: Past,
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use feederwide_model::{BusId, ControlMode, DeviceId, Site};
-use feederwide_node::{Part, SITES_FILE};
+use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,10 @@ pub struct Past {
     pub(crate) first_parents: BTreeMap<BusId, BusId>,
     /// The devices in each bundle of a fleet that is being replaced, by the name of its host.
     devices_on: BTreeMap<String, BTreeSet<DeviceId>>,
+    /// Those that had been moved there. Their former hosts may not have got that change.
+    moved: BTreeSet<DeviceId>,
+    /// The longest timers of the hosts that can drive each device.
+    timers: BTreeMap<DeviceId, Timers>,
 }
 
 /// What every version of a bundle says of those. An upgrade provisions anew from bundles that nothing else reads.
@@ -33,6 +37,10 @@ struct AnyPart {
     earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
     #[serde(default)]
     first_parents: BTreeMap<BusId, BusId>,
+    #[serde(default)]
+    moved_in: BTreeMap<DeviceId, u64>,
+    #[serde(default)]
+    earlier_timers: BTreeMap<BusId, Timers>,
 }
 
 #[derive(Deserialize)]
@@ -89,6 +97,14 @@ impl Past {
             }
             let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
             past.devices_on.insert(entry.file_name().to_string_lossy().into(), devices.collect());
+            past.moved.extend(part.moved_in.keys());
+            let has_settings = entry.path().join(CONFIG_FILE).exists();
+            let own = if has_settings { Timers::read(&entry.path())? } else { Timers::default() };
+            for site in &part.sites {
+                for timers in part.earlier_timers.get(&site.bus).into_iter().chain([&own]) {
+                    past.note_timers(site.devices.iter().map(|device| device.id), *timers);
+                }
+            }
             let fed = part.sites.iter().filter(|site| site.line.is_some());
             past.note_parents(
                 fed.filter_map(|site| Some((site.bus, *site.neighbours.first()?))),
@@ -112,9 +128,19 @@ impl Past {
         self
     }
 
-    /// Whether a fleet is being replaced in which this host lacks this device.
+    /// Whether a fleet is being replaced in which another host than this one may be driving this device.
     pub(crate) fn is_new_to(&self, host: &str, device: DeviceId) -> bool {
-        !self.devices_on.is_empty() && !self.devices_on.get(host).is_some_and(|own| own.contains(&device))
+        let is_own = self.devices_on.get(host).is_some_and(|own| own.contains(&device));
+        self.moved.contains(&device) || (!self.devices_on.is_empty() && !is_own)
+    }
+
+    /// A host with these timers can drive these devices.
+    pub(crate) fn note_timers(&mut self, devices: impl Iterator<Item = DeviceId>, timers: Timers) {
+        devices.for_each(|device| self.timers.entry(device).or_default().raise(timers));
+    }
+
+    pub(crate) fn timers_of(&self, device: DeviceId) -> Timers {
+        self.timers.get(&device).copied().unwrap_or_default()
     }
 
     pub(crate) fn caps_of(&self, device: DeviceId) -> &[f64] {

@@ -3,6 +3,7 @@
 //! A link keeps its key unless it is new or is now fed from its other end. So two buses that disagree about which of
 //! them feeds the other cannot talk.
 
+use crate::moves::Moves;
 use crate::past::parent_of;
 use crate::{Division, Past, fresh_key};
 use anyhow::Result;
@@ -12,10 +13,7 @@ use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
-
-/// A change that is older than this is taken to have reached its hosts.
-const INSTALLED_WITHIN: Duration = Duration::from_secs(24 * 3600);
+use std::time::UNIX_EPOCH;
 
 /// What a change can alter in a bundle.
 pub(crate) struct Share {
@@ -36,6 +34,11 @@ impl Share {
     pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
         let Self { part, keys } = self;
         Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
+    }
+
+    /// With those that are switched out, and whose devices may still hold setpoints.
+    pub fn sites(&self) -> impl Iterator<Item = &Site> {
+        self.part.sites.iter().chain(self.part.former_sites.iter().map(|former| &former.site))
     }
 
     /// Its buses and those next to them, with any that have been switched out.
@@ -59,25 +62,39 @@ impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
         let this = next_revision(old);
+        let Moves { shrunk_at, moved_in, added_in, timers } = self.moves(old, this);
+        // A bus that is found to have a moved device must start anew, and tell the next commit from earlier ones.
+        let is_found = |site: &Site| site.devices.iter().any(|it| moved_in.get(&it.id) == Some(&this));
         let revisions =
-            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
+            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this, is_found)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
-        let shrunk_at = self.shrunk_at(old);
         let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
-        let site_revisions = site_revisions(old, self.case.sites(), this);
-        let moved_in = self.moved_in(old, &shrunk_at, this);
+        let site_revisions = site_revisions(old, self.case.sites(), this, is_found);
         let mut fleet_keys = FleetKeys::kept_from(old);
         let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
-            let devices = part.sites.iter().flat_map(|site| &site.devices);
-            part.moved_in = devices.filter_map(|it| Some((it.id, *moved_in.get(&it.id)?))).collect();
             let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
+            let unsupplied = || {
+                self.case
+                    .unsupplied_devices()
+                    .iter()
+                    .filter(|(_, bus)| is_kept(bus))
+                    .map(|(device, _)| device)
+            };
+            let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| &device.id);
+            for device in devices.chain(unsupplied()) {
+                part.moved_in.extend(moved_in.get_key_value(device));
+                part.added_in.extend(added_in.get_key_value(device));
+            }
+            let buses =
+                part.sites.iter().map(|site| &site.bus).chain(keepers.keys().filter(|bus| is_kept(bus)));
+            part.earlier_timers.extend(buses.filter_map(|bus| timers.get_key_value(bus)));
             part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
             let first_of = |bus: BusId| Some((bus, *first_parents.get(&bus)?));
             let refed = part
@@ -86,9 +103,8 @@ impl Division<'_> {
                 .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
             let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
             part.first_parents = refed.chain(kept).collect();
-            let unsupplied = self.case.unsupplied_devices().iter().filter(|(_, bus)| is_kept(bus));
             let removed = removed.iter().filter(|&(_, &keeper)| keeper == host);
-            for &device in unsupplied.map(|(device, _)| device).chain(removed.map(|(device, _)| device)) {
+            for &device in unsupplied().chain(removed.map(|(device, _)| device)) {
                 part.earlier_bands.extend(past.bands.get_key_value(&device));
                 if !past.caps_of(device).is_empty() {
                     part.earlier_caps.insert(device, past.caps_of(device).to_vec());
@@ -207,6 +223,8 @@ impl Division<'_> {
             failover: self.failover_plan(host),
             shrunk_at,
             moved_in: BTreeMap::new(),
+            added_in: BTreeMap::new(),
+            earlier_timers: BTreeMap::new(),
             batteries: self.batteries_at(buses),
         }
     }
@@ -254,93 +272,20 @@ impl Division<'_> {
         links
     }
 
-    /// When each bus last lost a device, which is now for those that have one in the `old` shares and no longer in the case.
-    ///
-    /// A bus that is removed leaves that to the buses next to it, since nobody else would wait for the device's timer.
-    fn shrunk_at(&self, old: &Shares) -> BTreeMap<BusId, UnixTime> {
-        let now = now();
-        let earlier = old.values().flat_map(|share| share.part.shrunk_at.clone());
-        let mut all = BTreeMap::from_iter(earlier.chain(self.shrunk(old).map(|bus| (bus, now))));
-        let sites = old.values().flat_map(|share| &share.part.sites);
-        let removed = sites.filter(|site| self.is_removed(site.bus)).map(|site| (site.bus, site));
-        let removed = BTreeMap::from_iter(removed);
-        let mut pending = Vec::from_iter(removed.values().filter(|site| all.contains_key(&site.bus)));
-        while let Some(site) = pending.pop() {
-            let at = all[&site.bus];
-            for other in &site.neighbours {
-                if all.get(other).is_none_or(|&own| own < at) {
-                    all.insert(*other, at);
-                    pending.extend(removed.get(other));
-                }
-            }
-        }
-        all
-    }
-
-    /// The buses that have a device in the `old` shares, and no longer in the case.
-    pub(crate) fn shrunk(&self, old: &Shares) -> impl Iterator<Item = BusId> {
-        let is_at = |bus: BusId, device: DeviceId| match self.case.network().bus_index(bus) {
-            Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
-            None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
-        };
-        let has_shrunk = move |site: &&Site| site.devices.iter().any(|device| !is_at(site.bus, device.id));
-        all_sites(old).filter(has_shrunk).map(|site| site.bus)
-    }
-
-    /// The revision in which each device has come from another bus, which is `this` one for those that do so now.
-    ///
-    /// It may have got another number, or have been removed by an earlier change that is not installed yet. So any device
-    /// counts that is new to its bus, if another bus has lately lost one. In a fleet that replaces another, so does any
-    /// that is new to its host, with revision 0.
-    fn moved_in(
-        &self,
-        old: &Shares,
-        shrunk_at: &BTreeMap<BusId, UnixTime>,
-        this: u64,
-    ) -> BTreeMap<DeviceId, u64> {
-        let since = now() - INSTALLED_WITHIN;
-        let losers = Vec::from_iter(shrunk_at.iter().filter(|(_, at)| **at > since).map(|(bus, _)| *bus));
-        let known = BTreeSet::from_iter(all_sites(old).flat_map(placed_devices));
-        let is_moved = |&(bus, id): &(BusId, DeviceId)| {
-            !known.contains(&(bus, id)) && losers.iter().any(|&other| other != bus)
-        };
-        let moved = self.case.sites().iter().flat_map(placed_devices).filter(is_moved);
-        let earlier = old.values().flat_map(|share| share.part.moved_in.clone());
-        let hosted =
-            self.case.network().devices().iter().map(|(bus, it)| (&self.hosts[self.host_of[*bus]], it.id));
-        let rehosted =
-            hosted.filter(|(host, id)| self.past.is_new_to(&host.name, *id)).map(|(_, id)| (id, 0));
-        earlier.chain(rehosted).chain(moved.map(|(_, id)| (id, this))).collect()
-    }
-
-    fn is_removed(&self, bus: BusId) -> bool {
+    pub(crate) fn is_removed(&self, bus: BusId) -> bool {
         self.case.network().bus_index(bus).is_none() && !self.case.unsupplied().contains(&bus)
     }
 
     /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.
-    fn shard_revision(&self, old: &Shares, home: usize, this: u64) -> u64 {
+    fn shard_revision(&self, old: &Shares, home: usize, this: u64, is_found: impl Fn(&Site) -> bool) -> u64 {
         let Some(Share { part, .. }) = old.get(&HostId(home as u32)) else { return 0 };
         let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
         let (before, now) = (part.home_buses().len(), &self.buses_of[home]);
         let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
-        let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
+        let is_known = |site: &Site| known.get(&site.bus) == Some(&site) && !is_found(site);
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
         if is_same { revision.unwrap_or(0) } else { this }
     }
-}
-
-fn now() -> UnixTime {
-    UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64())
-}
-
-fn placed_devices(site: &Site) -> impl Iterator<Item = (BusId, DeviceId)> {
-    site.devices.iter().map(|device| (site.bus, device.id))
-}
-
-/// With those that are switched out, and whose devices may still hold setpoints.
-fn all_sites(shares: &Shares) -> impl Iterator<Item = &Site> {
-    let parts = shares.values().map(|share| &share.part);
-    parts.flat_map(|part| part.sites.iter().chain(part.former_sites.iter().map(|former| &former.site)))
 }
 
 /// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.
@@ -353,11 +298,18 @@ fn next_revision(old: &Shares) -> u64 {
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
-fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
+fn site_revisions(
+    old: &Shares,
+    sites: &[Site],
+    this: u64,
+    is_found: impl Fn(&Site) -> bool,
+) -> BTreeMap<BusId, u64> {
     let parts = || old.values().map(|share| &share.part);
     let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
-    let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
+    let altered = sites
+        .iter()
+        .filter(|site| !old.is_empty() && (before.get(&site.bus) != Some(site) || is_found(site)));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions
 }

@@ -175,6 +175,23 @@ impl Chain {
             .unwrap();
     }
 
+    /// Gives the host of a bus a driver with this timer. Returns its settings' file, and what that held before.
+    fn set_timer(&self, bus: u64, revert_s: u16) -> (PathBuf, String) {
+        let has_bus = |dir: &PathBuf| Part::read(dir).unwrap().home_buses().contains(&BusId(bus));
+        let path =
+            bundles_in(&self.path("bundles")).unwrap().into_iter().find(has_bus).unwrap().join(CONFIG_FILE);
+        let before = fs::read_to_string(&path).unwrap();
+        let driver = format!("\"sunspec\"\nrevert_s = {revert_s}\nunits = []");
+        fs::write(&path, before.replace("\"advisory\"", &driver)).unwrap();
+        (path, before)
+    }
+
+    /// Brings the bundles into line with the case, and returns the buses that they give an earlier timer, with that.
+    fn earlier_timers(&self) -> Vec<(u64, u16)> {
+        let all = self.change().into_iter().flat_map(|part| part.earlier_timers);
+        Vec::from_iter(BTreeSet::from_iter(all.map(|(bus, timers)| (bus.0, timers.revert_s))))
+    }
+
     /// Replaces a text in a file of the case.
     fn edit(&self, file: &str, old: &str, new: &str) {
         let path = self.path("case").join(file);
@@ -197,6 +214,7 @@ impl Chain {
 fn the_bus_next_to_removed_ones_waits_for_their_devices() {
     for is_at_once in [true, false] {
         let chain = Chain::new();
+        chain.set_timer(4, 180);
         chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
         if !is_at_once {
             chain.change();
@@ -205,6 +223,7 @@ fn the_bus_next_to_removed_ones_waits_for_their_devices() {
         chain.edit("buses.csv", "3,2,0.01,0.01,1,0.9,1.1\n4,3,0.01,0.01,1,0.9,1.1\n", "");
         let shrunk = chain.change().into_iter().flat_map(|part| part.shrunk_at.into_keys());
         assert_eq!(Vec::from_iter(shrunk), [BusId(2)], "{is_at_once}");
+        assert_eq!(chain.earlier_timers(), [(2, 180)], "{is_at_once}");
     }
 }
 
@@ -215,6 +234,8 @@ fn bundles_remember_that_a_device_has_come_from_another_bus() {
         let chain = Chain::new();
         chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n5,2,solar,60,,0,1,1,6\n");
         assert!(chain.change().iter().all(|part| part.moved_in.is_empty()));
+        // While device 5 is new, it could be device 7 too.
+        chain.provision_anew();
         chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
         if !is_at_once {
             chain.change();
@@ -227,25 +248,85 @@ fn bundles_remember_that_a_device_has_come_from_another_bus() {
     }
 }
 
+/// Its bus is altered again by the removal, since sessions may have been committed in between.
 #[test]
-#[should_panic(expected = "it may be the same")]
-fn known_issue_a_device_that_is_added_before_it_is_removed_does_not_count_as_moved() {
+fn a_device_that_is_added_before_another_number_is_removed_counts_as_moved() {
     let chain = Chain::new();
+    chain.set_timer(4, 180);
     chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n8,1,solar,60,,0,1,1,6\n");
-    chain.change();
+    let revision = |parts: &[Part]| parts.iter().find_map(|part| part.revisions.get(&BusId(1)).copied());
+    let added = revision(&chain.change());
     chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
-    assert!(chain.change().iter().any(|part| !part.moved_in.is_empty()), "it may be the same");
+    let parts = chain.change();
+    let moved = Vec::from_iter(parts.iter().flat_map(|part| part.moved_in.clone()));
+    assert_eq!(moved, [(DeviceId(8), revision(&parts).unwrap())]);
+    assert!(revision(&parts) > added);
+    assert_eq!(chain.earlier_timers(), [(1, 180), (4, 180)]);
+}
+
+/// Device 8 is new. Device 7 keeps its number as it moves, or goes from the same bus, or goes two days later.
+#[test]
+fn other_losses_leave_the_bus_of_a_new_device_alone() {
+    for (bus, rest, age_ms) in [(1, "7,3,solar,60,,0,1,1,6\n", 0), (4, "", 0), (1, "", 172_800_000)] {
+        let chain = Chain::new();
+        chain.edit("devices.csv", "fallback_kw\n", &format!("fallback_kw\n8,{bus},solar,60,,0,1,1,6\n"));
+        for (mut part, host) in chain.change().into_iter().zip(["ash", "elm"]) {
+            part.added_in.values_mut().for_each(|revision| *revision -= age_ms);
+            part.write(&chain.path("bundles").join(host)).unwrap();
+        }
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", rest);
+        assert!(chain.change().iter().all(|part| !part.moved_in.contains_key(&DeviceId(8))), "{bus} {rest}");
+    }
+}
+
+/// Before the former host has got the move, the new bus is switched out and in, or the fleet is provisioned anew.
+#[test]
+fn a_move_outlasts_a_switching_and_a_new_fleet() {
+    for is_provisioned in [false, true] {
+        let chain = Chain::new();
+        chain.set_timer(4, 180);
+        chain.edit("devices.csv", "7,4,", "7,1,");
+        chain.change();
+        if is_provisioned {
+            chain.provision_anew();
+        } else {
+            chain.edit("switches.csv", "1,0,1,true", "1,0,1,false");
+            chain.change();
+            chain.edit("switches.csv", "1,0,1,false", "1,0,1,true");
+        }
+        let moved = chain.change().into_iter().flat_map(|part| part.moved_in.into_keys());
+        assert_eq!(Vec::from_iter(moved), [DeviceId(7)], "{is_provisioned}");
+        assert_eq!(chain.earlier_timers()[0], (1, 180), "{is_provisioned}");
+    }
+}
+
+/// The former host goes back to `advisory` once the device is removed.
+#[test]
+fn bundles_tell_the_timer_of_a_device_s_former_host() {
+    for is_at_once in [true, false] {
+        let chain = Chain::new();
+        let (path, advisory) = chain.set_timer(4, 180);
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+        if !is_at_once {
+            assert_eq!(chain.earlier_timers(), [(4, 180)]);
+            fs::write(&path, advisory).unwrap();
+        }
+        chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n7,1,solar,60,,0,1,1,6\n");
+        assert_eq!(chain.earlier_timers(), [(1, 180), (4, 180)], "{is_at_once}");
+    }
 }
 
 #[test]
 fn a_new_fleet_notes_the_devices_that_have_come_from_another_host() {
     for (listed, moved) in [("ash\nelm", vec![]), ("elm\nash", vec![(DeviceId(7), 0)])] {
         let chain = Chain::new();
+        chain.set_timer(4, 180);
         let (case, past) = (chain.case(), Past::read(&chain.path("bundles")).unwrap().unwrap());
         fs::remove_dir_all(chain.path("bundles")).unwrap();
         let division = Division::new(&case, Host::parse_list(listed).unwrap()).unwrap().after(past);
         division.provision(&chain.path("bundles"), &Settings::default()).unwrap();
         assert_eq!(Vec::from_iter(chain.change().into_iter().flat_map(|part| part.moved_in)), moved);
+        assert_eq!(chain.earlier_timers(), [(4, 180)][..moved.len()]);
     }
 }
 

@@ -5,13 +5,13 @@
 use crate::failover::keep_a_shard_from_each;
 use crate::regroup::{refill, vacate};
 use crate::share::{Share, Shares};
-use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, hosts_in};
+use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Past, hosts_in};
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
 use feederwide_model::{BusId, HostId};
-use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part};
+use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, Timers};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -60,7 +60,12 @@ impl<'a> Update<'a> {
             |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
         let old: Shares = present.map(read).collect::<Result<_>>()?;
-        let division = Division::new(case, place_buses(case, &listed, placed)?)?;
+        let mut past = Past::default();
+        for (number, share) in &old {
+            let timers = Timers::read(&dir.join(&listed[number.0 as usize].name))?;
+            past.note_timers(share.sites().flat_map(|site| &site.devices).map(|device| device.id), timers);
+        }
+        let division = Division::new(case, place_buses(case, &listed, placed)?)?.after(past);
         let groups = next_groups(&division, &old, are_retired_off)?;
         let division = division.with_groups(groups);
         let like = listed.iter().find(|host| !host.is_retired()).context("the roster has no host")?;
@@ -92,7 +97,7 @@ impl<'a> Update<'a> {
         );
         let sites = old.values().flat_map(|share| &share.part.sites);
         let neighbours = sites.map(|site| (site.bus, site.neighbours.clone())).collect();
-        let shrunk = division.shrunk(&old).collect();
+        let shrunk = division.lost(&old).map(|(bus, _)| bus).collect();
         Ok(Self { division, dir: dir.to_owned(), like, effects, created, rewritten, neighbours, shrunk })
     }
 
@@ -223,8 +228,9 @@ fn next_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Resu
 }
 
 fn differing_buses(old: &Part, new: &Part) -> Vec<BusId> {
-    let [old, new] =
-        [old, new].map(|part| BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site))));
+    let [old, new] = [old, new].map(|part| {
+        BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, (site, part.revisions.get(&site.bus)))))
+    });
     let differing = old.keys().chain(new.keys()).filter(|bus| old.get(bus) != new.get(bus));
     BTreeSet::from_iter(differing).into_iter().copied().collect()
 }

@@ -1,5 +1,6 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
+use super::{BundleError, CONFIG_FILE, files};
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::Method;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Policy, Session, Site};
@@ -8,7 +9,8 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// The port that a node uses unless told otherwise, for datagrams and for HTTP alike.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -192,6 +194,55 @@ pub struct SunSpecMeter {
     // import into export. Turn it on only for one that counts that way. No journal entry covers it.
     #[serde(default)]
     pub is_reversed: bool,
+}
+
+/// The timers of a host's driver. Those of a host that only advises are 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timers {
+    /// As in [`SunSpecConfig`].
+    pub revert_s: u16,
+    /// Likewise.
+    pub write_delay_s: u16,
+}
+
+impl Timers {
+    /// Reads only those of the bundle in `dir`, which may be of any version.
+    pub fn read(dir: &Path) -> Result<Self, BundleError> {
+        #[derive(Deserialize)]
+        struct AnyConfig {
+            devices: Option<AnyDriver>,
+        }
+        #[derive(Deserialize)]
+        struct AnyDriver {
+            driver: String,
+            #[serde(default = "default_revert_s")]
+            revert_s: u16,
+            #[serde(default = "default_write_delay_s")]
+            write_delay_s: u16,
+        }
+        let path = dir.join(CONFIG_FILE);
+        let AnyConfig { devices } =
+            toml::from_str(&files::read_text(&path)?).map_err(|error| BundleError::new(path, error))?;
+        // The file may not have been validated yet, and no node has run with longer ones.
+        let of_driver = |own: AnyDriver| Self {
+            revert_s: own.revert_s.min(*REVERT_S.end()),
+            write_delay_s: own.write_delay_s.min(*WRITE_DELAY_S.end()),
+        };
+        Ok(devices.filter(|own| own.driver != "advisory").map(of_driver).unwrap_or_default())
+    }
+
+    /// Makes each the longer of its own and the other's.
+    pub fn raise(&mut self, other: Self) {
+        self.revert_s = self.revert_s.max(other.revert_s);
+        self.write_delay_s = self.write_delay_s.max(other.write_delay_s);
+    }
+
+    pub(crate) fn timing(self) -> DeviceTiming {
+        let [revert, write_delay] =
+            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
+        DeviceTiming { revert, write_delay }
+    }
 }
 
 /// The `revert_s` of a bundle that gives none.

@@ -90,6 +90,12 @@ pub struct Part {
     /// For each of its devices that may have come from another bus or host, the revision of its site in which it did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub moved_in: BTreeMap<DeviceId, u64>,
+    /// For each of its devices that a change has added under a new number, the revision of that. It may yet turn out to have been moved.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub added_in: BTreeMap<DeviceId, u64>,
+    /// For each of its buses that is to wait for a removed or moved device, the longest timers of the hosts that drove that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_timers: BTreeMap<BusId, Timers>,
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
     /// A device that is switched out or removed has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -295,6 +301,7 @@ impl Bundle {
                 moved_in: (site.devices.iter())
                     .filter_map(|device| Some((device.id, *self.part.moved_in.get(&device.id)?)))
                     .collect(),
+                earlier_timing: self.part.earlier_timers.get(&site.bus).copied().unwrap_or_default().timing(),
                 earlier_caps: (site.devices.iter())
                     .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
                     .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))

@@ -58,9 +58,7 @@ impl SunSpec {
 
 impl Driver for SunSpec {
     fn timing(&self) -> DeviceTiming {
-        let [revert, write_delay] =
-            [self.config.revert_s, self.config.write_delay_s].map(|s| Duration::from_secs(s.into()));
-        DeviceTiming { revert, write_delay }
+        crate::Timers { revert_s: self.config.revert_s, write_delay_s: self.config.write_delay_s }.timing()
     }
 
     /// Each device has a task, so that one that is slow holds up no other.

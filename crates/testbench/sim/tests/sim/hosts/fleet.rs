@@ -171,6 +171,7 @@ impl Fleet {
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
             moved_in: BTreeMap::new(),
+            earlier_timing: DeviceTiming::NONE,
             earlier_caps: Vec::new(),
             earlier_bands: Vec::new(),
             serials: Default::default(),

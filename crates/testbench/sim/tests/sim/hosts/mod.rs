@@ -6,7 +6,9 @@ use feederwide_controller::{Address, Cause, ForecastKind, Key, Phase, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
-use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session, UnixTime};
+use feederwide_model::{
+    BusId, DeviceId, DeviceKind, DeviceRange, DeviceTiming, Epoch, HostId, Session, UnixTime,
+};
 use fleet::Fleet;
 use std::ops::Range;
 use std::time::Duration;
@@ -1176,16 +1178,16 @@ fn a_host_that_restarts_without_its_driver_waits_for_its_last_device() {
 }
 
 #[test]
-#[should_panic(expected = "hold different sessions")]
-fn known_issue_a_host_that_restarts_without_its_driver_does_not_wait_for_a_long_timer() {
+fn a_host_that_restarts_without_its_driver_waits_for_a_long_timer_too() {
     remove_a_battery_and_its_driver(true, 120);
 }
 
 fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], false);
     let timing = fleet.machines[1].config.settings.devices.as_mut().unwrap();
-    if timing.revert.as_secs() != revert_s {
-        timing.revert = Duration::from_secs(revert_s);
+    let earlier = DeviceTiming { revert: Duration::from_secs(revert_s), ..*timing };
+    if *timing != earlier {
+        *timing = earlier;
         fleet.start(1);
         fleet.run_for(25);
     }
@@ -1195,6 +1197,10 @@ fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     for machine in 0..3 {
         let mut config = fleet.config(machine, false);
         config.settings.devices.take_if(|_| machine == 1);
+        // The default timers need no note.
+        if machine == 1 && earlier != DeviceTiming::default() {
+            config.buses[0].earlier_timing = earlier;
+        }
         fleet.reload(machine, config);
     }
     if restarts {
@@ -1202,6 +1208,7 @@ fn remove_a_battery_and_its_driver(restarts: bool, revert_s: u64) {
     }
     fleet.run_for(1);
     fleet.run_session(2);
+    fleet.run_for(revert_s - 30);
     assert_eq!(fleet.held([1, 3]), [Some(2)]);
 }
 
@@ -1402,10 +1409,10 @@ fn commits_in_quick_succession_do_not_begin_that_wait_again() {
 
 /// The battery of bus 1 goes to bus 4, whose host cannot reach it.
 #[test]
-#[should_panic(expected = "hold different sessions")]
-fn known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer() {
+fn a_moved_device_is_waited_out_by_its_former_hosts_timer() {
     let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
-    fleet.machines[0].config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(180);
+    let former = DeviceTiming { revert: Duration::from_secs(180), ..DeviceTiming::default() };
+    fleet.machines[0].config.settings.devices = Some(former);
     fleet.start(0);
     fleet.run_session(1);
     fleet.case = with_moving_battery_not_at(1);
@@ -1415,13 +1422,14 @@ fn known_issue_a_moved_device_is_waited_out_by_its_new_hosts_timer() {
         let mut config =
             Config { settings: fleet.machines[machine].config.settings, ..fleet.config(machine, false) };
         for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
-            (bus.revision, bus.moved_in) = (1, [(DeviceId(1), 1)].into());
+            (bus.revision, bus.moved_in, bus.earlier_timing) = (1, [(DeviceId(1), 1)].into(), former);
         }
         fleet.reload(machine, config);
     }
     fleet.run_for(10);
     fleet.run_session(2);
-    fleet.run_for(30);
+    fleet.run_for(180);
+    assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(2)], vec![None]));
 }
 
 /// Takes the battery of bus 2 out of the case, while it holds session 1.

@@ -1,0 +1,129 @@
+//! The devices that have left a bus, or may have come from another. They may hold setpoints that only a former host knows of.
+
+use crate::Division;
+use crate::share::{Share, Shares};
+use feederwide_model::{BusId, DeviceId, Site, UnixTime};
+use feederwide_node::Timers;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// A change that is older than this is taken to have reached its hosts.
+const INSTALLED_WITHIN: Duration = Duration::from_secs(24 * 3600);
+
+/// For the whole fleet, what each [`Part`](feederwide_node::Part) notes of its own buses and devices.
+#[derive(Default)]
+pub(crate) struct Moves {
+    pub shrunk_at: BTreeMap<BusId, UnixTime>,
+    pub moved_in: BTreeMap<DeviceId, u64>,
+    pub added_in: BTreeMap<DeviceId, u64>,
+    pub timers: BTreeMap<BusId, Timers>,
+}
+
+impl Moves {
+    fn timers_at(&self, bus: BusId) -> Timers {
+        self.timers.get(&bus).copied().unwrap_or_default()
+    }
+
+    fn raise_timers(&mut self, bus: BusId, timers: Timers) {
+        if timers != Timers::default() {
+            self.timers.entry(bus).or_default().raise(timers);
+        }
+    }
+
+    /// A device at this `bus` may be one that any other of the `losers` has lost.
+    fn suspect(&mut self, (bus, device): (BusId, DeviceId), losers: &BTreeSet<BusId>, this: u64) {
+        for &other in losers.iter().filter(|&&other| other != bus) {
+            self.moved_in.insert(device, this);
+            self.raise_timers(bus, self.timers_at(other));
+        }
+    }
+}
+
+impl Division<'_> {
+    /// Those of the `old` shares, and those of `this` revision.
+    pub(crate) fn moves(&self, old: &Shares, this: u64) -> Moves {
+        let mut moves = Moves::default();
+        for Share { part, .. } in old.values() {
+            moves.shrunk_at.extend(&part.shrunk_at);
+            moves.moved_in.extend(&part.moved_in);
+            moves.added_in.extend(&part.added_in);
+            moves.timers.extend(&part.earlier_timers);
+        }
+        let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        self.note_losses(&mut moves, old, now);
+        self.note_arrivals(&mut moves, old, now, this);
+        moves
+    }
+
+    /// A bus that is removed leaves its losses to the buses next to it, since nobody else would wait for the devices' timers.
+    fn note_losses(&self, moves: &mut Moves, old: &Shares, now: UnixTime) {
+        for (bus, device) in self.lost(old) {
+            moves.shrunk_at.insert(bus, now);
+            moves.raise_timers(bus, self.past.timers_of(device));
+        }
+        let sites = old.values().flat_map(|share| &share.part.sites);
+        let removed = sites.filter(|site| self.is_removed(site.bus)).map(|site| (site.bus, site));
+        let removed = BTreeMap::from_iter(removed);
+        let mut pending =
+            Vec::from_iter(removed.values().filter(|site| moves.shrunk_at.contains_key(&site.bus)));
+        while let Some(site) = pending.pop() {
+            let (at, timers) = (moves.shrunk_at[&site.bus], moves.timers_at(site.bus));
+            for &other in &site.neighbours {
+                let before = (moves.shrunk_at.get(&other).copied(), moves.timers_at(other));
+                let latest = before.0.map_or(at, |own| own.max(at));
+                moves.shrunk_at.insert(other, latest);
+                moves.raise_timers(other, timers);
+                if (Some(latest), moves.timers_at(other)) != before {
+                    pending.extend(removed.get(&other));
+                }
+            }
+        }
+    }
+
+    /// A device may have got another number, and the change that removes it may come before or after the one that adds it.
+    /// So any device counts as moved that is new to its bus, if another bus has lately lost one. So does any whose number
+    /// was lately new, once another number leaves the case. In a fleet that replaces another, so does any that is new to its
+    /// host, with revision 0.
+    fn note_arrivals(&self, moves: &mut Moves, old: &Shares, now: UnixTime, this: u64) {
+        for (bus, device) in self.case.network().devices() {
+            if self.past.is_new_to(&self.hosts[self.host_of[*bus]].name, device.id) {
+                moves.moved_in.insert(device.id, 0);
+                moves.raise_timers(self.case.sites()[*bus].bus, self.past.timers_of(device.id));
+            }
+        }
+        let since = now - INSTALLED_WITHIN;
+        let losers =
+            BTreeSet::from_iter(moves.shrunk_at.iter().filter(|(_, at)| **at > since).map(|(bus, _)| *bus));
+        let known = BTreeSet::from_iter(old.values().flat_map(Share::sites).flat_map(placed_devices));
+        let numbers = BTreeSet::from_iter(known.iter().map(|&(_, device)| device));
+        let supplied = || self.case.sites().iter().flat_map(placed_devices);
+        for (bus, device) in supplied().filter(|placed| !old.is_empty() && !known.contains(placed)) {
+            moves.suspect((bus, device), &losers, this);
+            moves.added_in.extend((!numbers.contains(&device)).then_some((device, this)));
+        }
+        let unsupplied = self.case.unsupplied_devices().iter().map(|(&device, &bus)| (bus, device));
+        let all = BTreeMap::from_iter(supplied().chain(unsupplied).map(|(bus, device)| (device, bus)));
+        let gone = self.lost(old).filter(|(_, device)| !all.contains_key(device));
+        let losers = BTreeSet::from_iter(gone.map(|(bus, _)| bus));
+        let is_late = |revision: &u64| UnixTime::from_secs_f64(*revision as f64 / 1e3) > since;
+        for (device, bus) in all {
+            if moves.added_in.get(&device).is_some_and(is_late) {
+                moves.suspect((bus, device), &losers, this);
+            }
+        }
+    }
+
+    /// The devices that a bus has in the `old` shares, and no longer in the case, each with that bus.
+    pub(crate) fn lost(&self, old: &Shares) -> impl Iterator<Item = (BusId, DeviceId)> {
+        let is_at = |bus: BusId, device: DeviceId| match self.case.network().bus_index(bus) {
+            Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
+            None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
+        };
+        let placed = old.values().flat_map(Share::sites).flat_map(placed_devices);
+        placed.filter(move |&(bus, device)| !is_at(bus, device))
+    }
+}
+
+fn placed_devices(site: &Site) -> impl Iterator<Item = (BusId, DeviceId)> {
+    site.devices.iter().map(|device| (site.bus, device.id))
+}
