@@ -65,3 +65,8 @@ Only the driver's task knew which points had shown a state, and each start of a 
 The cost is for a device without a serial that is replaced by another without one, which fills these points with zeros. That is taken to be off until it gets a new number in the case.
 
 The tester of that fix found that switching the bus out and in again still forgot it, at 1.080 pu. The host carried only the serials over such a reload. Now it carries both (`a_device_that_is_off_is_still_known_to_be_after_its_bus_is_switched_out_and_in`).
+
+## An inverter with floats
+
+A review found that models 111 to 113 were not read. They are 101 to 103 with floats, and an inverter may have only those. One that showed a fault there kept all its limits, so sessions counted on it, and it had no measurements.
+They now count where the others are missing (`the_state_and_the_power_of_the_models_with_floats_count_too`). That costs such a device one more request in each visit.

@@ -2,7 +2,7 @@
 //!
 //! | model | of | read |
 //! | --- | --- | --- |
-//! | 701, or else 101 to 103 | a device | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
+//! | 701, or else 101 to 103, or else 111 to 113 | a device | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
 //! | 201 to 204 | a line | `W`, and each phase's current and voltage |
 
 use super::Fault;
@@ -16,15 +16,22 @@ use crate::{SunSpecMeter, clock};
 use feederwide_model::{DeviceTiming, METER_INTERVAL, Measurement, Power, Terminals};
 use std::convert::Infallible;
 use sunspec::models::{Models, model101::Model101, model121::Model121, model201::Model201};
-use sunspec::models::{model701::Model701, model702::Model702};
+use sunspec::models::{model111::Model111, model701::Model701, model702::Model702};
 use sunspec::{Model, ModelAddr, Point, Value};
 use tokio::time::{MissedTickBehavior, interval};
 
-/// A point of 16 bits, and its scale factor.
+/// A point and its scale factor. One that has none stands in both places.
 #[derive(Clone, Copy)]
 struct Quantity {
     registers: [Register; 2],
-    is_signed: bool,
+    format: Format,
+}
+
+#[derive(Clone, Copy)]
+enum Format {
+    Signed,
+    Unsigned,
+    Float,
 }
 
 impl Quantity {
@@ -36,23 +43,34 @@ impl Quantity {
     ) -> Option<Self> {
         let is_inside = value.offset.max(factor.offset) < at.len;
         let registers = || [Register::of("a measurement", at, value), Register::of("its scale", at, factor)];
-        is_inside.then(|| Self { registers: registers(), is_signed: true })
+        is_inside.then(|| Self { registers: registers(), format: Format::Signed })
     }
 
-    /// A point without a scale factor, which stands in both places.
     fn state<M: Model>(at: ModelAddr<M>, point: Point<M, impl Value>) -> Option<Self> {
         let is_inside = point.offset < at.len;
-        is_inside.then(|| Self { registers: [Register::of("its state", at, point); 2], is_signed: false })
+        is_inside
+            .then(|| Self { registers: [Register::of("its state", at, point); 2], format: Format::Unsigned })
+    }
+
+    fn float<M: Model>(at: ModelAddr<M>, point: Point<M, impl Value>) -> Option<Self> {
+        let is_inside = point.offset + 1 < at.len;
+        is_inside
+            .then(|| Self { registers: [Register::of("a measurement", at, point); 2], format: Format::Float })
     }
 
     fn unsigned(self) -> Self {
-        Self { is_signed: false, ..self }
+        Self { format: Format::Unsigned, ..self }
     }
 
     /// Nothing if the device marks it as not implemented.
     fn scaled(self, value: i32, factor: i32) -> Option<f64> {
-        let (value, missing) =
-            if self.is_signed { (value, i16::MIN.into()) } else { (value & 0xffff, 0xffff) };
+        let (value, missing) = match self.format {
+            Format::Signed => (value, i16::MIN.into()),
+            Format::Unsigned => (value & 0xffff, 0xffff),
+            Format::Float => {
+                return Some(f64::from(f32::from_bits(value.cast_unsigned()))).filter(|it| it.is_finite());
+            }
+        };
         let factor = if self.registers[0] == self.registers[1] { 0 } else { factor };
         (value != missing && factor.abs() <= 10).then(|| f64::from(value) * 10_f64.powi(factor))
     }
@@ -84,17 +102,22 @@ pub(super) struct Sensors([Option<Quantity>; 8]);
 
 impl Sensors {
     pub fn of(models: &Models) -> Self {
-        use {Model101 as Old, Model701 as New};
-        let &Models { m101, m102, m103, m121, m701: new, m702, .. } = models;
+        use {Model101 as Old, Model111 as Floats, Model701 as New};
+        let &Models { m101, m102, m103, m111, m112, m113, m121, m701: new, m702, .. } = models;
         let old = first_like(&[place(m101), place(m102), place(m103)]);
+        let floats = first_like(&[place(m111), place(m112), place(m113)]);
         let watts = Quantity::of(new, New::W, New::W_SF).or(Quantity::of(old, Old::W, Old::W_SF));
         let vars = Quantity::of(new, New::VAR, New::VAR_SF).or(Quantity::of(old, Old::V_AR, Old::V_AR_SF));
         let volts = Quantity::of(new, New::LNV, New::V_SF).or(Quantity::of(old, Old::PH_VPH_A, Old::V_SF));
         let rated = Quantity::of(m702, Model702::V_NOM_RTG, Model702::V_SF);
         let nominal = rated.or(Quantity::of(m121, Model121::V_REF, Model121::V_REF_SF));
         let [volts, nominal] = [volts, nominal].map(|quantity| quantity.map(Quantity::unsigned));
+        let watts = watts.or(Quantity::float(floats, Floats::W));
+        let vars = vars.or(Quantity::float(floats, Floats::V_AR));
+        let volts = volts.or(Quantity::float(floats, Floats::PH_VPH_A));
         let (inverter, connection) = (Quantity::state(new, New::INV_ST), Quantity::state(new, New::CONN_ST));
-        let (older, is_on) = (Quantity::state(old, Old::ST), Quantity::state(new, New::ST));
+        let older = Quantity::state(old, Old::ST).or(Quantity::state(floats, Floats::ST));
+        let is_on = Quantity::state(new, New::ST);
         Self([watts, vars, volts, nominal, inverter, connection, older, is_on])
     }
 

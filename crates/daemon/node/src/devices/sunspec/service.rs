@@ -23,7 +23,7 @@ pub(super) struct State {
     pub inverter: Option<u16>,
     /// Its `ConnSt`.
     pub connection: Option<u16>,
-    /// `St` of models 101 to 103, which counts only without an `InvSt`.
+    /// `St` of models 101 to 103 or 111 to 113, which counts only without an `InvSt`.
     pub older: Option<u16>,
     /// `St` of model 701, which counts only without either.
     pub is_on: Option<u16>,

@@ -874,6 +874,34 @@ async fn the_older_state_counts_if_model_701_lacks_its_own() {
 }
 
 #[tokio::test]
+async fn the_state_and_the_power_of_the_models_with_floats_count_too() {
+    let (sleeping, running, fault) = (2, 4, 7);
+    for model in 111..=113 {
+        let mut rig = Rig::new().await;
+        let end = rig.served().words.len() - 2;
+        rig.served().words.splice(end..end, [&[model, 60][..], &[0; 60]].concat());
+        let mut unit = rig.unit(DEVICE, 1);
+        for (state, watts, expected) in [
+            (running, 0.0, [true; 2]),
+            (fault, 0.0, [false; 2]),
+            (fault, f32::NAN, [false; 2]),
+            (fault, 1234.5, [true; 2]),
+            (sleeping, -7.25, [true, false]),
+        ] {
+            // SunSpec has `W` at 20, with its high word first, and `St` at 46.
+            let words = [(watts.to_bits() >> 16) as u16, watts.to_bits() as u16];
+            rig.served().words[end + 2 + 20..][..2].copy_from_slice(&words);
+            rig.served().words[end + 2 + 46] = state;
+            let reading = unit.read().await.unwrap();
+            let able = reading.resolution.capability;
+            assert_eq!([able.p_max > 0.0, able.q_max > 0.0], expected, "{model}: {state}, {watts}");
+            let measured = reading.terminals.map(|terminals| terminals.power.p);
+            assert_eq!(measured, watts.is_finite().then(|| f64::from(watts) / 1e6));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told() {
     let is_able = |reading: Reading| reading.resolution.capability.allows(Power { p: 0.001, q: 0.002 });
     let try_out = |state: [u16; 3], wakes: bool| async move {
