@@ -318,7 +318,16 @@ impl DeviceVisits {
             }
             if matches!(change, Change::Hold(..) | Change::Renew) {
                 self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
+                self.lapse.set_untimed(false);
             }
+        }
+        // A device that restarts may keep its setpoint, and forget its timer. That is started again as soon as it is marked.
+        if contents.is_in_force
+            && contents.timer_s == 0
+            && self.own.is_some_and(|(_, values)| reading.has_values(values))
+        {
+            self.lapse.set_untimed(true);
+            self.renewals.schedule(asked, Duration::ZERO, reading.reading_time, self.timing);
         }
         if change == Some(Change::Mark(contents.timer_s)) {
             self.marked_at = Some(Instant::default());

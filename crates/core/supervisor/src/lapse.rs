@@ -27,6 +27,8 @@ pub(crate) struct Lapse {
     timer_started_by: Option<Instant>,
     /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
     has_outstayed: bool,
+    /// Whether it has been found with our setpoint and no timer, and none has been started since.
+    is_untimed: bool,
     /// Whether a former holder can no longer be renewing a setpoint in it.
     has_shut_formers_out: bool,
     /// Whether it was last found without a setpoint.
@@ -41,6 +43,7 @@ impl Lapse {
             unsettled_until: now,
             timer_started_by: Some(now),
             has_outstayed: false,
+            is_untimed: false,
             has_shut_formers_out: false,
             was_idle: false,
         }
@@ -74,6 +77,7 @@ impl Lapse {
     /// may have read it just before.
     pub fn note_found(&mut self, is_marked: bool, is_in_force: bool, now: Instant, terms: Terms) {
         let was_idle = std::mem::replace(&mut self.was_idle, !is_in_force);
+        self.is_untimed &= is_in_force;
         let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
         if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
             let sent_by = terms.formers_renew_until.min(now + DeviceTiming::ANSWER_TIME);
@@ -119,6 +123,11 @@ impl Lapse {
         self.has_outstayed |= self.is_timer_out(asked, terms);
     }
 
+    /// It has been found to hold our setpoint with no timer at all, or a write that starts one has been read back.
+    pub fn set_untimed(&mut self, is_untimed: bool) {
+        self.is_untimed = is_untimed;
+    }
+
     /// The device was asked at this time, and had none. Returns whether it will stay so.
     pub fn note_released(&mut self, asked: Instant, terms: Terms) -> bool {
         let is_settled = self.is_settled(asked, terms);
@@ -130,7 +139,7 @@ impl Lapse {
 
     /// Whether the device had no setpoint at this time, and will get none, whether or not it can be read.
     pub fn has_lapsed(&self, at: Instant, terms: Terms) -> bool {
-        self.is_settled(at, terms) && self.is_timer_out(at, terms) && !self.has_outstayed
+        self.is_settled(at, terms) && self.is_timer_out(at, terms) && !self.has_outstayed && !self.is_untimed
     }
 
     /// From when a reading can be relied on, because no write is under way.

@@ -860,6 +860,31 @@ fn a_trip_under_a_setpoint_that_was_only_found_is_a_problem_too() {
     assert!(!was_found(&successor));
 }
 
+/// It restarts with its setpoint and without its timer, and is lost so many seconds after the next reading.
+#[test]
+fn a_setpoint_that_has_lost_its_timer_does_not_lapse_until_it_is_renewed() {
+    for (seconds, is_cut_off, lapses) in [(0.0, false, false), (20.0, true, false), (3.0, false, true)] {
+        let (mut bench, mut own) = Bench::following();
+        let clear = Request::Write { change: Change::Mark(0), timer_s: 30, until: Instant::NEVER };
+        bench.device.serve(bench.now, clear).unwrap().unwrap();
+        (bench.readings, own.is_cut_off) = (0, is_cut_off);
+        while bench.readings == 0 {
+            bench.tick(&mut own);
+        }
+        bench.run(&mut own, seconds);
+        bench.device.cut_off(true);
+        own.is_cut_off = false;
+        own.release();
+        bench.run(&mut own, 100.0);
+        assert_eq!(own.confirmed.is_some(), lapses, "{seconds}");
+        bench.device.cut_off(false);
+        bench.seconds_to_confirm(&mut own);
+        bench.change_over(&mut own, 2);
+        bench.device.cut_off(true);
+        bench.release(&mut own);
+    }
+}
+
 /// The controller has that cap from its disk.
 #[test]
 fn the_cap_is_unknown_once_another_device_answers() {
