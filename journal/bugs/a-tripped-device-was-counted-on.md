@@ -66,7 +66,12 @@ The cost is for a device without a serial that is replaced by another without on
 
 The tester of that fix found that switching the bus out and in again still forgot it, at 1.080 pu. The host carried only the serials over such a reload. Now it carries both (`a_device_that_is_off_is_still_known_to_be_after_its_bus_is_switched_out_and_in`).
 
-## An inverter with floats
+## Inverters of the older models
 
-A review found that models 111 to 113 were not read. They are 101 to 103 with floats, and an inverter may have only those. One that showed a fault there kept all its limits, so sessions counted on it, and it had no measurements.
+A tester of the clients found two more on real daemons, each with no `proof_void`.
+
+**One that showed a fault in model 113 was counted on,** at 0.857 pu. Models 111 to 113 are 101 to 103 with floats, and were not read, so it had no measurements either.
 They now count where the others are missing (`the_state_and_the_power_of_the_models_with_floats_count_too`). That costs such a device one more request in each visit.
+
+**So was one that had been disconnected by `Conn` of model 123,** at 0.884 pu. Only model 701 was asked for that. Without it `Conn` now counts, once it has been seen to be set (`an_inverter_that_has_been_disconnected_by_model_123...`).
+It is an order, so an inverter that stands by under it is not expected to wake. One that shows sleep or is starting keeps its sun as before, in case its make clears `Conn` by itself at night.

@@ -69,3 +69,10 @@ The evening's sessions took 2.8 s on average with one load, and 8.5 s with three
 **Still open: unbalanced feeders.** The same fix was tried there, and undone. At noon one such load failed 10 of 30 sessions, and three failed all 30, although every one of the former commits had kept its limits at both ends.
 Their proof covers a disc around both ends, for which the solver leaves no room. One tripped load would have stopped its tree, so they still prove only the published limit, and show `proof_void` (`known_issue_on_an_unbalanced_feeder_a_load_that_is_left_out...`).
 Telling such a load the little that it can take was not done either: that is outside its forecast's range, and one that shows OFF while it is idle would never run again.
+
+## Rates in VA
+
+A tester of the clients gave a battery of 40 kVA a `VADisChaRteMax` of 10 kVA. It was told far more, and the feeder stood at 0.878 pu with no `proof_void`. Only the rates in W were read.
+
+Those in VA now count too (`a_battery_and_a_load_keep_to_their_rates_in_va`). If they differ, the battery has two half circles, which is not convex. The proof gets the larger circle, and limits on real and reactive power whose corners lie on the smaller.
+The smaller circle alone would keep a battery that is nearly full from discharging. The cost is that real power the slower way, and reactive power either way, can each be limited to 71% of the lower rate. A rate of 0 is ignored, since some makes give that for a point that they lack.

@@ -3,6 +3,7 @@
 //! | model | of | read |
 //! | --- | --- | --- |
 //! | 701, or else 101 to 103, or else 111 to 113 | a device | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
+//! | 123, without 701 | a device | whether it has been disconnected |
 //! | 201 to 204 | a line | `W`, and each phase's current and voltage |
 
 use super::Fault;
@@ -16,7 +17,7 @@ use crate::{SunSpecMeter, clock};
 use feederwide_model::{DeviceTiming, METER_INTERVAL, Measurement, Power, Terminals};
 use std::convert::Infallible;
 use sunspec::models::{Models, model101::Model101, model121::Model121, model201::Model201};
-use sunspec::models::{model111::Model111, model701::Model701, model702::Model702};
+use sunspec::models::{model111::Model111, model123::Model123, model701::Model701, model702::Model702};
 use sunspec::{Model, ModelAddr, Point, Value};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -98,12 +99,12 @@ fn place<M: Model>(at: ModelAddr<M>) -> (u16, u16) {
 }
 
 /// Where a device keeps its real and reactive power, its voltage, its nominal voltage, and its [`State`].
-pub(super) struct Sensors([Option<Quantity>; 8]);
+pub(super) struct Sensors([Option<Quantity>; 9]);
 
 impl Sensors {
     pub fn of(models: &Models) -> Self {
         use {Model101 as Old, Model111 as Floats, Model701 as New};
-        let &Models { m101, m102, m103, m111, m112, m113, m121, m701: new, m702, .. } = models;
+        let &Models { m101, m102, m103, m111, m112, m113, m121, m123, m701: new, m702, .. } = models;
         let old = first_like(&[place(m101), place(m102), place(m103)]);
         let floats = first_like(&[place(m111), place(m112), place(m113)]);
         let watts = Quantity::of(new, New::W, New::W_SF).or(Quantity::of(old, Old::W, Old::W_SF));
@@ -118,21 +119,25 @@ impl Sensors {
         let (inverter, connection) = (Quantity::state(new, New::INV_ST), Quantity::state(new, New::CONN_ST));
         let older = Quantity::state(old, Old::ST).or(Quantity::state(floats, Floats::ST));
         let is_on = Quantity::state(new, New::ST);
-        Self([watts, vars, volts, nominal, inverter, connection, older, is_on])
+        let switch = Quantity::state(m123, Model123::CONN).filter(|_| connection.is_none());
+        Self([watts, vars, volts, nominal, inverter, connection, older, is_on, switch])
     }
 
     /// A device that cannot measure can still be driven, so no failure here is a fault.
     pub async fn read(&self, device: &Connection) -> Option<(Option<Terminals>, State)> {
-        self.0[0]?;
         let [watts, vars, volts, nominal, states @ ..] = read(device, self.0).await.ok()?;
-        let [inverter, connection, older, is_on] = states.map(|state| state.map(|state| state as u16));
+        let [inverter, connection, older, is_on, switch] =
+            states.map(|state| state.map(|state| state as u16));
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,
             q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,
         });
         let v_pu =
             volts.zip(nominal.filter(|&nominal| nominal > 0.0)).map(|(volts, nominal)| volts / nominal);
-        Some((power.map(|power| Terminals { power, v_pu }), State { inverter, connection, older, is_on }))
+        Some((
+            power.map(|power| Terminals { power, v_pu }),
+            State { inverter, connection, older, is_on, switch },
+        ))
     }
 }
 

@@ -4,6 +4,7 @@ use super::Fault;
 use super::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
 use super::modbus::{Connection, Register};
 use feederwide_model::{Capability, Device, DeviceKind, tolerance};
+use std::f64::consts::FRAC_1_SQRT_2;
 use sunspec::ModelAddr;
 use sunspec::models::{model121::Model121, model702::Model702, model704::Model704};
 
@@ -29,13 +30,43 @@ pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
         most_taken = if charge == [None; 2] { p_max } else { least(charge, model.w_sf) };
         p_max = p_max.min(least([model.w_dis_cha_rte_max, model.w_dis_cha_rte_max_rtg], model.w_sf));
     }
-    Capability {
+    let able = Capability {
         p_min: -most_taken,
         p_max,
         q_min: -least([model.var_max_abs, model.var_max_abs_rtg], model.var_sf),
         q_max: least([model.var_max_inj, model.var_max_inj_rtg], model.var_sf),
         s_max: least([model.va_max, model.va_max_rtg], model.va_sf),
+    };
+    // Some makes give 0 for a point that they lack. One that is full or empty shows that in its rates in W.
+    let rate = |rates: [Option<u16>; 2]| least(rates.map(|it| it.filter(|&va| va > 0)), model.va_sf);
+    let charge_mva = rate([model.va_cha_rte_max, model.va_cha_rte_max_rtg]);
+    match kind {
+        DeviceKind::Battery => {
+            within_rates(able, charge_mva, rate([model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg]))
+        }
+        DeviceKind::Flex => within_rates(able, charge_mva, charge_mva),
+        _ => able,
     }
+}
+
+/// A battery has a half circle for each way, but the proof has one circle. That is the larger, and a box is fitted into
+/// the smaller. To take the smaller circle would keep a battery that is nearly full from discharging.
+fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64) -> Capability {
+    able.s_max = able.s_max.min(charge_mva.max(discharge_mva));
+    let (radius, is_charge) = (charge_mva.min(discharge_mva), charge_mva < discharge_mva);
+    if radius >= able.s_max {
+        return able;
+    }
+    let beside = |side: f64| (radius.powi(2) - side.min(radius).powi(2)).sqrt();
+    let most_p = if is_charge { -able.p_min } else { able.p_max };
+    let most_q = beside(most_p).max(radius * FRAC_1_SQRT_2).min(able.q_max.max(-able.q_min));
+    (able.q_min, able.q_max) = (able.q_min.max(-most_q), able.q_max.min(most_q));
+    if is_charge {
+        able.p_min = able.p_min.max(-beside(most_q));
+    } else {
+        able.p_max = able.p_max.min(beside(most_q));
+    }
+    able
 }
 
 /// Only a solar inverter is driven by this, and that works in the first and the fourth quadrant.

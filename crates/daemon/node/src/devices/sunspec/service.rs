@@ -27,6 +27,8 @@ pub(super) struct State {
     pub older: Option<u16>,
     /// `St` of model 701, which counts only without either.
     pub is_on: Option<u16>,
+    /// `Conn` of model 123, in place of a `ConnSt`. It has the same values, but is an order, which no setpoint undoes.
+    pub switch: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -67,9 +69,10 @@ impl Service {
 
     pub fn note(&mut self, device: &Device, state: State, terminals: Option<Terminals>) {
         self.shown.inverter |= state.inverter > Some(0);
-        self.shown.connection |= state.connection > Some(0);
+        self.shown.connection |= state.connection.or(state.switch) > Some(0);
         let may_be_disconnected = state.connection.map(ConnSt::from_repr) == Some(ConnSt::Disconnected);
-        let is_disconnected = may_be_disconnected && self.shown.connection;
+        let is_switched_out = state.switch == Some(0) && self.shown.connection;
+        let is_disconnected = is_switched_out || (may_be_disconnected && self.shown.connection);
         // That has no value for standby, so a device that is connected may show OFF only until it is told to wake.
         let plain = state.is_on.filter(|_| state.inverter.or(state.older).is_none() && !is_disconnected);
         let plain = plain.map(|is_on| if is_on == 0 { InvSt::Standby } else { InvSt::Running });
@@ -83,7 +86,8 @@ impl Service {
         let mode = match (inverter, older) {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
-            (_, Some(St::Off)) if is_solar => Mode::Asleep,
+            (_, Some(St::Standby)) if is_switched_out => Mode::Out,
+            (_, Some(St::Off)) if is_solar && !is_disconnected => Mode::Asleep,
             (Some(InvSt::Starting | InvSt::Standby), _) | (_, Some(St::Starting | St::Standby))
                 if is_disconnected =>
             {

@@ -697,6 +697,34 @@ async fn a_load_whose_nameplate_has_no_rate_of_charge_still_takes_power() {
 }
 
 #[tokio::test]
+async fn a_battery_and_a_load_keep_to_their_rates_in_va() {
+    let (mut rig, load) = (Rig::new().await, Device { kind: DeviceKind::Flex, ..DEVICE });
+    let mut able = async |device, charge_w, charge_va, discharge_va| {
+        rig.served().words[at(RATINGS, Model702::W_CHA_RTE_MAX)] = charge_w;
+        rig.served().words[at(RATINGS, Model702::VA_CHA_RTE_MAX_RTG)] = charge_va;
+        rig.served().words[at(RATINGS, Model702::VA_DIS_CHA_RTE_MAX)] = discharge_va;
+        rig.unit(device, 1).read().await.unwrap().resolution.capability
+    };
+    let whole = able(BATTERY, ABSENT, ABSENT, ABSENT).await;
+    for rate in [0, 10_000, 12_000] {
+        assert_eq!(able(BATTERY, ABSENT, rate, rate).await, whole, "{rate}");
+    }
+    assert_eq!(able(BATTERY, ABSENT, 5000, 5000).await, Capability { s_max: 0.005, ..whole });
+    assert_eq!(able(load, ABSENT, 5000, 1000).await.s_max, 0.005);
+    assert_eq!(able(DEVICE, ABSENT, 5000, 5000).await.s_max, 0.01);
+    let gives = |able: Capability, p: f64, q: f64| able.allows(Power { p: p / 1e6, q: q / 1e6 });
+    let slow_charge = able(BATTERY, 3000, 5000, 8000).await;
+    assert!(gives(slow_charge, -3000.0, 4000.0) && gives(slow_charge, 8000.0, 0.0));
+    let slow_discharge = able(BATTERY, ABSENT, ABSENT, 5000).await;
+    assert!(gives(slow_discharge, 3500.0, -3500.0) && gives(slow_discharge, -10_000.0, 0.0));
+    for (p, q) in (-50..=50).flat_map(|p| (-50..=50).map(move |q| (200.0 * p as f64, 200.0 * q as f64))) {
+        for (able, rates) in [(slow_charge, [5000.0, 8000.0]), (slow_discharge, [10_000.0, 5000.0])] {
+            assert!(!gives(able, p, q) || p.hypot(q) <= rates[usize::from(p > 0.0)] + 1.0, "{p}, {q}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_reading_has_the_limits_of_model_121() {
     let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
     let mut words = vec![0; controls + 24 + 2];
@@ -870,6 +898,36 @@ async fn the_older_state_counts_if_model_701_lacks_its_own() {
     ] {
         let found = is_counted_on(device, &[[inverter, ABSENT, 0, older]]).await;
         assert_eq!(found, expected, "{inverter}, {older}");
+    }
+}
+
+#[tokio::test]
+async fn an_inverter_that_has_been_disconnected_by_model_123_is_counted_on_for_nothing() {
+    use sunspec::models::{model103::Model103, model123::Model123};
+    let (off, sleeping, running, standby) = (1, 2, 4, 8);
+    for (was_connected, state, is_connected, expected) in [
+        (1, off, 0, [false; 2]),
+        (1, standby, 0, [false; 2]),
+        (1, running, 0, [false; 2]),
+        (1, ABSENT, 0, [false; 2]),
+        (1, sleeping, 0, [true, false]),
+        (1, off, 1, [true, false]),
+        (1, standby, 1, [true, false]),
+        (0, running, 0, [true; 2]),
+        (0, standby, 0, [true, false]),
+        (ABSENT, running, ABSENT, [true; 2]),
+    ] {
+        let mut rig = Rig::new().await;
+        let end = rig.served().words.len() - 2;
+        rig.served().words.splice(end..end, [&[103, 50][..], &[0; 50], &[123, 24], &[0; 24]].concat());
+        let (mut unit, mut able) = (rig.unit(DEVICE, 1), Capability::default());
+        for (state, is_connected) in [(running, was_connected), (state, is_connected)] {
+            rig.served().words[at(end + 2, Model103::ST)] = state;
+            rig.served().words[at(end + 2 + 50 + 2, Model123::CONN)] = is_connected;
+            able = unit.read().await.unwrap().resolution.capability;
+        }
+        let found = [able.p_max > 0.0, able.q_max > 0.0];
+        assert_eq!(found, expected, "{was_connected}, {state}, {is_connected}");
     }
 }
 
