@@ -13,8 +13,17 @@ With the same faults on other draws of the links, 28 of 60 did so, and 17 of 60 
 
 **Test.** `kept::a_survivor_that_is_younger_than_a_session_rules_out_no_vote_in_it`.
 
-## What is left
+## What that fix had left
 
 That tester got the false `failed` on real nodes in 4 of 14 runs, with and without the fix. Four of five hosts lost their disks, two came back on old bundles, and the only survivor was behind those.
-By the code, the bus catches up on wiped buses alone, so that none has seen a vote, and the survivor's old boot comes later and covers the session. In the simulator the reason can also be that a newer session began first.
-A boot should cover a session only together with that bus's word on it. That was not built. The test is `kept::known_issue_a_survivor_behind_wiped_buses_covers_a_session_that_they_deny`.
+
+**Cause.** The first fix guarded only a bus's own veto. The younger survivor's word still became the watermark, so a centre had forgotten nothing in its own eyes, and closed the session as passed over. Every bus that the old boot covered then reported it as failed, with the reason that a newer session began first.
+There was a second way to that. A centre that had caught up among wiped buses wrote the older sessions off when its tree got other buses, but only if it had yet to date a newer one.
+
+**Fix.** For the sessions that the chosen survivor cannot speak for, the watermark and every relayed answer now take the highest word of all sides. The bus with the old boot is on one of those, so its boot comes with its word. That replaces the first fix.
+If it joins later, the change of the tree makes those sessions forgotten, whether or not a newer one has been dated.
+
+**Cost.** In 3,000 simulations that wipe most of a small tree and give some of it old bundles, 35 had a false `failed` before and none after. The reports of doubt rose from 4,240 to 4,280, and the same number of sessions was applied. 23,000 more had no false `failed` either.
+With only the first half of the fix 8 of the 35 remained, and with only the second 27.
+
+**Tests.** `wiped_buses_do_not_outvote_the_survivor_behind_them` and `a_survivor_that_joins_in_a_later_session_makes_no_forgotten_commit_a_failure` in `kept`.

@@ -122,9 +122,11 @@ impl RecoveryReply {
         let seen_vote = other.clone().map(|reply| reply.seen_vote).fold(saved_vote, SessionId::max);
         let unwitnessed = other.clone().filter_map(|reply| reply.unknown_up_to.and(reply.watermark)).min();
         let oldest = other.clone().filter_map(|reply| reply.informant).min();
-        let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
+        let by_all = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, joined, unknown_up_to) = from_survivor
-            .map_or((on_disks, highest, None), |reply| (reply.voted, reply.joined, reply.unknown_up_to));
+            .map_or((by_all, highest, None), |reply| (reply.voted, reply.joined, reply.unknown_up_to));
+        // A session that is older than that survivor is covered only by some other bus's boot, so every word on it counts.
+        let voted = voted.max(by_all.min(unknown_up_to.unwrap_or_default()));
         Self {
             voted,
             joined,
@@ -195,10 +197,11 @@ impl Watermark {
     /// Notes that the tree has got other buses during `session`, with this `revision`. A survivor may now join, and tell an age or an older boot. It
     /// has not said whether this bus voted in the sessions that the answers cannot speak for, and the disks prove nothing.
     pub fn note_change(&mut self, session: SessionId, revision: u64) {
-        self.voted = self.voted.max(self.unknown_up_to.unwrap_or(session));
+        let unknown = self.unknown_up_to.unwrap_or(session);
+        self.voted = self.voted.max(unknown);
+        // Nor was it near enough to have heard of a commit.
+        (self.forgettable, self.border) = (self.forgettable.max(unknown), self.border.max(unknown));
         if self.unknown_up_to.is_none() {
-            // Nor was it near enough to have heard of a commit.
-            (self.forgettable, self.border) = (self.forgettable.max(session), self.border.max(session));
             self.unwitnessed = self.unwitnessed.max(session);
             self.joined = self.joined.max(revision);
         }
@@ -364,9 +367,6 @@ impl Past {
     pub fn rules_out_a_vote(self, session: SessionId, issued: Option<UnixTime>, is_fresh: bool) -> bool {
         let unproved = if is_fresh && self.watermark.is_some() {
             self.answers.seen_vote.min(self.answers.voted)
-        } else if self.answers.unknown_up_to.is_some_and(|unknown| session <= unknown) {
-            // That survivor is younger than the session, which only another bus's boot covers.
-            self.answers.voted.max(self.answers.seen_vote)
         } else {
             self.answers.voted
         };
