@@ -39,6 +39,18 @@ The fix stays, since the old bug shut out right forecasts and gave a solver fals
 
 **Tests.** `the_later_of_two_clocks_...` and `no_solver_gets_an_iterate_...` in the controller, the three `false-time` cases and `late-among-two-clocks` in `kept`, and `..._leaves_no_late_forecast_unreported`.
 
+## A clock that vouched for itself
+
+Sweep seed 130000825, and 108019982 with `--failover`. Of two clocks one leapt hours ahead, and a forecast that was misdated by less came to that host before they had been compared again. It was taken. The next right forecast made its buses erase their records, and they released their devices without a commit.
+
+**Cause.** Until the clocks are compared again, a bus took what had been issued by the tree's former time. But it worked that out after the leap, and of two clocks the later counts.
+
+**Fix.** It goes by the last time on which two clocks agreed.
+
+**Cost.** Of two hosts, one that has been paused with only its monotonic clock stopped lets an overdue forecast wait until it has heard the other, as one of three always has.
+
+**Test.** `a_clock_that_has_leapt_ahead_of_the_only_other_vouches_for_no_forecast` in `kept`. Of its 30 draws 10 failed before.
+
 ## The way back from clocks that were all ahead
 
 | what went wrong | fix |

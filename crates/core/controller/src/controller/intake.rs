@@ -61,6 +61,7 @@ impl Controller {
     /// Keeps the provisional forecast from standing in for a real one which has been refused.
     pub fn on_refused_forecast(&mut self, record: &ForecastRecord) {
         self.forecasts.note_refused(record);
+        self.is_resumed_gainsaid |= record.gainsays(self.resumed);
     }
 
     /// Just after the boot: learns from the forecasts that its host has `held` which were refused or superseded.
@@ -96,6 +97,7 @@ impl Controller {
         record: ForecastRecord,
     ) -> Result<(), ForecastError> {
         let (given, newest) = (record.session(), self.session());
+        self.is_resumed_gainsaid |= record.gainsays(self.resumed);
         // It may be left from when all clocks were ahead. By the time that those are compared, the neighbours have told of that.
         if record.kind == ForecastKind::Real && given > newest && given.number() < newest.number() {
             if self.tree_wide.clock().read(now).agreed.is_none() {
@@ -158,7 +160,7 @@ impl Controller {
                 .map_err(|why| if clock.borne_out(arrived).is_some() { why } else { why.by_lone_clock() });
         }
         record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
-        let is_past = clock.former(arrived).is_some_and(|time| record.check_not_early(time).is_ok());
+        let is_past = self.is_surely_issued(record, arrived);
         if is_past || record.is_current_at(own) { Ok(()) } else { Err(ForecastError::Undated) }
     }
 
@@ -188,6 +190,13 @@ impl Controller {
         let Clocks { own, agreed, .. } = self.tree_wide.clock().read(arrived);
         let since = arrived - self.voting.agreement.heard_at();
         record.disproves(self.session(), since, self.session() == self.resumed, agreed.unwrap_or(own))
+    }
+
+    /// Whether the iterate from the disk may be of a misdated session, which only this host's clock makes the newest.
+    pub(super) fn may_have_resumed_void(&self, now: Instant) -> bool {
+        let clock = self.tree_wide.clock();
+        let awaits_other_clock = clock.machine().is_some() && clock.borne_out(now).is_none();
+        self.is_resumed_gainsaid && self.session() == self.resumed && awaits_other_clock
     }
 
     /// Just after the boot: names the session that has [misled](Self::misled_since) the former incarnation.

@@ -80,6 +80,8 @@ pub struct Controller {
     contested: SessionId,
     /// The newest session that was on its disk.
     resumed: SessionId,
+    /// Whether a forecast [gainsays](crate::ForecastRecord::gainsays) that session.
+    is_resumed_gainsaid: bool,
     /// See [`misled_since`](Self::misled_since).
     misled_by: Option<SessionId>,
     pending_io: PendingIo,
@@ -156,6 +158,7 @@ impl Controller {
             iteration,
             is_iterate_before_change,
             resumed: voting.agreement.session(),
+            is_resumed_gainsaid: false,
             voting,
             tree_wide,
             overloads: Overloads::default(),
@@ -392,7 +395,7 @@ impl Controller {
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
-        if self.voting.agreement.has_ring() {
+        if self.voting.agreement.has_ring() || self.may_have_resumed_void(now) {
             return None;
         }
         let has_last_resort = self.tree_wide.settings().policy > Policy::Strict;

@@ -334,11 +334,6 @@ impl TreeClock {
         Some(self.borne_out?.reading(now))
     }
 
-    /// The tree's time as it was last known. It is behind if the monotonic clock has stood still since.
-    pub fn former(&self, now: Instant) -> Option<UnixTime> {
-        Some(self.former?.reading(now))
-    }
-
     /// The tree's time, and while that is not known, the later of the host's own and what the tree's was. No promise
     /// may rest on it.
     pub fn best_guess(&self, now: Instant) -> UnixTime {
