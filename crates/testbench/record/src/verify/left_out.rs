@@ -7,6 +7,9 @@ use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use std::collections::BTreeMap;
 
+/// A bus learns within this time that a device has taken its release.
+const CONFIRMED_WITHIN_S: f64 = 1.0;
+
 /// For some devices, each time that they were told a setpoint (`true`) or fell back (`false`).
 type Changes = BTreeMap<usize, Vec<(f64, bool)>>;
 
@@ -58,7 +61,8 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
             })
     };
     let reloaded_s = history.changes.iter().rfind(is_reload).map_or(-NEVER, |&(at_s, ..)| at_s);
-    around.filter(|event| event.kind == Kind::Release).filter_map(move |release| {
+    let releases = around.filter(|event| event.kind == Kind::Release).copied();
+    releases.chain(unlogged_release(history, bus, time_s)).filter_map(move |release| {
         let since_s = if release.time_s > reloaded_s { reloaded_s } else { -NEVER };
         // A setpoint that arrives after the decision finds the release on record as a fallback already.
         let is_told_before = |session| {
@@ -77,6 +81,23 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
         let before = history.sessions.range(..release.session).rev();
         let mut missed = before.take_while(|&(&session, _)| !has_moved(session));
         untold.or_else(|| missed.find(leaves_out)).map(|(&session, _)| session)
+    })
+}
+
+/// The release for the newest commit, if `bus` owed that at `time_s`, and was killed before it could put it on record.
+fn unlogged_release(history: &History, bus: usize, time_s: f64) -> Option<Event> {
+    let &(killed_s, _, change) =
+        history.changes.iter().find(|&&(at_s, at, _)| at == bus && at_s >= time_s)?;
+    let mut events = history.sessions.values().flat_map(|own| &own.events);
+    let commit = events.rfind(|event| event.kind == Kind::Decide && event.time_s <= time_s)?;
+    let has_moved =
+        |event: &Event| event.bus == bus && event.session >= commit.session && event.time_s <= killed_s;
+    let is_cut_short = change == Change::Killed && killed_s - time_s <= CONFIRMED_WITHIN_S;
+    (is_cut_short && !history.moves.iter().any(has_moved)).then_some(Event {
+        time_s,
+        bus,
+        kind: Kind::Release,
+        ..*commit
     })
 }
 

@@ -137,6 +137,27 @@ fn a_second_release_is_the_fallback_only_after_a_reload_that_no_setpoint_has_fol
     assert!(is_found(bus, 11.5, "lease") && is_found(bus, 250.0, "lease"));
 }
 
+/// Session 2 is decided at 310 s, and the device is released at 311 s.
+#[test]
+fn a_release_may_be_in_no_log_only_if_it_was_owed_and_its_bus_was_killed_at_once() {
+    let script = script();
+    let bus = script.case.sites()[script.case.network().devices()[script.left_out.unwrap()].0].bus;
+    let is_found = |fell_s: f64, stopped: BusId, stopped_s: f64, reason: &str| {
+        let verdict = script.verdict(with_fault(Hit::Device, bus, 350.0), |record| {
+            record.fallbacks[0].time_s = fell_s;
+            let is_move = |row: &EventRow| matches!(row.kind, Kind::Release | Kind::Apply);
+            record.events.retain(|row| !(row.bus == bus && row.time_s > 300.0 && is_move(row)));
+            let crash = EventRow::new(stopped_s, stopped, Kind::Crash, None);
+            record.events.push(EventRow { reason: Some(reason.into()), ..crash });
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("fell back"))
+    };
+    assert!(!is_found(311.0, bus, 311.1, "kill"));
+    assert!(is_found(311.0, bus, 313.0, "kill") && is_found(311.0, bus, 311.1, "pause"));
+    assert!(is_found(311.0, BusId(bus.0 + 1), 311.1, "kill"));
+    assert!(is_found(200.0, bus, 200.1, "kill"), "it has released for session 1 long before");
+}
+
 /// The bus applies session 1 at 12 s.
 #[test]
 fn with_standbys_another_hosts_fault_excuses_it_only_while_its_bus_changes_hands() {

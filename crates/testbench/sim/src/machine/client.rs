@@ -1,6 +1,7 @@
 //! What the client knows of one bus at one machine.
 
-use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts};
+use super::faults::meant;
+use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, LONGEST_LEAD};
 use feederwide_faults::DiskDamage;
 use feederwide_model::{SessionId, UnixTime};
 use std::collections::BTreeSet;
@@ -20,6 +21,20 @@ impl Client {
     pub fn on_sent(&mut self, record: &ForecastRecord, time: UnixTime) {
         if record.kind == ForecastKind::Real && !self.sent.insert(record.session()) {
             return;
+        }
+        // One from the future must not hide a later one, even if either has been held up.
+        let is_overtaken = |real: &ForecastRecord| {
+            real.kind == ForecastKind::Real
+                && real.issued - time > LONGEST_LEAD
+                && self.sent.iter().any(|other| meant(other.number()) > meant(real.forecast.session))
+        };
+        if is_overtaken(record) {
+            return;
+        }
+        for void in
+            Vec::from_iter(self.newest.iter().filter(|kept| is_overtaken(kept)).map(ForecastRecord::session))
+        {
+            self.newest.drop_void(void, record.session());
         }
         self.newest.keep(record.clone(), time);
         self.confirmed.retain(|confirmed| self.newest.iter().any(|kept| kept == confirmed));

@@ -28,8 +28,8 @@ pub(crate) struct Inspector {
     session: Session,
     /// The newest session that this incarnation has resumed or asked to save.
     saved_session: Session,
-    /// Whether this incarnation has had a forecast, and not only what was on its disk.
-    has_forecast: bool,
+    /// Whether this incarnation had caught up before the present poll.
+    had_caught_up: bool,
     /// The newest session for which any incarnation has been given a provisional forecast.
     provisional: Session,
     said: Vec<Option<IterateDigest>>,
@@ -53,13 +53,12 @@ impl Inspector {
             let saved = expected.map_or(Session(0), |(session, _)| session);
             self.flag(session, format!("did not resume from its saved iterate of session {saved}"));
         }
-        (self.session, self.saved_session, self.has_forecast) = (session, session, false);
+        (self.session, self.saved_session, self.had_caught_up) = (session, session, false);
         (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
         self.observations.push(Observation::Booted { ports, resumed: expected.is_some() });
     }
 
     pub fn given_forecast(&mut self, session: Session) {
-        self.has_forecast |= session > self.session;
         self.session = self.session.max(session);
     }
 
@@ -90,12 +89,10 @@ impl Inspector {
                     self.saved.lock().insert((self.site, digest(record)), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }
-                // A controller that has taken up no forecast can only be recalling a vote from its disk.
+                // As it catches up, a controller recalls the vote on its disk. A new one must first be saved, so it comes later.
                 Action::Report(vote)
                     if vote.kind == EventKind::Converged
-                        && session > Session(0)
-                        && self.has_forecast
-                        && meant(vote.session) == self.session
+                        && self.had_caught_up
                         && meant(vote.session) > self.saved_session =>
                 {
                     self.flag(meant(vote.session), "voted without having saved an iterate".into());
@@ -103,6 +100,7 @@ impl Inspector {
                 _ => {}
             }
         }
+        self.had_caught_up = controller.is_caught_up();
         // It may have held an iterate back until it knew the time.
         (0..self.heard.len()).for_each(|port| self.given_datagram(controller, port));
         for port in 0..self.said.len() {

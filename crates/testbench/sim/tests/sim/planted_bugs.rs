@@ -81,6 +81,14 @@ fn ignoring_the_saved_iterate_breaks_the_fourth() {
 }
 
 #[test]
+fn voting_without_a_saved_iterate_breaks_the_fourth() {
+    let bug = Bug::Actions(|_, actions| {
+        actions.retain(|action| !matches!(action, Action::Save { slot: ITERATE_SLOT, .. }))
+    });
+    assert_caught(Promise::Recovery, bug);
+}
+
+#[test]
 fn losing_a_confirmed_forecast_breaks_the_fourth() {
     assert_caught(Promise::Recovery, Bug::LostForecasts);
 }
