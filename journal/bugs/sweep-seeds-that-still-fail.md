@@ -36,14 +36,26 @@ In seed 94013636 a cut holds up the news of the change, so the wiped bus sees ot
 Seed 94000677 looks alike, with a stopped clock in place of the cut.
 
 **Of kinds that the README lists.** In 94000949, 95010975, 101012515, 101017346 and 101020647, [a clock stands still or leaps ahead](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md), and moves the stamps of the boots past the forecast.
-Seed 96000663 has a stopped clock too, and was not traced further. By their faults and logs, 94017744 is a changeover whose survivors are beyond rewired buses, and 101008424 and 101012749 are trees of two hosts with a clock that is hours behind.
-Likewise 104001206 with `--failover` is a changeover that a change interrupts. Seed 104000646, in which both buses of a tree are down as three forecasts come in four seconds, was not traced.
+Seed 96000663 has a stopped clock too, before the first session, and its doubt is of a session that had no commit. By their faults and logs, 94017744 is a changeover whose survivors are beyond rewired buses, and 101008424 and 101012749 are trees of two hosts with a clock that is hours behind.
+Likewise 104001206 and 108015693 with `--failover` are changeovers that a change interrupts. In 140000280, 140020318 and 200002571 a bus doubts a session without a vote, with a mistyped number and a clock that has leapt or stood still.
 
-**A false time from a backup: 101076398, `false-time-from-a-backup`.** This is open. Bus 15's wall clock is 51 minutes ahead, and so is the time of issue of its first forecast. It comes back with a disk from that session, and sends that session's iterate for 6 s, until its clock is right.
-The iterate has its own session's number, and no neighbour takes it in. No fix was tried. The test is `known_issue_a_bus_whose_clock_is_ahead_sends_...`.
+**A false time from a backup: 101076398, `false-time-from-a-backup`.** Bus 15's wall clock is 51 minutes ahead, and so is the time of issue of its first forecast. It came back with a disk from that session, and sent that session's iterate for 6 s, until its clock was right. No neighbour took it in.
+By its own clock that session is the newest, and a right forecast is an old one with too high a number. A bus that has been given such a forecast now leaves the iterate from its disk alone, until two clocks agree or a newer session comes.
+That costs a tree of two hosts whose clocks differ the session in which it restarts, if it is given such a forecast too. The test is `a_bus_whose_clock_is_ahead_sends_no_iterate_of_a_misdated_session`.
 
-**A missing report: 130000825.** This is open, and was not traced. The source's wall clock is 17 hours ahead, its forecast is misdated, and its only neighbour is switched and killed. The check says that it "reported nothing by the deadline".
-The kept record has `in_doubt` 30 s after that forecast, and `failed` after 39 s. `verify` of that record names something else: a release with no newer commit as the switching ends, at the source, which has no device. The test is `known_issue_a_report_of_a_misdated_session_is_missed_during_a_switch`.
+**A missing report, and a release without a commit: 130000825, and 108019982 with `--failover`.** In both, [a clock that had leapt ahead vouched for a forecast from the future](a-forecast-from-the-future-came-back.md#a-clock-that-vouched-for-itself). That is mended.
 
-**Two that seem to be faults of the checks,** which have been left as they are. In 101078784 with `--failover`, `killed-as-it-releases`, a device is released 0.1 s before its host is killed, and the release is in no log. A later session leaves the device out, so it looks like a fallback without a cause.
-In 104001894 with `--failover`, `recalled-after-a-reload`, a bus has "voted without having saved an iterate". Its log has no new vote then, so it has probably recalled the one on its disk after a reload. Seed 101058248 has the same message, and was not traced. The tests begin with `known_issue_the_check_`.
+**A forecast that no bus got: 104000646 and 108017995.** The simulated client was at fault. It offers a restarted bus its newest forecast, and went by the times of issue. So if one of two was late, a misdated one hid the right one after it, which no bus was ever offered.
+It now forgets one from the future that a higher number has followed. No check has changed. The tests are `late-after-a-false-time` and `false-time-comes-last`.
+
+**A report that is 20 s late: 101085084, `set-back-in-a-pause`.** This is open. Every bus is paused for 90 s, and bus 7's wall clock is set back by 52 s meanwhile. To bus 7 that is a pause of 38 s, and a leap of its monotonic clock, after which its deadline is still ahead.
+Only the tree's time could tell the two apart, and it has no answer from its neighbour. It reports `in_doubt`, which is true. Going by the monotonic clock would bring back the `failed` before the deadline that `on_clock_leap` prevents, so no fix was tried.
+The test is `known_issue_a_wall_clock_that_is_set_back_during_a_pause_puts_off_the_report`.
+
+**A release that a kill kept off the record: 101078784 with `--failover`, `killed-as-it-releases`.** A device is released for a commit 0.1 s before its host is killed, so the release is in no log. A later session leaves the device out, and it looked like a fallback without a cause.
+The check was at fault. It now takes a fallback for a release also if the bus owed one for the newest commit, and was killed within a second. All that a logged release must show, it must show too.
+`a_release_may_be_in_no_log_only_if_it_was_owed_and_its_bus_was_killed_at_once` forges records against that.
+
+**A recalled vote: 104001894 with `--failover` and 101058248, `recalled-after-a-reload`.** A bus had "voted without having saved an iterate". A trace shows that it reported the vote on its disk as it caught up, with a forecast at hand whose checkpoint it had yet to ask for.
+The check was at fault: it took any vote after a forecast for a new one. It now passes over only the poll in which a bus catches up, where no new vote can be, and judges every later one, whatever its session.
+`voting_without_a_saved_iterate_breaks_the_fourth` plants the bug.

@@ -73,8 +73,7 @@ fn the_central_solver_leaves_a_start_from_which_no_step_leads_back() {
 }
 
 #[test]
-#[should_panic(expected = "reported nothing by the deadline")]
-fn known_issue_a_report_of_a_misdated_session_is_missed_during_a_switch() {
+fn a_misdated_forecast_during_a_switch_leaves_no_report_missing() {
     clean_sweep(130000825..130000826, small_scenario);
 }
 

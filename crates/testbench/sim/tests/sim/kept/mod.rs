@@ -85,8 +85,7 @@ fn a_restarted_bus_does_not_doubt_a_session_once_its_tree_has_other_buses() {
 
 /// Bus 0 votes on its provisional forecast, and is reloaded with another limit just as the real one comes.
 #[test]
-#[should_panic(expected = "voted without having saved an iterate")]
-fn known_issue_the_check_takes_a_recalled_vote_for_a_new_one() {
+fn the_check_takes_no_recalled_vote_for_a_new_one() {
     for seed in 0..100 {
         let options =
             Options { links: Profile::Field, seed, machines: Some(3), failover: true, ..Options::default() };
@@ -100,6 +99,18 @@ fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Op
         let (period, failover) = (Duration::from_secs(period_s), machines.is_some());
         assert_recovers(name, Options { period, links, seed, machines, failover, ..Options::default() });
     }
+}
+
+/// Buses 0 to 2 lose their disks after a commit, and an old bundle keeps bus 3 from them until they are in the next session.
+#[test]
+fn a_survivor_that_joins_in_a_later_session_makes_no_forgotten_commit_a_failure() {
+    assert_recovers_often("survivor-joins-late", 20, Profile::Field, None);
+}
+
+/// Bus 0's clock leaps ahead while it hears only bus 1, which then dies. Its next forecast is misdated by less.
+#[test]
+fn a_clock_that_has_leapt_ahead_of_the_only_other_vouches_for_no_forecast() {
+    assert_recovers_often("leap-among-two-clocks", 20, Profile::Bursty, None);
 }
 
 #[test]
@@ -286,17 +297,16 @@ fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_u
 }
 
 recovers! {
-    #[should_panic(expected = "device 0 fell back")]
-    known_issue_the_check_misses_a_release_that_a_kill_kept_off_the_record: "killed-as-it-releases", 300 s, Field, 101078784, 4 machines;
-    #[should_panic(expected = "sent an iterate of session 1")]
-    known_issue_a_bus_whose_clock_is_ahead_sends_the_iterate_of_a_misdated_session: "false-time-from-a-backup", 20 s, Bursty, 101076398;
+    the_check_allows_for_a_release_that_a_kill_kept_off_the_record: "killed-as-it-releases", 300 s, Field, 101078784, 4 machines;
+    a_bus_whose_clock_is_ahead_sends_no_iterate_of_a_misdated_session: "false-time-from-a-backup", 20 s, Bursty, 101076398;
     a_forecast_on_record_is_answered_in_time_although_the_whole_tree_turns_out_to_have_restarted:
         "forgotten-on-record", 20 s, Radio, 101015548, 3 machines;
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
     a_survivor_that_is_younger_than_a_session_rules_out_no_vote_in_it: "younger-survivor", 70 s, Uniform, 107005913;
-    #[should_panic(expected = "reported a committed session as failed")]
-    known_issue_a_survivor_behind_wiped_buses_covers_a_session_that_they_deny: "survivor-behind-old-bundles", 70 s, Field, 2002148;
+    wiped_buses_do_not_outvote_the_survivor_behind_them: "survivor-behind-old-bundles", 70 s, Field, 2002148;
+    #[should_panic(expected = "reported nothing by the deadline")]
+    known_issue_a_wall_clock_that_is_set_back_during_a_pause_puts_off_the_report: "set-back-in-a-pause", 150 s, Bursty, 101085084;
     a_release_for_a_change_can_be_the_fallback_of_a_later_session: "released-for-a-change", 150 s, Field, 101005168;
     a_bus_that_hears_of_a_session_while_joining_goes_by_the_first_tree_that_it_learns: "rumour-while-joining", 70 s, Radio, 104000629;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
@@ -373,6 +383,8 @@ recovers! {
     a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
+    the_client_offers_a_late_forecast_that_follows_a_false_one: "late-after-a-false-time", 300 s, Field, 108017995;
+    the_client_offers_its_newest_forecast_although_a_false_one_comes_late: "false-time-comes-last", 2 s, Field, 104000646;
     the_client_offers_its_newest_forecast_although_a_false_one_was_repeated: "repeated-false-time", 70 s, Radio, 77004468;
     a_late_forecast_among_two_clocks_costs_no_later_session: "late-among-two-clocks", 150 s, Bursty, 77004189;
 }
