@@ -16,3 +16,10 @@ Going by the phase `local_control` failed: the tester of that fix saw the void e
 A cap that was shed before the restart still stays as it was found, which is below what was committed.
 
 **Tests.** `a_trip_under_a_setpoint_that_was_only_found_is_a_problem_too` and `a_setpoint_that_was_only_found_voids_the_proof_once_it_is_not_followed`.
+
+## Regulators and capacitors
+
+A tester of the clients found that the fix had left those out. After the loss of a disk, or a restart of the whole tree, a regulator was moved or stopped answering. The feeder stood at 1.082 pu, and no bus showed `proof_void`.
+
+A bus that knows of a commit and cannot apply it is now void if it has a stepper (`steppers::a_bus_that_does_not_know_its_committed_position...`). Watching for a move from where it is first found would miss one while the node was down, and a step that was never sent.
+The cost is that such a bus shows `proof_void` until the next commit even if nothing has moved.

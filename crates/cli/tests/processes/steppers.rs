@@ -128,3 +128,17 @@ fn those_with_frozen_indicators_are_stepped_back_to_where_they_are_proved() {
     assert_eq!(rig.session(4), [[0, 2], [0, 2]]);
     assert_eq!(rig.host.bus(1)["applied"]["positions"], json!({"8": 0}));
 }
+
+/// The whole tree restarts, so that no bus can tell whether its newest commit is the tree's.
+#[test]
+fn a_bus_that_does_not_know_its_committed_position_voids_the_proof_until_the_next_commit() {
+    let rig = Rig::new();
+    rig.host.restart();
+    rig.host.wait_until_ready();
+    rig.controls.set_mood(0, "raised-by-hand");
+    wait_until("it is found elsewhere", || rig.host.bus(1)["devices"][0]["position"] == 1);
+    assert_eq!(rig.host.bus(1)["proof_void"], "it does not know the committed position of device 8");
+    assert_eq!(rig.host.bus(0)["proof_void"], Value::Null);
+    let [[position, _], _] = rig.session(2);
+    rig.assert_proved_at(position);
+}

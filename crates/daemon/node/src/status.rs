@@ -126,6 +126,11 @@ impl BusStatus {
         let hold_up = status.held_up_by.filter(|_| site.equipment().next().is_some());
         let deviation = status.devices.iter().find_map(|device| match &status.applied {
             Some(applied) => deviation(applied, device),
+            // A stepper stands somewhere whether or not it got its order, so what is found shows nothing.
+            None if site.steppers().iter().any(|stepper| stepper.id == device.device) => {
+                let why = || format!("it does not know the committed position of device {}", device.device);
+                status.lacks_setpoints.then(why)
+            }
             None => deviation_from_found(device, status.lacks_setpoints),
         });
         status.proof_void = hold_up.map(|hold_up| hold_up.to_string()).or(deviation);
@@ -179,8 +184,8 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
 
 /// The same at a bus that does not know its setpoints, but keeps up those that it has found.
 fn deviation_from_found(status: &DeviceStatus, lacks_setpoints: bool) -> Option<String> {
-    let DeviceStatus { device, state, problem, was_found_following, position, .. } = status;
-    let has_none = position.is_none() && matches!(state, DeviceState::Released | DeviceState::Lapsed);
+    let DeviceStatus { device, state, problem, was_found_following, .. } = status;
+    let has_none = matches!(state, DeviceState::Released | DeviceState::Lapsed);
     if has_none && lacks_setpoints {
         return Some(HoldUp::UnknownSetpoints.to_string());
     }
