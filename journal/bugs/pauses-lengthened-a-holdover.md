@@ -19,7 +19,9 @@ We kept the six minutes, since a shorter holdover drops setpoints that promise 3
 Late renewals leave less room: in a holdover, a pause of 6 s can let a device revert, where it took 20 s. Devices that are slow or have short timers use their renewals up sooner.
 A device that answers at once was held for 234 s with a timer of 4 s, for 349 s with 8 s, and for over 360 s with five timers from 9 to 24 s. Slow devices were not measured.
 A tester of the core's promises found that long timers fall short too, if an ordinary renewal comes in the lease's last 5 s: 349 s with a timer of 60 s, 314 s with 120 s and 240 s with 240 s (`known_issue_a_long_revert_timer_can_end_a_holdover_early`).
-That renewal must count as a whole timer, since the clocks may have stood still before it. Only a longer wait at every successor could make up for it, and that has not been built.
+That renewal must count as a whole timer, since the clocks may have stood still before it. A longer wait at every successor could make up for it, but one that has never heard of the long timer would not wait.
+Taking off the time from the renewal before to the lease's last confirmation was tried. Over every second in which a split can begin, the shortest holdover rose from 307 to 383 s with a timer of 120 s, and from 238 to over 400 s with 240 s. With 300 s it stayed at 298 s.
+It was not kept. That time is on the host's clock, which can jump ahead, and a former holder's late write can have restarted the timer meanwhile. So the count would no longer bound a holdover by the device's clock alone, and promise 2 rests on that.
 
 **Why the fix stays.** The old bug was a wrong answer, and its price is only failed sessions and fallbacks. These are five simulated hosts with the default timer:
 

@@ -376,6 +376,10 @@ fn known_issue_a_split_in_a_changeover_leaves_it_unfinished() {
         fleet.run_for(seconds);
         cut_all(&mut fleet, false);
         fleet.run_for(70);
+        for status in (0..5).flat_map(|machine| fleet.statuses(machine)) {
+            let is_held = fleet.held([status.bus.0 as usize]) != [None];
+            assert!(is_held || status.lacks_setpoints, "a bus without setpoints voids the proof");
+        }
         assert_eq!(fleet.held(0..5), [Some(2)], "the changeover is finished after {seconds} s");
     }
 }
