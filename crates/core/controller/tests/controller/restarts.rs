@@ -72,6 +72,27 @@ fn a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed(
     }
 }
 
+/// The tree that commits session 3 has forgotten session 2, and so its lull.
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn known_issue_a_tree_that_loses_its_disks_twice_in_a_lull_goes_back_a_session() {
+    let mut feeder = Feeder::after(1);
+    feeder.run(230.0);
+    feeder.run_session(2, 1.0);
+    assert!(feeder.is_applying(2));
+    let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    (0..disks.len()).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(2.0);
+    feeder.run_session(3, 8.0);
+    let had_moved_on = feeder.is_applying(3);
+    for (bus, disk) in disks.into_iter().enumerate() {
+        feeder.buses[bus].disk = disk;
+        feeder.restart(bus);
+    }
+    feeder.run(5.0);
+    assert!(!(had_moved_on && feeder.is_applying(2)), "it has gone back");
+}
+
 /// Hosts without a clock of their own start at some time in the past, and are put right later.
 #[test]
 fn a_tree_with_old_disks_and_clocks_that_are_behind_goes_back_to_no_session() {
