@@ -51,3 +51,6 @@ Of 1,000 random orders of setting clocks and restarting hosts, 583 had the false
 **Test.** `wall_clocks::a_restart_after_the_clocks_are_put_right_...`.
 
 **Left.** The six are trees of two hosts, of which neither saw its own clock go forward and lived to tell. Each saw only the other's go ahead, as in the case of two clocks above: `known_issue_two_hosts_that_restart_with_their_clocks_put_right_...`.
+
+An aimed simulation shows the same as a false `failed`. Every disk of three is lost or old, and two clocks are set back by 40 s, the second after the deadline. The boots are then stamped before the issue, as they would rightly be had those clocks been ahead.
+No fix was tried. The test is `kept::known_issue_a_wiped_tree_whose_clocks_go_back_to_before_the_issue_fails_its_commit`.

@@ -19,7 +19,7 @@ It now adds those that were replaced during an outage of that bus. The test is `
 
 In seed 89013526, `torn-until-replaced`, bus 7 had had the forecast, and lost it with its disk before the misdated one replaced it. That now counts too, from the kill on, and only before a misdated forecast.
 
-In seed 101057342, bus 0 was paused at the issue, and killed after the misdated forecast had come, without waking in between. Its outage now counts from the pause on.
+In seed 101057342, bus 0 was paused at the issue, and killed after the misdated forecast had come, without waking in between. Its outage now counts from the pause on. In 140064420 a bus started into a pause and was killed again, which is now one outage.
 
 **A release for a change: 95030190 with `--strained`, and 101005168, `released-for-a-change`.** A rewired bus released again for the commit that it had applied, but only once a stopped clock had let it catch up. The next commit left its device out, so the record shows that release as a fallback.
 The check was at fault: it held the setpoint from before the change against that. It now counts only setpoints since the bus's last reload, and still finds such a release after a crash.
@@ -37,7 +37,8 @@ Seed 94000677 looks alike, with a stopped clock in place of the cut.
 
 **Of kinds that the README lists.** In 94000949, 95010975, 101012515, 101017346 and 101020647, [a clock stands still or leaps ahead](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md), and moves the stamps of the boots past the forecast.
 Seed 96000663 has a stopped clock too, before the first session, and its doubt is of a session that had no commit. By their faults and logs, 94017744 is a changeover whose survivors are beyond rewired buses, and 101008424 and 101012749 are trees of two hosts with a clock that is hours behind.
-Likewise 104001206 and 108015693 with `--failover` are changeovers that a change interrupts. In 140000280, 140020318 and 200002571 a bus doubts a session without a vote, with a mistyped number and a clock that has leapt or stood still.
+Likewise 104001206 and 108015693 with `--failover` are changeovers that a change interrupts. In 140000280, 140020318, 140036001, 140048749, 140057142 and 200002571 a bus doubts a session without a vote, with a false time or number in the forecast and a clock that has leapt or stood still. In 140028139 it does so after a lost disk, a mistyped number and old bundles.
+In 140053469 one of two hosts has a clock that is hours behind, and alone gets an overdue forecast as it restarts. No bus logs that.
 
 **A false time from a backup: 101076398, `false-time-from-a-backup`.** Bus 15's wall clock is 51 minutes ahead, and so is the time of issue of its first forecast. It came back with a disk from that session, and sent that session's iterate for 6 s, until its clock was right. No neighbour took it in.
 By its own clock that session is the newest, and a right forecast is an old one with too high a number. A bus that has been given such a forecast now leaves the iterate from its disk alone, until two clocks agree or a newer session comes.

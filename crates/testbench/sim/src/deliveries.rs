@@ -86,7 +86,9 @@ impl Deliveries {
                 } else {
                     entry.at
                 };
-                bus.absences.push(from..FOR_EVER)
+                // One that has started into that pause has not run since its last absence.
+                let unbroken = bus.absences.pop_if(|last| last.end == from && from < entry.at);
+                bus.absences.push(unbroken.map_or(from, |last| last.start)..FOR_EVER)
             }
             (HostEvent::Down(Outage::Pause), None) => bus.pause = entry.at..FOR_EVER,
             (HostEvent::Up(Outage::Pause), None) => bus.pause.end = entry.at,
@@ -298,6 +300,13 @@ mod tests {
         let paused_and_killed =
             |woken_s| out(Outage::Pause, 50, woken_s).into_iter().chain(out(Outage::Kill, 125, 126));
         assert!(misses(paused_and_killed(125).collect()) && !misses(paused_and_killed(124).collect()));
+        let started_and_paused = |paused_s| {
+            [out(Outage::Kill, 50, 70), out(Outage::Pause, paused_s, 80), out(Outage::Kill, 80, 130)]
+                .into_iter()
+                .flatten()
+                .collect()
+        };
+        assert!(misses(started_and_paused(70)) && !misses(started_and_paused(71)));
         let takeover = HostEvent::LeaseGained { shard: HostId(0), host: HostId(1), epoch: Epoch(2) };
         assert!(!misses(vec![(10, HostEvent::Down(Outage::Kill)), (20, takeover)]));
     }

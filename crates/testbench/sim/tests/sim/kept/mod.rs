@@ -305,6 +305,8 @@ recovers! {
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
     a_survivor_that_is_younger_than_a_session_rules_out_no_vote_in_it: "younger-survivor", 70 s, Uniform, 107005913;
     wiped_buses_do_not_outvote_the_survivor_behind_them: "survivor-behind-old-bundles", 70 s, Field, 2002148;
+    #[should_panic(expected = "reported a committed session as failed")]
+    known_issue_a_wiped_tree_whose_clocks_go_back_to_before_the_issue_fails_its_commit: "wiped-and-set-back", 150 s, Field, 2004312;
     #[should_panic(expected = "reported nothing by the deadline")]
     known_issue_a_wall_clock_that_is_set_back_during_a_pause_puts_off_the_report: "set-back-in-a-pause", 150 s, Bursty, 101085084;
     a_release_for_a_change_can_be_the_fallback_of_a_later_session: "released-for-a-change", 150 s, Field, 101005168;
