@@ -21,5 +21,10 @@ A cap that was shed before the restart still stays as it was found, which is bel
 
 A tester of the clients found that the fix had left those out. After the loss of a disk, or a restart of the whole tree, a regulator was moved or stopped answering. The feeder stood at 1.082 pu, and no bus showed `proof_void`.
 
-A bus that knows of a commit and cannot apply it is now void if it has a stepper (`steppers::a_bus_that_does_not_know_its_committed_position...`). Watching for a move from where it is first found would miss one while the node was down, and a step that was never sent.
+A bus that knows of a commit and cannot apply it is now void if it has a stepper (`steppers::a_bus_that_does_not_know_its_committed_position...`). Watching for a move from where it is first found would miss one while the node was down, and a step that was never sent, as the same tester then showed with a disk that was lost between a commit and its step.
 The cost is that such a bus shows `proof_void` until the next commit even if nothing has moved.
+
+## A device that was never found
+
+That tester also let a curtailed inverter fall silent while its host was down, and started the host with an empty disk. The feeder stood at 1.120 pu for 25 s before the device counted as `lapsed`, and only then was the proof void.
+A `problem` had counted only in a device that was found with a setpoint. At a bus that cannot apply its commit, any now does (`and_if_a_device_does_not_answer_although_its_timer_may_still_run`). So a lost device that the commit had left out voids the proof sooner too.

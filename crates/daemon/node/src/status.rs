@@ -190,7 +190,7 @@ fn deviation_from_found(status: &DeviceStatus, lacks_setpoints: bool) -> Option<
         return Some(HoldUp::UnknownSetpoints.to_string());
     }
     let why = problem.as_deref().or((*state != DeviceState::Following).then_some("it has dropped that"));
-    why.filter(|_| *was_found_following)
+    why.filter(|_| *was_found_following || (lacks_setpoints && problem.is_some()))
         .map(|why| format!("device {device} may not be following its setpoint: {why}"))
 }
 
@@ -262,6 +262,16 @@ mod tests {
         };
         assert!(is_void(DeviceState::Released, true));
         assert!(!is_void(DeviceState::Following, true) && !is_void(DeviceState::Released, false));
+    }
+
+    #[test]
+    fn and_if_a_device_does_not_answer_although_its_timer_may_still_run() {
+        let is_void = |problem: Option<&str>, lacks_setpoints| {
+            let status = DeviceStatus { problem: problem.map(String::from), ..DeviceStatus::default() };
+            deviation_from_found(&status, lacks_setpoints).is_some()
+        };
+        assert!(is_void(Some("no answer in time"), true));
+        assert!(!is_void(None, true) && !is_void(Some("no answer in time"), false));
     }
 
     /// As when its writes wait for the lease.
