@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from feederwide import ImportMismatch, InputError, OpenDssPlant, UnsupportedElement, from_opendss
+from feederwide.opendss.circuit import Circuit
 from opendssdirect import dss
 
 pytestmark = pytest.mark.filterwarnings("error::feederwide.ImportMismatch")
@@ -207,6 +208,66 @@ def test_a_series_reactor_has_the_rating_that_the_file_gives_it(circuit):
 @pytest.mark.parametrize("own, is_noted", [("", False), ("model=2", True), ("vmaxpu=1.03", True), ("vminpu=0.97", True)])
 def test_a_device_whose_power_depends_on_its_voltage_is_noted(circuit, own, is_noted):
     assert has_note(from_opendss(circuit(LOAD, f"{SOLAR} {own}")), "PVSystem.field", "Vmaxpu") == is_noted
+
+
+TWO_FEEDS = [
+    "new line.near bus1=a bus2=near length=0.1",
+    "new line.far bus1=a bus2=far length=3",
+    "new line.old bus1=near bus2=moved switch=yes",
+    "new line.tie bus1=far bus2=moved switch=yes",
+    "new load.moved bus1=moved kv=12.47 kw=1000",
+]
+SWITCHES = "new swtcontrol.old switchedobj=line.old normal=close\nnew swtcontrol.tie switchedobj=line.tie normal=open\n"
+TRANSFERS = {
+    "state": SWITCHES + "edit swtcontrol.old state=open\nedit swtcontrol.tie state=close",
+    "action that is still due": SWITCHES + "edit swtcontrol.old action=open\nedit swtcontrol.tie action=close",
+    "in another mode": SWITCHES + "set mode=daily\nedit swtcontrol.old action=open\nedit swtcontrol.tie action=close",
+    "recloser": "new recloser.old monitoredobj=line.old phasetrip=4000 groundtrip=4000 normal=close state=open",
+    "relay": "new relay.old monitoredobj=line.old normal=close state=open",
+    "command": "new swtcontrol.old switchedobj=line.old\nsolve\nopen line.old 1",
+    "fuse": "new fuse.old monitoredobj=line.old ratedcurrent=4000\nopen line.old 1",
+}
+
+
+@pytest.mark.parametrize("transfer", TRANSFERS)
+def test_a_switch_stays_as_the_file_leaves_it_and_not_in_its_normal_state(circuit, transfer):
+    buses = from_opendss(circuit(*TWO_FEEDS, then=TRANSFERS[transfer])).buses.set_index("name")
+    assert buses["parent"]["moved"] == buses["bus"]["far"]
+
+
+def test_a_capacitor_stays_open_although_its_control_began_closed(circuit):
+    bank = "new capacitor.bank bus1=far kv=12.47 kvar=900\nnew capcontrol.bank capacitor=bank element=line.far type=voltage ptratio=60 on=100 off=140"
+    held = Circuit(circuit(TWO_FEEDS[1], bank, then="open capacitor.bank 1"), 1)
+    is_open = lambda: [held.engine.CktElement.IsOpen(1, 0) for _ in held.each("capacitor")]
+    assert is_open() == [True]
+    held.use_shapes("daily")
+    assert is_open() == [True]
+
+
+def test_a_held_regulator_is_where_the_files_own_load_models_put_it(circuit):
+    regulator = "new transformer.reg buses=[a b] conns=[wye wye] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.01\nnew regcontrol.reg transformer=reg winding=2 vreg=122 band=1 ptratio=60"
+    master = circuit("new load.works bus1=a kv=14.4 kw=4000 pf=0.9 model=2", regulator, "new load.shop bus1=b kv=12.47 kw=10 model=2")
+    assert error_pu(from_opendss(master, curves_and_margins=False), master) < 1e-6
+
+
+def test_a_device_that_balances_its_currents_must_be_accepted(circuit):
+    with pytest.raises(ImportMismatch, match="Storage.depot: .*Balanced"):
+        from_opendss(circuit(LOAD, f"{BATTERY} balanced=yes"))
+
+
+def test_a_profile_of_reactive_power_is_refused_for_a_load_that_keeps_its_own(circuit):
+    kvar = {("load", "kvar"): pd.DataFrame({"town": [900, 900]})}
+    with pytest.raises(UnsupportedElement, match="Load.town .*kvar"):
+        from_opendss(circuit(f"{LOAD} model=6", then=WIDE_BAND), profiles=kvar, step_min=5, sessions=1)
+
+
+def test_a_plant_with_a_limit_on_export_prefers_all_its_sun(circuit):
+    """Left out of a session, it is proved at what it prefers."""
+    master = circuit("new pvsystem.roof bus1=a kv=12.47 kva=100 pmpp=100 irradiance=0.9 %pmpp=30")
+    sun = {("pvsystem", "kw"): pd.DataFrame({"roof": [80.0, 80.0]})}
+    for options, sun_kw in [({}, 90), ({"shapes": "daily", "sessions": 1}, 90), ({"profiles": sun, "step_min": 5, "sessions": 1}, 80)]:
+        row = from_opendss(master, **options).forecast.query("device == 0").iloc[0]
+        assert [row["p_kw"], row["p_max_kw"]] == pytest.approx([sun_kw, 30])
 
 
 def test_a_profile_does_not_lift_a_limit_on_export(circuit):

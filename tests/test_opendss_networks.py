@@ -457,6 +457,14 @@ def test_the_rating_of_a_neutral_is_not_given_up_unasked(circuit):
         from_opendss(master, ratings=True, accept=["neutrals"])
 
 
+def test_nor_is_that_of_a_reactor_that_grounds_a_neutral(circuit):
+    bank = "new transformer.bank buses=[a b.1.2.3.4] conns=[delta wye] kvs=[12.47 4.16] kvas=[500 500] xhl=4"
+    rest = [bank, "new load.shop bus1=b.1.0 phases=1 kv=2.4 kw=100", "new reactor.earth phases=1 bus1=b.4 bus2=b.0 x=0.1"]
+    from_opendss(circuit(*rest), ratings=True)
+    with pytest.raises(ImportMismatch, match="Reactor.earth: .*neutral"):
+        from_opendss(circuit(*rest, "edit reactor.earth normamps=10"), ratings=True)
+
+
 def test_a_plant_with_a_limit_on_export_never_goes_uncapped(circuit):
     plants = [f"new pvsystem.{name} bus1=a kv=12.47 kva=100 pmpp=100 %pmpp={share}" for name, share in [("limited", 30), ("free", 100)]]
     case = from_opendss(circuit(*plants))

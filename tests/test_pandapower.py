@@ -484,6 +484,16 @@ def test_a_plant_with_a_limit_on_export_never_goes_uncapped(tmp_path):
     assert limited <= 30 and free > 99
 
 
+def test_a_plant_with_a_limit_on_export_prefers_all_its_sun():
+    """Left out of a session, it is proved at what it prefers."""
+    net = lane()
+    pp.create_sgen(net, 2, 0.09, sn_mva=0.1, max_p_mw=0.03, controllable=True)
+    profiles = {("sgen", "p_mw"): pd.DataFrame({0: [0.08, 0.08]})}
+    for options in [{}, {"profiles": profiles, "step_min": 5, "sessions": 1}, {"start_hour": 12, "sessions": 2}]:
+        rows = feederwide.from_pandapower(net, **options).forecast.query("device == 0")
+        assert rows["p_kw"].max() > 40 and rows["p_max_kw"].max() == pytest.approx(30), options
+
+
 def test_a_rating_that_was_made_up_grows_with_a_new_plant(command, tmp_path):
     net = lane()
     net.line.loc[1, ["r_ohm_per_km", "max_i_ka"]] = 0.0, np.nan

@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors.
 **Cost.** Such a circuit no longer imports with `ratings=True` alone. The default, which rates only transformers, is as it was.
 
 **Test.** `test_the_rating_of_a_neutral_is_not_given_up_unasked`.
+
+**A reactor that grounds a neutral** lost its `normamps` in the same way, as a tester of the clients suspected. It now needs `neutrals` too. The test is `test_nor_is_that_of_a_reactor_that_grounds_a_neutral`.

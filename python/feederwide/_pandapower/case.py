@@ -159,9 +159,8 @@ class Import:
                 changes.loads[place] -= output * (p_kw / output.real - 1) if output.real else p_kw
         for device in range(len(self.case.devices)):
             ranges = day["ranges_kw"][:, device].T
-            if unit := self.devices.get(device):
-                ranges = unit.confine(unit.sunny_share * ranges)
-            changes.devices[device] = dict(zip(["p_kw", "p_min_kw", "p_max_kw"], ranges))
+            unit = self.devices.get(device)
+            changes.devices[device] = unit.row_of(unit.sunny_share * ranges) if unit else dict(zip(["p_kw", "p_min_kw", "p_max_kw"], ranges))
         changes.apply_to(self.case)
         self.case.sessions["energy_price"] = day["energy_price"]
 

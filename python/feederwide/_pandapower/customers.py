@@ -65,11 +65,17 @@ class Customer:
     def confine(self, p: Any) -> Any:
         return np.minimum(np.maximum(p, self.p_min), self.p_max)
 
+    def row_of(self, ranges: Any) -> dict[str, Any]:
+        """The preferred, least and greatest power within its limits. A plant prefers all its sun, which it gives without a setpoint."""
+        preferred, least, most = self.confine(ranges)
+        is_plant = self.kind == "solar" and not self.is_reactive_part
+        return {"p_kw": np.maximum(preferred, ranges[0]) if is_plant else preferred, "p_min_kw": least, "p_max_kw": most}
+
     def own_range(self) -> dict[str, float]:
         """The network's limits, or else what is usual for its kind."""
         usual = (-self.s_max, self.s_max) if self.kind == "battery" else (min(self.output.real, 0), self.output.real)
         limits = [limit if np.isfinite(limit) else otherwise for limit, otherwise in zip((self.p_min, self.p_max), usual)]
-        return dict(zip(["p_kw", "p_min_kw", "p_max_kw"], self.confine(np.clip([self.output.real, *limits], -self.s_max, self.s_max))))
+        return self.row_of(np.clip([self.output.real, *limits], -self.s_max, self.s_max))
 
     def device_row(self) -> dict[str, Any]:
         row = {"bus": self.bus, "kind": self.kind, "s_max_kva": self.s_max, "q_per_p": np.nan if self.has_free_q else 0.0}

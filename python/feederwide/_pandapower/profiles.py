@@ -52,6 +52,6 @@ def follow_profiles(imported: Import, net: Any, profiles: Profiles, window: Wind
                 unit = imported.devices[device]
                 consumed = consumed.clip(-unit.s_max, unit.s_max)
                 most_kw = np.minimum(-consumed, unit.p_max)
-                generating = {"p_kw": most_kw, "p_min_kw": np.minimum(unit.own_range()["p_min_kw"], most_kw), "p_max_kw": most_kw}
+                generating = {"p_kw": -consumed, "p_min_kw": np.minimum(unit.own_range()["p_min_kw"], most_kw), "p_max_kw": most_kw}
                 changes.devices[device] = {"p_kw": -consumed} if table == "storage" else generating
     changes.apply_to(imported.case)

@@ -9,7 +9,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import matrix_cell
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, number, some, with_circuit
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, is_given, number, some, with_circuit
 from .customers import Customer, mismatches_of_devices, notes_on_devices, place_customers, read_customers
 from .elements import NETWORK_CLASSES
 from .grounding import settle_zero_sequence
@@ -93,11 +93,14 @@ def read_circuit(circuit, master, band, rated, steppers):
 
 
 def rated_neutrals(circuit):
-    """The mismatch, if there is one, of the rated lines that have a neutral, unless it is beside a single phase. A case limits only the phases."""
+    """The mismatch, if there is one, of the rated lines and reactors that have a neutral, unless it is beside a single phase. A case limits only the phases."""
     names = []
-    for _, name in circuit.each("line"):
+    for kind, name in circuit.each("line", "reactor"):
         ends = conductors(circuit.engine)
         neutrals = sum(not end[1] or end in circuit.neutrals for end in ends)
+        is_shunt = neutrals < len(ends) and len({bus for bus, node in ends if node}) == 1
+        if kind == "reactor" and (is_shunt or not is_given(circuit.engine, "normamps")):
+            continue
         if neutrals and len(ends) - neutrals != 2 and circuit.engine.CktElement.NormalAmps() > 0:
             names.append(name)
     if names:

@@ -15,11 +15,12 @@ CUSTOMER_CLASSES = ("load", *DEVICE_CLASSES)
 # Below `vminpu` a customer is an impedance. It is not 0, so that one on a dead bus draws nothing instead of dividing by zero.
 CONSTANT_POWER = "model=1 vminpu=0.001 vmaxpu=10"
 DEVICE_CONTROLS = ("invcontrol", "storagecontroller")
+PROTECTIONS = ("fuse", "recloser", "relay")
 LOAD_MODEL = ("model", "vlowpu", "vminpu", "vmaxpu")
 
 
 class Circuit:
-    """An engine of its own, solved with loads of constant power. Its controls have acted, and are now held.
+    """An engine of its own, solved with loads of constant power. Its controls have acted under the file's own load models, and are now held.
 
     It runs the file with all the rights of its process. For a file from someone else, use `with_circuit`.
     """
@@ -38,15 +39,20 @@ class Circuit:
         engine.Basic.DataPath(outputs or self.outputs.name)
         try:
             engine.Text.Command(f'redirect "{Path(master).resolve()}"')
+            self._hold_switches()
         except DSSException as error:
             raise InputError(str(master), None, f"OpenDSS cannot run it: {explained(error)}") from None
         self.switched_off = [name for _, name in self.each(*CUSTOMER_CLASSES) if is_switched_off(engine)]
-        engine.Text.Commands([f"disable {name}" for name in self.switched_off] + ["set mode=snapshot maxiterations=500 maxcontroliter=200"])
+        engine.Text.Commands([f"disable {name}" for name in self.switched_off])
+        self._set_mode("snapshot maxiterations=500 maxcontroliter=200")
         self.own_models = [f"set loadmodel={'admittance' if engine.Solution.LoadModel() == 2 else 'powerflow'}"]
         for _, name in self.each("load"):
             self.own_models.append(f"edit {name} " + " ".join(f"{key}={engine.Properties.Value(key)}" for key in LOAD_MODEL))
             if load_scale != 1:  # not by `loadmult`, which is the file's, and which a load may be exempt from
                 engine.Text.Command(f"edit {name} kW={load_scale * number(engine, 'kW') or 1e-12} kvar={load_scale * number(engine, 'kvar')}")
+        engine.Text.Command("init")
+        if self.solve():
+            engine.Text.Command("set controlmode=off")
         engine.Text.Commands([f"batchedit load..* {CONSTANT_POWER} vlowpu=0.001", "set loadmodel=powerflow", "init"])
         self.has_settled = self.solve()
         engine.Text.Command("set controlmode=off")
@@ -54,6 +60,23 @@ class Circuit:
         carried = (end for _ in self.each("line", *CUSTOMER_CLASSES) for end in conductors(engine)) if self.neutrals else []
         self.references = dict(end for end in carried if end in self.neutrals)
         """The neutral of each bus at which a line or a customer has one."""
+
+    def _hold_switches(self):
+        """Leaves each switch as the file does, once the orders that are still due have been carried out."""
+        for _ in self.each(*PROTECTIONS):
+            self.engine.CktElement.Enabled(False)  # the command `disable` would have it move its switch
+        if any(self.each("swtcontrol")):
+            self.engine.Text.Command("set maxiterations=500 maxcontroliter=200")
+            self.engine.Solution.SolveSnap()
+        for _ in self.each("swtcontrol"):
+            self.engine.CktElement.Enabled(False)
+
+    def _set_mode(self, mode):
+        """That resets every control which is enabled, and so puts its capacitor or switch back to its normal state."""
+        element = self.engine.CktElement
+        command = lambda name, at: f"{'open' if element.IsOpen(1, at) else 'close'} {name} 1 {at}"
+        as_now = [command(name, at + 1) for _, name in self.each("capacitor") for at in range(element.NumPhases())]
+        self.engine.Text.Commands([f"set mode={mode}", *as_now])
 
     def each(self, *classes):
         """Makes each enabled element of these classes, or of any, the active one in turn. Yields its class and full name."""
@@ -78,7 +101,7 @@ class Circuit:
         engine = self.engine
         if self.load_scale != 1 and any(shape.UseActual() for shape in engine.LoadShape):
             raise UnsupportedElement("load_scale cannot multiply a loadshape that has UseActual")
-        engine.Text.Command(f"set mode={mode} number=1 stepsize=0.001s controlmode=off")
+        self._set_mode(f"{mode} number=1 stepsize=0.001s controlmode=off")
 
     def restore_load_models(self):
         """Lets each load depend on its voltage as the file says."""

@@ -59,20 +59,21 @@ def describe_device(engine, kind):
         return None
     kva = number(engine, "kVA")
     cells = {"kind": DEVICE_KINDS[kind], "s_max_kva": kva} | typical_costs(DEVICE_KINDS[kind], kva) | reactive_range(engine, kind, kva)
+    cells["is_balanced"] = engine.CktElement.NumPhases() == 3 and engine.Properties.Value("Balanced") == "Yes"
     if kind == "storage":
         return cells | battery(engine, kva)
     available = min(kva, solar_kw(engine) if kind == "pvsystem" else generator_kw(engine))
     if kind == "pvsystem" and number(engine, "%Pmpp") < 100 and (limit := number(engine, "%Pmpp") / 100 * number(engine, "Pmpp")) < kva:
         cells["export_limit_kw"] = limit
-    return cells | {"p_kw": available, "p_min_kw": 0, "p_max_kw": available}
+    return cells | {"p_kw": available, "p_min_kw": 0, "p_max_kw": min(available, cells.get("export_limit_kw", kva))}
 
 
 def solar_kw(engine):
-    """What the inverter can deliver, before any control curtails it. The panel's power allows for its temperature."""
+    """What the inverter can deliver, before any control or limit on export curtails it. The panel's power allows for its temperature."""
     state = dict(zip(engine.CktElement.AllVariableNames(), engine.CktElement.AllVariableValues()))
     if state["PanelkW"] < number(engine, "%CutOut") / 100 * number(engine, "kVA"):
         return 0
-    return min(state["PanelkW"] * state["Efficiency"], number(engine, "%Pmpp") / 100 * number(engine, "Pmpp"))
+    return min(state["PanelkW"] * state["Efficiency"], max(number(engine, "%Pmpp") / 100, 1) * number(engine, "Pmpp"))
 
 
 def generator_kw(engine):
@@ -120,8 +121,10 @@ def reactive_range(engine, kind, kva):
 
 
 def mismatches_of_devices(customers):
-    """The name and the problem of each battery whose range has a gap."""
+    """The name and the problem of each battery whose range has a gap, and of each device whose phases have unequal powers."""
     for customer in customers:
+        if (customer.device or {}).get("is_balanced"):
+            yield customer.name, f"{customer.name}: with Balanced it has the same current on each phase, but a case gives each the same power"
         if kw := (customer.device or {}).get("cut_out_kw"):
             yield customer.name, f"{customer.name}: its %CutOut stops it below {kw:.4g} kW either way, but a session may count on any power in its range"
 

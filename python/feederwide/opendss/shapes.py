@@ -5,7 +5,7 @@ For loadshapes the engine solves each session's hour, so its own rules for them 
 
 import numpy as np
 
-from .._errors import InputError
+from .._errors import InputError, UnsupportedElement
 from .._series import Changes
 from .circuit import CONSTANT_POWER, DEVICE_CLASSES, consumption, with_circuit
 from .customers import solar_kw
@@ -27,6 +27,9 @@ def powers_in_sessions(customers, master, load_scale, mode, profiles, window, mi
         if moves.max() > STEADY:
             problem = f"Vsource.source follows a loadshape, by {moves.max():.2%} at hour {window.hours[moves.argmax()]:g}, but a case has one voltage at its source"
             mismatches.add("Vsource.source", f"{problem}. Set its `pu`, and remove the shape")
+    varied = {f"load.{element}".lower() for element in (profiles or {}).get(("load", "kvar"), [])}
+    for load in (customer for customer in customers if customer.name.lower() in varied and customer.model.fixed_kvar is not None):
+        raise UnsupportedElement(f"{load.name} has model 6 or 7, whose kvar is fixed and cannot follow a profile")
     for key, frame in (profiles or {}).items():
         follow_profile(drawn, key, window.of_profile(key, frame) * (load_scale if key[0] == "load" else 1))
     return drawn
@@ -55,8 +58,8 @@ def follow_series(case, customers, drawn, hours):
         elif is_battery(customer):
             changes.devices[first.device] = {"p_kw": -power.real} | (battery_range(first, device["most_kw"], hours) if "soc" in device else {})
         else:
-            available = np.clip(-power.real, 0, device.get("export_limit_kw", device["s_max_kva"]))
-            changes.devices[first.device] = {"p_kw": available, "p_max_kw": available}
+            available = np.clip(-power.real, 0, device["s_max_kva"])
+            changes.devices[first.device] = {"p_kw": available, "p_max_kw": np.minimum(available, device.get("export_limit_kw", np.inf))}
     changes.apply_to(case)
 
 

@@ -15,7 +15,7 @@ use feederwide_grid::generate::Sampler;
 use feederwide_grid::planning::{SUN_MEMORY, SunReading, with_sun};
 use feederwide_grid::{Case, Conditions};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{DeviceKind, Session};
+use feederwide_model::{DeviceKind, DeviceRange, Session};
 use rayon::prelude::*;
 use score::Tally;
 use std::collections::VecDeque;
@@ -57,6 +57,8 @@ pub struct Weather<'a> {
     clouds: Clouds,
     /// By device index, the sun that it has under a clear sky, if the sunniest plant has 1 MW for each MVA.
     exposures_mva: Vec<f64>,
+    /// By device index, the limit on export that some session's forecast shows.
+    export_limits_mw: Vec<f64>,
     session: Session,
     as_of_s: f64,
     /// The state of each bus's wandering, and of the common one.
@@ -100,6 +102,7 @@ impl<'a> Weather<'a> {
             case,
             clouds: Clouds::new(sky, case.network(), &mut sampler),
             exposures_mva: exposures_mva(case),
+            export_limits_mw: export_limits_mw(case),
             session: Session(1),
             as_of_s: 0.0,
             own: (0..buses).map(|_| sampler.normal()).collect(),
@@ -157,7 +160,9 @@ impl<'a> Weather<'a> {
     fn clear_sky(&self, session: Session) -> Conditions {
         let (mut clear, sunniest) = (self.case.conditions(session).clone(), sunniest(self.case, session));
         for device in solar_devices(self.case) {
-            clear.ranges[device] = with_sun(clear.ranges[device], sunniest * self.exposures_mva[device]);
+            let sunny = with_sun(clear.ranges[device], sunniest * self.exposures_mva[device]);
+            clear.ranges[device] =
+                DeviceRange { p_max: sunny.p_max.min(self.export_limits_mw[device]), ..sunny };
         }
         clear
     }
@@ -192,6 +197,16 @@ fn sunniest(case: &Case, session: Session) -> f64 {
     solar_devices(case).map(|device| ranges[device].p_ref / devices[device].1.s_max_mva).fold(0.0, f64::max)
 }
 
+/// A plant has a limit if it may ever give less than its sun. Under a cloud that does not show, so it is the most that it may ever give.
+fn export_limits_mw(case: &Case) -> Vec<f64> {
+    let limit = |device: usize| {
+        let ranges = || case.sessions().map(|session| case.conditions(session).ranges[device]);
+        let is_limited = ranges().any(|range| range.p_max < range.p_ref);
+        if is_limited { ranges().map(|range| range.p_max).fold(f64::MIN, f64::max) } else { f64::INFINITY }
+    };
+    (0..case.network().devices().len()).map(limit).collect()
+}
+
 /// A plant is taken to be as near to the sunniest one as it ever is in the case.
 fn exposures_mva(case: &Case) -> Vec<f64> {
     let mut exposures = vec![0.0f64; case.network().devices().len()];
@@ -203,4 +218,32 @@ fn exposures_mva(case: &Case) -> Vec<f64> {
         }
     }
     exposures
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clear_sky_keeps_a_limit_on_export_that_a_cloud_hides() {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, text) in [
+            ("buses", "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.01,0.01,,0.95,1.05"),
+            (
+                "devices",
+                "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,solar,100,,0,1,1\n1,1,solar,100,,0,1,1",
+            ),
+            ("sessions", "session,energy_price,loss_price\n1,50,50\n2,50,50"),
+            (
+                "forecast",
+                "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,0,90,,0,30\n1,1,1,90,,0,90\n2,1,0,20,,0,20\n2,1,1,80,,0,80",
+            ),
+        ] {
+            std::fs::write(folder.path().join(format!("{name}.csv")), text).unwrap();
+        }
+        let case = Case::read(folder.path()).unwrap();
+        let ranges = Weather::new(&case, Sky::Clear, 1).clear_sky(Session(2)).ranges;
+        let kw = |mw: f64| (1e3 * mw).round();
+        assert_eq!([ranges[0].p_ref, ranges[0].p_max, ranges[1].p_max].map(kw), [80.0, 30.0, 80.0]);
+    }
 }
