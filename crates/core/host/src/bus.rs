@@ -250,6 +250,13 @@ impl Bus {
                 _ => controller.on_forecast(now.instant, record.clone()),
             },
         };
+        // The controller has not compared it with anything. It would be confirmed, and take the place of the first copy.
+        let taken = match (taken, self.held.check(record, record.issued, record.issued)) {
+            (Err(ForecastError::Undated), Err(why @ ForecastError::Conflicting(_))) if arrived.is_none() => {
+                Err(why)
+            }
+            (taken, _) => taken,
+        };
         // An iterate may have waited for this forecast.
         (0..self.config.site.neighbours.len())
             .for_each(|port| tap.given_datagram(&self.config.site, controller, port));

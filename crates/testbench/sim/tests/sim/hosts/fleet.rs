@@ -1,11 +1,14 @@
 //! A few bare hosts on a fast network. Unlike the simulator's, they can have witnesses, and each a bundle of its own.
 
-use feederwide_controller::{ClockId, Event, ForecastKind, ForecastRecord, Key, Method, Slot, Status};
+use feederwide_controller::{
+    ClockId, Event, ForecastError, ForecastKind, ForecastRecord, Key, Method, Slot, Status,
+};
 use feederwide_failover::{Group, Lease};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, Host, Now, Output, Record, Settings};
 use feederwide_model::{
-    BusId, DeviceId, DeviceTiming, Epoch, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
+    BusId, DeviceId, DeviceTiming, Epoch, Fingerprint, Forecast, HostId, Instant, Policy, Resolution,
+    Session, UnixTime,
 };
 use feederwide_plant::{Mode, Registers};
 use feederwide_supervisor::{Cause, Change, Failure, Reading, Request, Writes};
@@ -298,6 +301,19 @@ impl Fleet {
             host.on_forecast(now, site.bus, record, &mut out).unwrap();
         }
         self.carry_out(machine, out);
+    }
+
+    /// Gives the home of one bus these rows as a real forecast, and returns its answer.
+    pub fn offer(&mut self, bus: usize, issued: UnixTime, forecast: Forecast) -> Result<(), ForecastError> {
+        let (machine, site) = (self.homes[bus], &self.case.sites()[bus]);
+        let trees =
+            Vec::from_iter(Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus])[bus]);
+        let record = ForecastRecord::new(site, ForecastKind::Real, issued, trees, forecast);
+        let (now, mut out) = (self.clocks(machine), Vec::new());
+        let answer =
+            self.machines[machine].host.as_mut().unwrap().on_forecast(now, site.bus, record, &mut out);
+        self.carry_out(machine, out);
+        answer
     }
 
     pub fn run_for(&mut self, seconds: u64) {
