@@ -14,7 +14,24 @@ Withdrawing the second after a refusal would lose the first too, needs a host th
 
 **Cost.** With that option the publisher reads every retained forecast, and gets its own messages back. A table that every host has refused cannot be corrected under the same time of issue.
 
-**What this does not cover.** Over HTTP, or if the broker has lost the first copy, a host that never had it takes the second, and `publish` reports the others' refusals. No host sees another's rows, so the client must repeat the same table, as the manual says.
-A repeat with `--history` can differ by itself, since a host that was silent now gives its readings. Each plant's row is then still one of two plans for the same table.
-To ask the hosts first would not do, since the one with the first copy may be away by then. Only a digest of the whole table, compared in the vote, would. That was not tried: every client would have to compute it, and one that gives each host only its own rows has no whole table.
-The test is `known_issue_over_http_a_repeat_with_another_table_is_mixed_with_the_first`.
+## Over HTTP
+
+**Fix.** With an `--issued-unix-s` that is at least a second old, `publish` first reads each host's status, and posts to those that have the session. If one refuses, no further host of its trees is sent the forecast.
+If none does, their rows are the same in both tables, so nothing is mixed. A host that lies can hold back a repeat only from the hosts that share a tree with it.
+
+**Test.** `over_http_a_repeat_with_another_table_does_not_reach_a_host_that_lacks_the_first`.
+
+**Cost.** A silent host delays such a repeat by 2 s, and one that gives its status and then falls silent by 6 s. After a change, a repeat names other trees, so it is refused and held back too.
+
+## What is left
+
+If the hosts with the first copy do not answer in that time, or the broker has lost it, a host that never had it takes the second. So it does from a client of one's own. No host sees another's rows, so the client must repeat the same table, as the manual says.
+A repeat with `--history` can differ by itself, since a host that was silent now gives its readings. It asks nobody first, or such a session would fail. Each plant's row is then still one of two plans for the same table.
+
+Only a digest of the whole table, compared in the vote, would cover the rest. That was thought through, and not built:
+
+- It cannot join the digest that votes already carry, which must be equal. A client that gives each host only its own rows has no whole table and would send none, so its repeat of what `publish` has sent would fail a right session.
+- So a missing digest must match any. That takes a further field in every vote, merged along the tree, and one in the saved forecast, the saved vote and the announcement from which a provisional forecast takes its prices.
+- Comparing it only between neighbours proves nothing, since a vote does not wait for their announcements.
+
+The test is `known_issue_a_repeat_with_another_table_is_mixed_with_the_first_if_no_host_with_that_answers`.

@@ -100,7 +100,8 @@ pub fn run(args: &Args) -> Result<Exit> {
             }
             outcomes => outcomes?,
         },
-        None => over_http(&clients, &fleet, &batches, wait)?,
+        // With `--history` a repeat may differ in its plans for the sun, and must still reach the hosts that lack the first.
+        None => over_http(&clients, &fleet, &batches, args.issued_unix_s.is_some() && !args.history, wait)?,
     };
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
@@ -229,6 +230,9 @@ fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io
             Outcome::Saved(time) => times.push(time.as_secs_f64()),
             Outcome::Refused(reason) => problems.push(format!("{name} refused it: {reason}")),
             Outcome::Late(reason) => problems.push(format!("{name} has a newer forecast: {reason}")),
+            Outcome::Withheld => {
+                problems.push(format!("{name} was not sent it. Repeat the first, or publish a new session"))
+            }
             Outcome::Superseded => {
                 covered.push(format!("{name} took it earlier, and has a newer forecast by now"))
             }

@@ -378,15 +378,11 @@ fn a_repeat_with_another_table_leaves_the_first_retained() {
     assert!(bench.exits(&line, 1).contains("0 of 3 hosts"), "a true repeat is sent");
 }
 
-/// The last host is away for the first table. The second has 1 kW more of each load.
-#[test]
-#[should_panic(expected = "rows of both tables")]
-fn known_issue_over_http_a_repeat_with_another_table_is_mixed_with_the_first() {
-    let bench = Bench::new(1);
-    let hosts = bench.fleet(2, "--links lan");
+/// The last host is away for the first table. Returns the command for a second, which has 1 kW more of each load.
+fn miss_a_table_and_correct_it(bench: &Bench, hosts: &[Host]) -> String {
     hosts.iter().for_each(Host::wait_until_ready);
     hosts[1].kill();
-    let line = format!("{} --wait-s 5 --issued-unix-s {}", publish(&bench, 1), unix_s());
+    let line = format!("{} --wait-s 5 --issued-unix-s {}", publish(bench, 1), unix_s());
     assert!(bench.exits(&line, 1).contains("1 of 2 hosts"));
     let heavier = |row: &str| {
         let mut cells = Vec::from_iter(row.split(',').map(str::to_owned));
@@ -397,7 +393,30 @@ fn known_issue_over_http_a_repeat_with_another_table_is_mixed_with_the_first() {
     };
     bench.edit("session-1.csv", |table| Vec::from_iter(table.lines().map(heavier)).join("\n"));
     hosts[1].start();
+    line
+}
+
+#[test]
+fn over_http_a_repeat_with_another_table_does_not_reach_a_host_that_lacks_the_first() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(2, "--links lan");
+    let line = miss_a_table_and_correct_it(&bench, &hosts);
     assert!(bench.exits(&line, 1).contains(&format!("{} refused it", hosts[0].name())));
+    assert_eq!(hosts[1].status()["session"], 0, "it has the second table");
+    table(&bench, 1);
+    bench.succeed(&line);
+    wait_until_applied(&hosts, 1);
+}
+
+#[test]
+#[should_panic(expected = "rows of both tables")]
+fn known_issue_a_repeat_with_another_table_is_mixed_with_the_first_if_no_host_with_that_answers() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(2, "--links lan");
+    let line = miss_a_table_and_correct_it(&bench, &hosts);
+    hosts[0].signal(rustix::process::Signal::STOP);
+    bench.exits(&line, 1);
+    hosts[0].signal(rustix::process::Signal::CONT);
     let has = |phase: &str| hosts[0].buses().iter().any(|bus| bus["phase"] == phase);
     wait_until("the session has ended", || has("applied") || has("failed"));
     assert!(!has("applied"), "it has committed on rows of both tables");

@@ -4,13 +4,24 @@ use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Client, Transport, ask_all};
 use feederwide_model::HostId;
+use feederwide_node::ForecastKind;
 use feederwide_provision::{Recipient, Roster};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+/// Before a repeat, the hosts have this long to say whether they have the session.
+const ASKING_TIME: Duration = Duration::from_secs(2);
+
+/// Those that have it have this long to judge the repeat.
+const JUDGING_TIME: Duration = Duration::from_secs(6);
+
+/// A forecast that is younger is taken to be sent for the first time, and waits for nobody.
+const LEAST_AGE_OF_REPEAT_S: f64 = 1.0;
 
 /// A client of each host, with its token from `dir`. It is an error if a token could be overheard, or an answer forged.
 pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Vec<Client>> {
@@ -28,11 +39,27 @@ pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Ve
 }
 
 /// Posts to every host until it answers or is covered, but at most for `wait`.
-pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
-    let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
+///
+/// If this `may_repeat` an earlier delivery, the hosts that have its session are asked first.
+pub fn over_http(
+    clients: &[Client],
+    fleet: &Fleet,
+    batches: &[Batch],
+    may_repeat: bool,
+    wait: Duration,
+) -> Result<Outcomes> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let age_s = UNIX_EPOCH.elapsed()?.as_secs_f64() - batches[0].id.issued_unix_s.unwrap_or_default();
+    let mut first_answers = BTreeMap::new();
+    if may_repeat && age_s >= LEAST_AGE_OF_REPEAT_S {
+        first_answers = runtime.block_on(ask_holders(clients, fleet, &batches[0]));
+    }
+    let began = Instant::now();
     let start = |batch: &Batch| -> Vec<_> {
         // A host that has answered is not asked again: it might take what it has refused as too early.
-        let answers = Vec::from_iter(batch.bodies.iter().map(|_| Arc::new(OnceCell::new())));
+        let known = |host| first_answers.get(&host).filter(|_| batch.id == batches[0].id).cloned();
+        let answers =
+            Vec::from_iter((0..batch.bodies.len()).map(|host| Arc::new(OnceCell::new_with(known(host)))));
         let start = |place: usize| {
             let until = began + wait;
             let post = |to: usize| {
@@ -40,14 +67,7 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
                     (clients[to].clone(), batch.id.topic.kind(), batch.bodies[to].clone());
                 let known = Arc::clone(&answers[to]);
                 async move {
-                    let ask = async || {
-                        let (status, answer) = client.post(kind, &body, until).await.ok_or(())?;
-                        Ok::<_, ()>(if status.is_success() {
-                            Outcome::Saved(began.elapsed())
-                        } else {
-                            refusal(answer, began.elapsed())
-                        })
-                    };
+                    let ask = async || deliver(&client, kind, &body, began, until).await.ok_or(());
                     known.get_or_try_init(ask).await.ok().cloned()
                 }
             };
@@ -96,6 +116,51 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
     started.into_iter().map(finish).collect()
 }
 
+/// The answers of the hosts that have the session already, by their places. If one refuses this copy, the others in its trees
+/// are not to get it: they could not tell that it differs, and would commit on rows of both. So one that lies harms only its own trees.
+async fn ask_holders(clients: &[Client], fleet: &Fleet, batch: &Batch) -> BTreeMap<usize, Outcome> {
+    let (began, id) = (Instant::now(), batch.id);
+    let until = began + JUDGING_TIME;
+    let ask = |(host, (client, body)): (usize, (Client, Vec<u8>))| {
+        timeout_at(until, async move {
+            timeout(ASKING_TIME, client.status())
+                .await
+                .ok()?
+                .ok()
+                .filter(|node| node.session == id.session)?;
+            Some((host, deliver(&client, id.topic.kind(), &body, began, until).await?))
+        })
+    };
+    let asked = JoinSet::from_iter(clients.iter().cloned().zip(batch.bodies.clone()).enumerate().map(ask));
+    let mut answers = BTreeMap::from_iter(asked.join_all().await.into_iter().flatten().flatten());
+    let refusers = answers.iter().filter(|(_, answer)| matches!(answer, Outcome::Refused(_)));
+    let trees = BTreeSet::from_iter(refusers.flat_map(|(&host, _)| &fleet.hosts[host].trees));
+    for (host, recipient) in fleet.hosts.iter().enumerate() {
+        if recipient.trees.iter().any(|tree| trees.contains(tree)) {
+            answers.entry(host).or_insert(Outcome::Withheld);
+        }
+    }
+    answers
+}
+
+/// Posts until the host answers, unless that is too late.
+async fn deliver(
+    client: &Client,
+    kind: ForecastKind,
+    body: &[u8],
+    began: Instant,
+    until: Instant,
+) -> Option<Outcome> {
+    let (status, answer) = client.post(kind, body, until).await?;
+    let json: serde_json::Value = serde_json::from_str(&answer).unwrap_or_default();
+    let error = (!status.is_success()).then(|| json["error"].as_str().map_or(answer, str::to_owned));
+    Some(Outcome::of_answer(
+        error,
+        serde_json::from_value(json["earlier_copy"].clone()).ok(),
+        began.elapsed(),
+    ))
+}
+
 /// Asks every host once for its history from this time on. The answers are in the order of the hosts.
 pub fn histories(clients: &[Client], since_unix_s: f64) -> Result<Vec<Result<String>>> {
     ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))
@@ -117,10 +182,4 @@ async fn is_named_as_holder(standby: HostId, homes: Vec<(Client, HostId)>) -> bo
         client.status().await.is_ok_and(|node| node.holder_of(home) == Some(standby))
     };
     JoinSet::from_iter(homes.into_iter().map(ask)).join_all().await.contains(&true)
-}
-
-fn refusal(answer: String, time: Duration) -> Outcome {
-    let json: serde_json::Value = serde_json::from_str(&answer).unwrap_or_default();
-    let error = json["error"].as_str().map_or(answer, str::to_owned);
-    Outcome::of_answer(Some(error), serde_json::from_value(json["earlier_copy"].clone()).ok(), time)
 }

@@ -29,6 +29,8 @@ pub enum Outcome {
     Superseded,
     /// The host has a newer forecast, as this says, and cannot tell whether it took an earlier copy.
     Late(String),
+    /// The host was not sent it, since one in the same tree has the session already, and has refused this copy.
+    Withheld,
     /// The host did not answer, and need not: the standby at this place among the hosts runs its buses, and has answered.
     Covered(usize),
     /// The host is not waited for: none of its buses has supply.
