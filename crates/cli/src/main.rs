@@ -10,6 +10,7 @@ macro_rules! say {
 mod commands;
 mod folders;
 mod hosts;
+mod names;
 mod numbers;
 mod scenario;
 

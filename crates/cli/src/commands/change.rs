@@ -1,8 +1,8 @@
 //! `feederwide change`
 
 use crate::exit::{Exit, bad_input};
-use crate::folders;
 use crate::scenario::unsupplied_note;
+use crate::{folders, names};
 use anyhow::{Context, Result};
 use feederwide_grid::{Case, Change, DraftError, Fields, Switch};
 use feederwide_model::{BusId, DeviceId};
@@ -75,11 +75,18 @@ pub fn run(args: &Args) -> Result<Exit> {
         DraftError::Input(error) => bad_input(error),
         DraftError::Copy(_) => error.into(),
     })?;
+    let (names, mut warnings) = (draft.names(), Vec::new());
+    if let Some(dir) = &args.bundles {
+        let old = names::read(dir).map_err(bad_input)?.without(&change.remove_devices);
+        names::refuse_renumbered_devices(&names, &old, dir).map_err(bad_input)?;
+        warnings = names::warnings(&names, &old, dir);
+    }
     let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed, args.refill_groups).map_err(bad_input);
     let update = args.bundles.as_ref().map(plan).transpose()?;
     let mut report = report(&draft.case, &change, update.as_ref());
     report.extend(args.dry_run.then(|| "Nothing was written.".to_owned()));
     report.extend(unsupplied_note(&draft.case));
+    report.extend(warnings);
     if let Some(update) = &update {
         report.extend(warnings_of_groups(update.division()));
         report.extend(super::provision::warning_of_exposure(update.division()));
@@ -88,6 +95,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         let written = draft.write(&transaction.aside(&args.case)?);
         written.with_context(|| format!("writing {}", args.case.display()))?;
         update.iter().try_for_each(|update| update.write(&mut transaction))?;
+        args.bundles.iter().try_for_each(|dir| names::write(&names, &transaction.aside(dir)?))?;
         folders::commit(transaction, &report)?;
     } else {
         folders::tell(&report.join("\n"))?;
@@ -138,6 +146,20 @@ fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> 
         lines.extend(shrunk.map(|bus| {
             format!("  Bus {bus} does not show the device that it loses, so give that twice `revert_s` to drop its setpoint.")
         }));
+    }
+    // An import may have no switches, and then shows a transfer only by its lines.
+    for site in case.sites().iter().filter(|_| case.switches().is_empty()) {
+        let Some(ends @ [a, b]) = site.parent_port().map(|port| [site.neighbours[port], site.bus]) else {
+            continue;
+        };
+        if update
+            .is_some_and(|update| update.is_new_line(ends) && !ends.iter().any(|&bus| update.is_new_bus(bus)))
+        {
+            lines.push(format!(
+                "Do not close the real line from bus {a} to bus {b} yet. Reload the hosts first, and wait until one of them \
+                 shows `local_control`, with all its devices `released`."
+            ));
+        }
     }
     if !(change.open.is_empty() && lines.is_empty()) {
         lines.push("Publish no session until the real switches are as the case says.".to_owned());

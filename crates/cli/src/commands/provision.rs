@@ -3,11 +3,13 @@
 use crate::exit::{Exit, bad_input};
 use crate::folders;
 use crate::hosts::HostList;
+use crate::names;
 use crate::scenario::{PolicyFlags, read_case};
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
+use feederwide_grid::Names;
 use feederwide_node::{Bundle, Endpoint, mqtt};
 use feederwide_provision::{Division, Host, Past, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
@@ -83,6 +85,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let division = division.after(past(args).map_err(bad_input)?);
+    let names = Names::read(&args.case).map_err(bad_input)?;
+    let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
+    let old = if replaced.is_dir() { names::read(replaced).map_err(bad_input)? } else { Names::default() };
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
     if buses == case.sites().len() && !is_here && !args.whole_network {
@@ -120,6 +125,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
     }
     let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
+    names::write(&names, &transaction.aside(&args.out)?)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };
@@ -132,6 +138,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let mut report = vec![wrote, describe_exposure(&division)];
     report.extend(describe_earlier_caps(args, &bundles));
     report.extend(describe_refed_buses(args, &bundles));
+    report.extend(names::warnings(&names, &old, replaced));
     if let Some(address) = &args.broker {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));

@@ -479,3 +479,54 @@ fn caps_are_neither_taken_from_old_bundles_nor_skipped_in_silence() {
     std::fs::create_dir_all(bench.path("bundles/other/sites.json")).unwrap();
     bench.refuses("provision case --hosts hosts --out unread", "takes its earlier caps from bundles");
 }
+
+/// Gives each row of a case's file further cells, by the number that it begins with.
+fn name_rows(text: &str, columns: &str, name: impl Fn(u64) -> String) -> String {
+    let cells = |line: &str| line.split(',').next().unwrap().parse().map_or(columns.to_owned(), &name);
+    text.lines().map(|line| format!("{line},{}\n", cells(line))).collect()
+}
+
+#[test]
+fn an_import_that_renumbers_devices_is_refused() {
+    let (bench, hosts) = two_feeders("--links lan");
+    let (devices, buses) = (bench.read("case/devices.csv"), bench.read("case/buses.csv"));
+    let forecast = bench.read("case/forecast.csv");
+    let import = |device: &dyn Fn(u64) -> u64, bus: &dyn Fn(u64) -> u64| {
+        bench.write("case/forecast.csv", &forecast);
+        let element = |number| format!("sgen,{}", device(number));
+        bench.write("case/devices.csv", &name_rows(&devices, "element_type,element", element));
+        bench.write("case/buses.csv", &name_rows(&buses, "name", |number| format!("b{}", bus(number))));
+    };
+    let (same, swapped) =
+        (|number| number, |number| if number == 1 || number == 3 { 4 - number } else { number });
+    let line = "change case --bundles bundles";
+    import(&same, &same);
+    assert!(change(&bench, &hosts, "").is_empty());
+    import(&swapped, &same);
+    bench.refuses(line, "device 1 was `sgen 1` and is now `sgen 3`");
+    bench.write("new-hosts", "127.0.0.1:7400\n127.0.0.1:7410\n");
+    let said = bench.succeed("provision case --hosts new-hosts --out bundles-new");
+    assert_says(&said, "Renumber `units`");
+
+    // Another name is no other number, and nor is a move.
+    import(&|number| if number == 1 { 99 } else { number }, &swapped);
+    assert_says(&bench.succeed(line), "bus 1 was `b1` and is now `b3`");
+    bench.refuses("change case --bundles bundles-new", "device 3 was `sgen 1`");
+    let row = "device=3,bus=4,kind=battery,s_max_kva=50,cost_p=75,cost_pp=800,cost_qq=100,element_type=sgen,element=5";
+    assert!(!bench.succeed(&format!("{line} --remove-device 3 --add-device {row}")).contains("warning"));
+
+    import(&swapped, &same);
+    bench.refuses(line, "renumbered");
+    fs::remove_file(bench.path("bundles/names.json")).unwrap();
+    bench.succeed(line);
+}
+
+#[test]
+fn a_transfer_in_a_case_without_switches_has_an_order_too() {
+    let (bench, _) = two_feeders("--links lan");
+    fs::remove_file(bench.path("case/switches.csv")).unwrap();
+    bench.edit("case/buses.csv", |text| text.replace("\n11,10,", "\n11,23,"));
+    let said = bench.succeed("change case --bundles bundles");
+    assert_says(&said, "Do not close the real line from bus 23 to bus 11 yet.");
+    assert_says(&said, "Publish no session");
+}

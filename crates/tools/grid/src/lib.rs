@@ -34,7 +34,9 @@ pub mod statistics;
 pub mod transaction;
 
 pub use assess::{Assessment, Excess};
-pub use case::{Case, Change, Conditions, Coordinates, Draft, DraftError, Fields, Switch, UnratedReactance};
+pub use case::{
+    Case, Change, Conditions, Coordinates, Draft, DraftError, Fields, Names, Switch, UnratedReactance,
+};
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};

@@ -15,7 +15,7 @@ mod unbalance;
 mod vary;
 mod write;
 
-pub use change::{Change, Draft, DraftError, Fields};
+pub use change::{Change, Draft, DraftError, Fields, Names};
 pub use coordinates::Coordinates;
 pub use reactances::UnratedReactance;
 pub use switches::Switch;

@@ -1,9 +1,11 @@
 //! Changing the network of a case in its files: switching, and adding or removing devices and buses.
 
+mod names;
 mod refeed;
 mod room;
 mod sheet;
 
+pub use names::Names;
 pub use sheet::Fields;
 
 use super::limits::LIMITS;
@@ -103,6 +105,11 @@ impl Draft {
     /// Writes the files that are to replace those of the old case.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         Ok(self.files.write(folder)?)
+    }
+
+    /// The names in the changed case.
+    pub fn names(&self) -> Names {
+        Names::of(&self.files.devices, &self.files.buses)
     }
 }
 

@@ -1,0 +1,69 @@
+//! What an import calls the devices and buses of a case. It numbers them in order, so the next import may number them otherwise.
+
+use super::sheet::Sheet;
+use crate::InputError;
+use feederwide_model::DeviceId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+/// The name that goes with each number. It is empty if the case gives none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Names {
+    devices: BTreeMap<u64, String>,
+    buses: BTreeMap<u64, String>,
+}
+
+impl Names {
+    pub(super) fn of(devices: &Sheet, buses: &Sheet) -> Self {
+        Self { devices: names_in(devices, "device"), buses: names_in(buses, "bus") }
+    }
+
+    /// Those of the case in this folder.
+    pub fn read(folder: &Path) -> Result<Self, InputError> {
+        Ok(Self::of(&Sheet::read(folder, "devices.csv")?, &Sheet::read(folder, "buses.csv")?))
+    }
+
+    /// Without those of these devices.
+    pub fn without(mut self, devices: &[DeviceId]) -> Self {
+        self.devices.retain(|&number, _| !devices.contains(&DeviceId(number)));
+        self
+    }
+
+    /// Whether nothing has a name.
+    pub fn is_empty(&self) -> bool {
+        self.devices.values().chain(self.buses.values()).all(String::is_empty)
+    }
+
+    /// Each number that has gone from one device to another since the `old` names, in words.
+    pub fn renumbered_devices(&self, old: &Self) -> Vec<String> {
+        renumbered("device", &old.devices, &self.devices)
+    }
+
+    /// Likewise for buses.
+    pub fn renumbered_buses(&self, old: &Self) -> Vec<String> {
+        renumbered("bus", &old.buses, &self.buses)
+    }
+}
+
+fn names_in(sheet: &Sheet, column: &str) -> BTreeMap<u64, String> {
+    let named = |row| {
+        let name = match sheet.get(row, "element") {
+            "" => sheet.get(row, "name").to_owned(),
+            element => format!("{} {}", sheet.get(row, "element_type"), element.trim_end_matches(".0")),
+        };
+        Some((super::sheet::parse_id(sheet.get(row, column))?, name))
+    };
+    sheet.rows_that_have(column).filter_map(named).collect()
+}
+
+/// A name that only replaces another, as when one is corrected, tells of no other number.
+fn renumbered(what: &str, old: &BTreeMap<u64, String>, new: &BTreeMap<u64, String>) -> Vec<String> {
+    let [before, after] =
+        [old, new].map(|names| BTreeSet::from_iter(names.values().filter(|name| !name.is_empty())));
+    let describe = |(number, was): (&u64, &String)| {
+        let is = new.get(number).filter(|&is| is != was && (before.contains(is) || after.contains(was)))?;
+        Some(format!("{what} {number} was `{was}` and is now `{is}`"))
+    };
+    old.iter().filter_map(describe).collect()
+}
