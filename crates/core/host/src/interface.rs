@@ -90,6 +90,8 @@ pub enum Output {
     LeftDevices(HostId),
     /// So have those of the buses that have been switched out, which made requests until now.
     LeftUnsupplied,
+    /// With the lease of a shard that has no buses left, it begins to release the devices of this one. That needs no action.
+    LeasedUnsupplied(BusId),
 }
 
 /// The supervisor that a request comes from.

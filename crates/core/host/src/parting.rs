@@ -155,7 +155,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn review_releases(&mut self, now: Instant, out: &mut Vec<Output>) {
         if self.partings.releases.values().all(|release| release.until <= now) {
             self.partings.end_releases(out);
-            self.release_former_sites(now);
+            self.release_former_sites(now, out);
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
         for (&bus, Release { supervisor, epoch, equipment, authority, until }) in &mut releases {
@@ -180,11 +180,13 @@ impl<T: Tap> Host<T> {
         self.partings.releases = releases;
     }
 
-    fn release_former_sites(&mut self, now: Instant) {
+    fn release_former_sites(&mut self, now: Instant, out: &mut Vec<Output>) {
         let Some(timing) = self.settings.devices else { return };
         let mut sites = std::mem::take(&mut self.partings.sites);
         let has_lease = |former: &mut FormerSite| now < self.terms_for_former(former.home, now).change_until;
         for FormerSite { site, home } in Vec::from_iter(sites.extract_if(.., has_lease)) {
+            let is_emptied = home.is_some_and(|home| self.shards.iter().all(|shard| shard.home != home));
+            out.extend(is_emptied.then_some(Output::LeasedUnsupplied(site.bus)));
             let mut supervisor = Supervisor::new(&site.devices, &[], timing, now);
             supervisor.command(Ticket(0), &Order::Release, &[]);
             let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);

@@ -51,7 +51,7 @@ pub enum Happening {
         /// The reading.
         soc: f64,
     },
-    /// With standbys: this host gained the lease of these buses, and started their controllers.
+    /// With standbys: this host gained the lease of these buses, and started their controllers or, without supply, their release.
     LeaseGained(Vec<BusId>, HostId),
     /// With standbys: this host's lease of these buses ended, and it stopped their controllers.
     LeaseEnded(Vec<BusId>, HostId),

@@ -169,6 +169,11 @@ impl Engine {
             }
             Output::LeftDevices(home) => self.devices.stop(home),
             Output::LeftUnsupplied => self.devices.leave_unsupplied(),
+            Output::LeasedUnsupplied(bus) => {
+                if let Some(observer) = &mut self.observer {
+                    observer.lease_changed(&[bus], true);
+                }
+            }
         }
     }
 

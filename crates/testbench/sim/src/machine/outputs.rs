@@ -72,7 +72,7 @@ impl Machine {
                     .for_each(|process| process.jobs.retain(|&(bus, _), _| !is_stopped(bus)));
             }
             // No script switches a section out.
-            Output::LeftUnsupplied => {}
+            Output::LeftUnsupplied | Output::LeasedUnsupplied(_) => {}
             Output::Extend { asker, until, .. } => self.extend(asker, until),
             Output::DeviceProblem(..) => {}
         }
