@@ -206,7 +206,8 @@ def is_noticed(name, forge, folders):
 
 def forgery_verdicts(clean):
     suites = [(needs, suite) for needs, (_, suite) in SUITES.items()]
-    for needs, suite in [*suites, (("fleet",), fleet.forgeries.QUIET_STORMS)]:
+    excuses = fleet.forgeries.QUIET_STORMS, fleet.forgeries.HEARD_SUCCESSOR, fleet.forgeries.RETURNED_SUCCESSOR
+    for needs, suite in [*suites, *((("fleet",), suite) for suite in excuses)]:
         models = [result for result in clean if set(needs) <= set(result["features"]) and result["buses"] <= 1000]
         folders = [model["folder"] for model in sorted(models, key=lambda model: (len(model["features"]), abs(model["buses"] - 30)))]
         if folders:

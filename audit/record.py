@@ -127,15 +127,19 @@ class Record:
         """A node can die between giving a release and reporting it, and the commit may then show nowhere else.
 
         If the node was struck just then, and cannot have forgotten its last apply, the release is taken for a sign of
-        the centre's newest vote. A node that is left alone has to report.
+        the centre's newest vote. A node that is left alone has to report. A bus that has been rewired releases anyway.
         """
         decisions = sorted((_event(line) for key, line in self.votes.items() if key[0] in self.centres), key=itemgetter("time"))
+        # Where the centre moves with the network, only the session's own stands on the votes of all its neighbours.
+        ports = lambda vote: self.notes["layout"][self.networks.index(self.network_of(vote["session"]))]["ports"].get(str(vote["bus"]), [])
+        decisions = [vote for vote in decisions if len(self.networks) == 1 or len(vote["merged"]) == len(ports(vote))]
         reported = {session for (session, kind), events in self.events.items() if kind == "release" and events}
         for held, release in self.releases():
             newer = [vote for vote in decisions if vote["session"] > held["session"] and vote["time"] < release["time"]]
             is_unreported = newer and not any(vote["session"] in reported for vote in newer)
             if is_unreported and self.is_struck_after(release) and not self.may_forget(held, release):
-                yield newer[-1], release
+                if not self.is_rewired(held["bus"], self.issues.get(held["session"], held)["time"], release["time"]):
+                    yield newer[-1], release
 
     def releases(self):
         """Each order to apply that was followed by a release, and that release."""

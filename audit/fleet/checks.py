@@ -8,13 +8,14 @@ import checks
 from checks import DEADLINE_S, GRACE_S, are_same, must_be_applied
 
 from . import markers, modbus
+from .record import LONGEST_DELAY_S
 
 UNCHANGED = [
     "every_bus_voted", "limits_hold", "decided_in_time", "failed_means_never_committed", "doubt_needs_a_vote",
     "cost_is_near_optimal", "bad_posts_are_refused", "nodes_stay_up_and_bounded",
 ]
 CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED}
-PROVISIONAL_AFTER_S, LONGEST_DELAY_S, HOLDOVER_S, DEVICE_TOLERANCE_MW = 3, 2, 360, 1e-6
+PROVISIONAL_AFTER_S, HOLDOVER_S, DEVICE_TOLERANCE_MW = 3, 360, 1e-6
 
 
 def check(function):

@@ -1,5 +1,7 @@
 """Shows that every check of a fleet can fail. Each function doctors a true record, and is named for the check that must notice."""
 
+from dataclasses import replace
+
 from forgeries import last, session_of
 
 from . import markers
@@ -133,3 +135,18 @@ QUIET_STORMS = dict(
     devices_keep_their_setpoints=run_a_timer_out_in_a_quiet_storm,
     only_lost_devices_are_left_out=leave_a_device_out_in_a_quiet_storm,
 )
+
+
+def doubt_after_a_handback(record, killed_s, is_back):
+    """After the trial a standby hands a shard back, whose home is killed this much later. The standby shows `in_doubt` at 30 s."""
+    bus, end = next(iter(record.node_of)), record.notes["end"][0]["time"] + 60
+    home = record.node_of[bus]
+    standby = next(node for node in record.candidates[home] if node != home)
+    record.gains[home] += [(end - 20, standby), (end, home), *[(end + 20, home)] * is_back]
+    record.faults[home].append(dict(kind="kill", time=end + killed_s, ended=end + (15 if is_back else 60)))
+    record.views[bus].append(replace(record.views[bus][-1], node=standby, first_answered=end + 30, last_asked=end + 30, phase="in_doubt", applied=None))
+
+
+# What a successor that is struck does not excuse.
+HEARD_SUCCESSOR = dict(only_the_holder_acts=lambda record: doubt_after_a_handback(record, 8, is_back=False))
+RETURNED_SUCCESSOR = dict(only_the_holder_acts=lambda record: doubt_after_a_handback(record, 2, is_back=True))

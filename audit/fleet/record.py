@@ -20,6 +20,9 @@ ANSWER_TIME_S = 2
 STEP_PU = 0.0005
 # A machine that wakes from a pause believes in its lease for this long. The true holder must put a stray write right as soon.
 LEASE_S = 5
+# A former holder holds over until it has heard a successor for this long, by docs/operate/guarantees.md.
+HEARD_S = 6
+LONGEST_DELAY_S = 2
 
 
 def is_same_power(one, other):
@@ -123,10 +126,26 @@ class FleetRecord(Record):
         return bool(self.faults_between(node, time - LEASE_S, time)) or self.may_lack_majority(time - LEASE_S, time)
 
     def is_still_cut_off(self, node, bus, time):
-        """Whether this host has held the bus's lease, and may have been cut off ever since another gained it."""
+        """Whether this host has held the bus's lease, and may have been cut off ever since another gained it.
+
+        It is also cut off from a successor that was struck before it had been heard for long enough, until that or another is heard.
+        """
         gains = [gain for gain in self.gains[self.node_of[bus]] if gain[0] <= time]
-        lost = [gained for (_, former), (gained, _) in pairwise(gains) if former == node]
-        return bool(lost) and all(self.may_be_cut_off(node, moment) for moment in [*np.arange(lost[-1], time), time])
+        lost = [gain for (_, former), gain in pairwise(gains) if former == node]
+        if not lost:
+            return False
+
+        def is_holder_silent(moment):
+            gained, holder = max(gain for gain in gains if gain[0] <= moment)
+            is_dead = any(gained <= kill["time"] for kill in self.faults_between(holder, gained, moment, "kill"))
+            return is_dead or bool(self.faults_between(holder, moment - LEASE_S, moment))
+
+        gained, successor = lost[-1]
+        if all(self.may_be_cut_off(node, moment) for moment in [*np.arange(gained, time), time]):
+            return True
+        moments = np.arange(gained + HEARD_S, time - LONGEST_DELAY_S)
+        is_struck = self.faults_between(successor, gained, min(gained + HEARD_S, time))
+        return bool(is_struck) and all(is_holder_silent(moment) or self.may_be_cut_off(node, moment) for moment in moments)
 
     def state(self, device, time):
         before = [change for change in self.history[device] if change["time"] <= time]

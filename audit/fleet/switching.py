@@ -10,7 +10,7 @@ import shutil
 import signal
 
 from checks import must_be_applied
-from forgeries import session_of
+from forgeries import last, session_of
 from network import LINE, Network, write_rows
 from trial import run
 
@@ -154,7 +154,32 @@ def release_an_untouched_bus(record):
     record.orders[bus].insert(held, record.orders[bus][held - 1] | dict(time=change["time"], session=None))
 
 
+def release_without_the_lease(record):
+    """A device without supply is written to by a host that does not have its lease."""
+    is_dark = lambda write: record.bus_of[write["device"]] not in record.networks[record.layout_at(write["arrived"])].index
+    for write in filter(is_dark, record.notes["write"]):
+        bus = record.bus_of[write["device"]]
+        holders = record.holders(bus, write["arrived"] - 10, write["arrived"])
+        for node in set(record.candidates[record.node_of[bus]]) - set(holders):
+            return record.notes["write"].append(write | dict(node=node, address=0))
+    raise StopIteration
+
+
+def commit_unreported_without_a_vote(record):
+    """All that shows of the last session's commit is the release of one bus, whose host is killed just then. Another never voted."""
+    session = last(record)
+    held, release = next(pair for pair in record.releases() if pair[1]["time"] > record.decided(session) and pair[0]["session"] < session)
+    for node in record.candidates:
+        record.faults[node].append(dict(kind="kill", disk="intact", time=release["time"], ended=release["time"] + 1))
+    record.notes["order"] = [order for order in record.notes["order"] if order["session"] != session]
+    record.events = {key: events for key, events in record.events.items() if key[0] != session}
+    absent = next(bus for bus in record.chosen[session] if bus not in record.centres)
+    record.votes = {key: line for key, line in record.votes.items() if key[:2] != (absent, session)}
+    del record.commits, record.chosen
+
+
 FORGERIES = dict(
     commits_wait_for_the_new_bundles=install_nothing, changed_networks_commit=apply_nothing_after_a_change,
-    devices_keep_their_setpoints=release_an_untouched_bus,
+    devices_keep_their_setpoints=release_an_untouched_bus, only_the_holder_acts=release_without_the_lease,
+    every_bus_voted=commit_unreported_without_a_vote,
 )
