@@ -11,6 +11,7 @@ import os
 import shutil
 import sys
 import tempfile
+import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -139,6 +140,15 @@ def run_and_check(trial, binaries, folder, subnet):
     return check(folder)
 
 
+def outcome(folder, future):
+    """A trial or a check that crashes has kept no promise, and the others are still reported."""
+    try:
+        return future.result()
+    except Exception as error:
+        traceback.print_exception(error)
+        return dict(folder=folder, counts=Counter(trials=1), worst={}, breaches={"the audit itself": [repr(error)]}, group="crashed")
+
+
 def read(folder):
     with open(folder / "journal.jsonl") as journal:
         return (FleetRecord if "fleet" in json.loads(journal.readline())["features"] else Record)(folder)
@@ -206,7 +216,7 @@ def is_noticed(name, forge, folders):
 
 def forgery_verdicts(clean):
     suites = [(needs, suite) for needs, (_, suite) in SUITES.items()]
-    excuses = fleet.forgeries.QUIET_STORMS, fleet.forgeries.HEARD_SUCCESSOR, fleet.forgeries.RETURNED_SUCCESSOR
+    excuses = fleet.forgeries.QUIET_STORMS, *fleet.forgeries.NEAR_MISSES
     for needs, suite in [*suites, *((("fleet",), suite) for suite in excuses)]:
         models = [result for result in clean if set(needs) <= set(result["features"]) and result["buses"] <= 1000]
         folders = [model["folder"] for model in sorted(models, key=lambda model: (len(model["features"]), abs(model["buses"] - 30)))]
@@ -236,14 +246,15 @@ def main():
     out = arguments.out or Path(tempfile.mkdtemp(prefix="feederwide-audit-"))
     if arguments.recheck:
         with ProcessPoolExecutor(4) as pool:
-            results = list(pool.map(check, arguments.recheck))
+            results = list(map(outcome, arguments.recheck, [pool.submit(check, folder) for folder in arguments.recheck]))
     else:
         trials = list(plan(arguments))
         # Each trial has loopback addresses of its own, and so, most likely, has each audit.
         subnets = [f"127.{128 + os.getpid() % 100}.{number}" for number in range(len(trials))]
         with ProcessPoolExecutor(min(len(trials), arguments.at_once), max_tasks_per_child=1) as pool:
             folders = [out.resolve() / trial.name for trial in trials]
-            results = list(pool.map(run_and_check, trials, [arguments.binaries.resolve()] * len(trials), folders, subnets))
+            futures = [pool.submit(run_and_check, trial, arguments.binaries.resolve(), *place) for trial, *place in zip(trials, folders, subnets)]
+            results = list(map(outcome, folders, futures))
     for group in sorted({result["group"] for result in results}):
         report(group, [result for result in results if result["group"] == group])
 

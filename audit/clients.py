@@ -32,6 +32,11 @@ async def request(node, line, headers=(), body=b"", life=None, patience_s=20):
             writer.close()
 
 
+def longest_body(sites):
+    """In bytes, by docs/operate/publishing.md."""
+    return 32 * 1024 + sum(512 * (1 + len(site["devices"])) + 8 * 1024 * bool(site.get("wiring")) for site in sites)
+
+
 class Forecaster:
     """Posts as docs/operate/publishing.md tells a client to, and also as it tells one not to."""
 
@@ -100,7 +105,7 @@ class Forecaster:
             "another node's token": dict(body=edited(), token=self.bench.nodes[node.number - 1].token),
             "wrong type": dict(body=edited(), content_type="text/plain"),
             "no query": dict(body=b"bus,p_kw,q_kvar\n", content_type="text/csv"),
-            "too long": dict(body=edited().ljust(512 * (sum(1 + len(site["devices"]) for site in node.part["sites"]) + 64) + 1)),
+            "too long": dict(body=edited().ljust(longest_body(node.part["sites"]) + 1)),
             "not a number": dict(body=edited(p_kw=float("nan"))),
             "empty range": dict(body=edited(p_min_kw=2, p_max_kw=1)),
             "foreign device": dict(body=edited(device=10**9)),

@@ -189,5 +189,5 @@ def make_absurd(bench, session, dice):
         for node in bench.nodes:
             node.forecasts[session - 1]["energy_price"] = factor
     else:
-        rows = dice.choice(bench.nodes).forecasts[session - 1]["rows"]
-        dice.choice([row for row in rows if "device" not in row])["p_kw"] = factor
+        loads = [[row for row in node.forecasts[session - 1]["rows"] if "device" not in row] for node in bench.nodes]
+        dice.choice(dice.choice([rows for rows in loads if rows]))["p_kw"] = factor

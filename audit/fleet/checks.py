@@ -150,7 +150,8 @@ def shards_return_home(record):
 def holders_report(record):
     """By the deadline every bus has said how the session stands, if it had caught up and kept its holder.
 
-    In a `starved` session so has a bus that a standby took over in its first seconds.
+    In a `starved` session so has a bus that a standby took over in its first seconds. A host whose lease has ended runs no
+    controller that could report, so its status must show the session as `in_doubt` by then.
     """
     for session, issue in record.issues.items():
         start, due = issue["time"], issue["time"] + DEADLINE_S + 2 * GRACE_S
@@ -160,7 +161,9 @@ def holders_report(record):
             holder, *successors = record.holders(bus, start, due)
             is_undisturbed = not successors and not record.faults_between(holder, start, due)
             shown = [view for view in record.views[bus] if view.node == holder and view.first_answered < start < view.last_asked + 1]
-            if issue["kind"] == "starved" or (is_undisturbed and shown and shown[-1].phase != "joining"):
+            doubts = (view for view in record.views[bus] if (view.node, view.session, view.phase) == (holder, session, "in_doubt"))
+            is_shown = any(view.first_answered <= due and record.is_without_lease(holder, bus, view.first_answered) for view in doubts)
+            if issue["kind"] == "starved" or (is_undisturbed and shown and shown[-1].phase != "joining" and not is_shown):
                 yield f"bus {bus} said nothing of session {session} ({issue['kind']}) by its deadline"
 
 
@@ -179,13 +182,16 @@ def left_out_devices_fall_back(record):
 
 @check
 def only_lost_devices_are_left_out(record):
-    """So a device that answers again joins the next session. In a storm, a late write or a takeover can also get one left out."""
+    """So a device that answers again joins the next session. In a storm, a late write or a takeover can also get one left out.
+
+    One that has twice failed to take a setpoint rests.
+    """
     for session in record.commits:
         span = record.issues[session]["time"] - 4, record.decided(session)
         is_stormy = record.is_stormy(record.issues[session]["time"], span[1])
         for device in record.left_out(session):
             is_lost = is_stormy and record.was_hit(device, span[0] - DEADLINE_S / 4, span[1])
-            if not record.was_unreachable(device, *span) and not is_lost:
+            if not record.was_unreachable(device, *span) and not is_lost and not record.is_rested(device, span[1]):
                 yield f"session {session} left out device {device}, which was in reach"
 
 

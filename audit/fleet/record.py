@@ -6,6 +6,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import pairwise, takewhile
+from operator import itemgetter
 
 import numpy as np
 
@@ -23,6 +24,8 @@ LEASE_S = 5
 # A former holder holds over until it has heard a successor for this long, by docs/operate/guarantees.md.
 HEARD_S = 6
 LONGEST_DELAY_S = 2
+# For how long a device is left out that has not taken its last setpoint, by docs/operate/devices.md.
+REST_S = 30 * 60
 
 
 def is_same_power(one, other):
@@ -192,10 +195,30 @@ class FleetRecord(Record):
         has_ended = any(time >= gained and node in holders for time, node in ends)
         return len(holders) != 1 or has_ended or bool(self.faults_between(holders[0], start, end))
 
+    def is_without_lease(self, node, bus, time):
+        """Whether this host's lease of the bus has ended, and no host has gained it since."""
+        home = self.node_of[bus]
+        gained = max((gained for gained, _ in self.gains[home] if gained <= time), default=math.inf)
+        return any(gained <= ended <= time and whose == [node, home] for ended, *whose in self.lease_ends)
+
     def was_written_late(self, device, start, end):
         """Whether a write to this device was still unanswered in this time, and so slow that its node may have given up on it."""
         late = (write for write in self.writes_to[device] if write["time"] - write["arrived"] >= ANSWER_TIME_S / 2)
         return any(write["arrived"] <= end and start <= write["time"] for write in late)
+
+    def is_rested(self, device, time):
+        """Whether two writes of one setpoint got no answer in time, and the device has since followed nothing and kept its controller."""
+        bus = self.bus_of[device]
+        orders = [event for (_, kind), events in self.events.items() if kind in ("apply", "release") for event in events if event["bus"] == bus]
+        failures = Counter()
+        for write in (write for write in self.writes_to[device] if write["time"] - write["arrived"] >= ANSWER_TIME_S):
+            order = max((order for order in orders if order["time"] <= write["arrived"]), key=itemgetter("time"), default=None)
+            is_recent = time - REST_S <= write["arrived"] <= time
+            if is_recent and order and order["kind"] == "apply" and self.holders(bus, order["time"], time) == [write["node"]]:
+                failures[order["session"]] += 1
+        refused = [session for session, count in failures.items() if count >= 2]
+        followed = (session for change in self.history[device] if change["time"] <= time for session in self.sessions_followed(change))
+        return bool(refused) and max(refused) > max(followed, default=0)
 
     def was_hit(self, device, start, end):
         """Whether anything struck in this time at the device, or at the controller of its bus."""
@@ -231,6 +254,15 @@ class FleetRecord(Record):
         may_shed = not is_exact and self.may_shed(change["device"])
         matching = (session for session, power in powers if power and holds(change, power, may_shed))
         return {session for session in matching if self.decided(session) <= change["time"]}
+
+    def sessions_followed(self, change):
+        """Those of which it holds the whole setpoint."""
+        is_whole = change["p"] is not None and (change["q"] is not None or change["device"] in self._tied)
+        return self.sessions_of(change) if is_whole and (change["cap"] is None or change["cap"] >= change["p"]) else set()
+
+    @cached_property
+    def _tied(self):
+        return {id for id, ratio in zip(self.network.devices, self.network.q_per_p) if not math.isnan(ratio)}
 
     def decided(self, session):
         return self._decided[session]
@@ -274,14 +306,9 @@ class FleetRecord(Record):
     @cached_property
     def seconds(self):
         """By session that every device followed, unless it was left out, the time from its issue until the last did."""
-        tied = {id for id, ratio in zip(self.network.devices, self.network.q_per_p) if not math.isnan(ratio)}
 
         def first_followed(session, device):
-            for change in self.history[device]:
-                is_whole = change["p"] is not None and (change["q"] is not None or device in tied)
-                if is_whole and (change["cap"] is None or change["cap"] >= change["p"]) and session in self.sessions_of(change):
-                    return change["time"]
-            return math.inf
+            return next((change["time"] for change in self.history[device] if session in self.sessions_followed(change)), math.inf)
 
         whole = (session for session, voted in self.voted.items() if len(voted) == len(self.network_of(session).devices))
         ends = {session: max(first_followed(session, id) for id, power in self.voted[session].items() if power) for session in whole}

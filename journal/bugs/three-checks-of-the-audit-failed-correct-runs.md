@@ -11,7 +11,7 @@ several layouts the vote must stand on all neighbours. `commit_unreported_withou
 
 **A successor that died at once.** A standby handed a shard back, and the home was killed 2 s later. The standby showed `in_doubt` until it returned, as [the guarantees](../../docs/operate/guarantees.md) say.
 `only_the_holder_acts` allowed that only if the standby itself had been cut off throughout. Now it also does if the successor was struck within 6 s, and no holder could be heard since.
-`HEARD_SUCCESSOR` and `RETURNED_SUCCESSOR` show that a later kill is no excuse, and nor is one that is over.
+Two of the `NEAR_MISSES` show that a later kill is no excuse, and nor is one that is over.
 
 **Result.** The records of the last two pass when checked again. The first needs the new entry, so the four `switching` trials were run again, once, and kept every promise.
 

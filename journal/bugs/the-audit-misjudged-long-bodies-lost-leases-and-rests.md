@@ -1,0 +1,21 @@
+# The audit misjudged long bodies, lost leases and rests
+
+Found by an auditor, with `audit/run --seed 472600`, as were [three other stale checks](three-checks-of-the-audit-failed-correct-runs.md). The nodes had done what the manual says.
+
+**A body that was not too long.** The audit left out the 8 KiB for each bus with phases, so its body was rightly taken, under a far higher session number. That spoilt all six `unbalanced` trials and the three of `Taps`.
+It is now one byte over [the limit](../../docs/operate/publishing.md) for these too.
+
+**A crash that lost the report.** `make_absurd` chose a node that had no load, and the crash cancelled the trials that were waiting. It now chooses among those with a load. A trial or check that crashes is reported as broken, beside the others.
+
+**A host without its lease.** With three of five hosts dead, one showed `in_doubt` 57 s into a session. It ran no controller, so its logbook had no report, and `holders_report` read only that.
+If the lease has ended, the status now counts too, by the same deadline.
+
+**A device that rested.** A session left out a device that had been back in reach for 5.7 s. The outage was not the cause. Half a minute earlier the audit had held up two writes of one setpoint, for 5 and 7 s.
+Two failed tries count as a refusal. The device already had the values, so its rehearsal passed, and it began [a rest of 30 minutes](../../docs/operate/devices.md#devices-out-of-reach), which a takeover ended.
+That is read from the device's writes and the supervisor's code, since the node's log had stopped naming devices. The check excused late writes for 19 s, which happened to cover the first two of the three sessions.
+It now knows the rest: two writes after one apply, each unanswered for 2 s, with the same controller and no whole setpoint since. Its other limits are unchanged.
+
+The node is unchanged too. It cannot tell such a device from one that hangs whenever it is switched on, which would void every proof that counted on it. So two late writes can cost a healthy device half an hour at its fallback.
+
+**Tests.** The two records pass when checked again. Three of the `NEAR_MISSES` still fail: a doubt that is shown after 63 s, one late write, and two after which the device took its setpoint.
+Shown after 60 s, or with two writes and no setpoint, they pass. [The results](../../audit/results.md) have the rerun.
