@@ -11,7 +11,7 @@ from . import modbus
 from .bench import FleetBench
 from .trial import FleetTrial
 
-# The body of model 201, and its offsets. With this voltage as 1 pu, 1 pu of current is 1,000 A.
+# The body of model 203, which has three phases, and its offsets. With this voltage as 1 pu, 1 pu of current is 1,000 A.
 METER, METER_LENGTH, BASE_V, PORT = 40004, 105, 1000 / 3, 7508
 PHASE_CURRENTS, VOLTAGES, WATTS, WATTS_SCALE = (1, 2, 3), (5, 6), 16, 20
 # A line has room for 30 s before it falls silent, and a cap takes 17 s more to rise.
@@ -23,7 +23,7 @@ class Meter:
     """Every reading differs a little, or it would count as frozen."""
 
     def __init__(self):
-        words = [0x5375, 0x6E53, 201, METER_LENGTH, *[0] * METER_LENGTH, 0xFFFF, 0]
+        words = [0x5375, 0x6E53, 203, METER_LENGTH, *[0] * METER_LENGTH, 0xFFFF, 0]
         self.registers, self.is_reachable = dict(enumerate(words, 40000)), True
 
     def export(self, ratings):
