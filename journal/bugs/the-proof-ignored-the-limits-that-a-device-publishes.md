@@ -76,3 +76,7 @@ A tester of the clients gave a battery of 40 kVA a `VADisChaRteMax` of 10 kVA. I
 
 Those in VA now count too (`a_battery_and_a_load_keep_to_their_rates_in_va`). If they differ, the battery has two half circles, which is not convex. The proof gets the larger circle, and limits on real and reactive power whose corners lie on the smaller.
 The smaller circle alone would keep a battery that is nearly full from discharging. The cost is that real power the slower way, and reactive power either way, can each be limited to 71% of the lower rate. A rate of 0 is ignored, since some makes give that for a point that they lack.
+
+The tester of that fix found that a nearly full battery, whose rate of charge had fallen to 2 of 40 kVA, lost its reactive power while it discharged. Its bus showed `proof_void`, and sessions failed.
+Under half of the larger circle, charging is now given up instead, so such a battery stops short of full, and one that always has so low a rate is never charged.
+A low rate of discharge keeps the box, since reactive power alone may count against it. Only the controller could choose by the forecast, and that was not built.

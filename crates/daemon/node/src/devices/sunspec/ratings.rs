@@ -59,7 +59,13 @@ fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64) -> Ca
     }
     let beside = |side: f64| (radius.powi(2) - side.min(radius).powi(2)).sqrt();
     let most_p = if is_charge { -able.p_min } else { able.p_max };
-    let most_q = beside(most_p).max(radius * FRAC_1_SQRT_2).min(able.q_max.max(-able.q_min));
+    let all_q = able.q_max.max(-able.q_min);
+    let most_q = beside(most_p).max(radius * FRAC_1_SQRT_2).min(all_q);
+    // So small a box would cost more reactive power than the charge is worth. Reactive power alone may count as a
+    // discharge, so that way cannot be given up likewise.
+    if is_charge && radius < able.s_max / 2.0 && most_q < all_q {
+        return Capability { p_min: 0.0, ..able };
+    }
     (able.q_min, able.q_max) = (able.q_min.max(-most_q), able.q_max.min(most_q));
     if is_charge {
         able.p_min = able.p_min.max(-beside(most_q));

@@ -715,6 +715,8 @@ async fn a_battery_and_a_load_keep_to_their_rates_in_va() {
     let gives = |able: Capability, p: f64, q: f64| able.allows(Power { p: p / 1e6, q: q / 1e6 });
     let slow_charge = able(BATTERY, 3000, 5000, 8000).await;
     assert!(gives(slow_charge, -3000.0, 4000.0) && gives(slow_charge, 8000.0, 0.0));
+    let nearly_full = able(BATTERY, 500, 500, ABSENT).await;
+    assert_eq!(nearly_full, Capability { p_min: 0.0, ..whole }, "it keeps its reactive power");
     let slow_discharge = able(BATTERY, ABSENT, ABSENT, 5000).await;
     assert!(gives(slow_discharge, 3500.0, -3500.0) && gives(slow_discharge, -10_000.0, 0.0));
     for (p, q) in (-50..=50).flat_map(|p| (-50..=50).map(move |q| (200.0 * p as f64, 200.0 * q as f64))) {
@@ -722,6 +724,15 @@ async fn a_battery_and_a_load_keep_to_their_rates_in_va() {
             assert!(!gives(able, p, q) || p.hypot(q) <= rates[usize::from(p > 0.0)] + 1.0, "{p}, {q}");
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it can charge at 4 kVA")]
+async fn known_issue_a_battery_with_a_low_rate_of_charge_in_va_is_not_charged() {
+    let mut rig = Rig::new().await;
+    rig.served().words[at(RATINGS, Model702::VA_CHA_RTE_MAX)] = 4000;
+    let able = rig.unit(BATTERY, 1).read().await.unwrap().resolution.capability;
+    assert!(able.allows(Power { p: -0.004, q: 0.0 }), "it can charge at 4 kVA");
 }
 
 #[tokio::test]
