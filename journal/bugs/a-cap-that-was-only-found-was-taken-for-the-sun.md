@@ -6,9 +6,10 @@ Found by a tester of the clients and connectors.
 
 **Cause.** A bus that does not know its setpoints wrote `following` with no `told_kw` into its history, which reads as a plant without a cap.
 
-**Fix.** Such a row's state is `kept`. It makes no plan by itself, and a plant that shows more in one than in any other row keeps the clear sky.
-To count every such row as curtailed would be simpler, but each restart or takeover can write one, and a dark day would then be planned as clear for 30 minutes.
+**Fix.** The row has the cap that was read from the device.
 
-**Cost.** The history has a new value of `state`. The first session after a lost disk plans that host's plants for a clear sky, as after a first start.
+**What failed.** At first such rows were only marked, and a plant that showed more in one than in any other row kept the clear sky. The tester of that fix restarted a tree on a dark day: a plant that was far below its cap was planned for a clear sky, and the feeder fell to 0.885 pu.
 
-**Tests.** `devices::a_cap_that_was_only_found_is_not_taken_for_all_the_sun`, and `a_plant_under_an_unknown_cap_keeps_the_clear_sky_...` in `planning`.
+**Cost.** A device's status has a new field, `kept_kw`.
+
+**Test.** `devices::a_cap_that_was_only_found_is_not_taken_for_all_the_sun` has a plant at its cap, and one that is far below it.

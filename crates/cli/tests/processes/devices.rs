@@ -632,20 +632,25 @@ fn publish_plans_for_the_sun_in_the_history_and_in_a_table_of_readings() {
 
 #[test]
 fn a_cap_that_was_only_found_is_not_taken_for_all_the_sun() {
-    let rig = Rig::with_settings(&[("solar", "704")], 600, "3", true);
+    let rig = Rig::with_settings(&[("solar", "704"), ("curved solar", "705")], 600, "3", true);
     rig.bench.write("readings.csv", &format!("unix_s,device,p_kw\n{},0,500\n", unix_s()));
     rig.bench.succeed(&format!("{} --readings readings.csv", publish(&rig.bench, 1)));
-    let count = || rig.host.text("/v1/history.csv").matches(",500,-50,").count();
-    wait_until("it is held at its cap", || count() > 0);
+    // Both have 900 kW of sun.
+    let count = |part: &str| rig.host.text("/v1/history.csv").matches(part).count();
+    wait_until("one is held at its cap", || count(",500,-50,") > 0);
+    wait_until("both follow", || rig.host.status()["devices"]["following"] == 2);
     rig.host.kill();
     std::fs::remove_dir_all(rig.host.path("data")).unwrap();
     rig.host.start();
     rig.host.wait_until_ready();
-    wait_until("the cap is kept up", || rig.bus_of(0)["devices"][0]["state"] == "following");
-    let before = count();
-    wait_until("that is in the history", || count() > before + 1);
+    wait_until("both are kept up", || rig.host.status()["devices"]["following"] == 2);
+    let before = count(",meter,");
+    wait_until("that is in the history", || count(",meter,") > before + 1);
 
-    rig.bench.succeed(&format!("{} --history", publish(&rig.bench, 2)));
+    let second = publish(&rig.bench, 2);
+    rig.bench.edit("session-2.csv", |text| text.replace("600", "950"));
+    rig.bench.succeed(&format!("{second} --history"));
     rig.host.wait_until_applied(2);
-    assert!(rig.bus_of(0)["applied"]["setpoints"][0]["p_kw"].as_f64().unwrap() > 501.0, "{}", rig.bus_of(0));
+    let planned_kw = |device| rig.bus_of(device)["applied"]["setpoints"][0]["p_kw"].as_f64().unwrap().round();
+    assert_eq!([0, 1].map(planned_kw), [950.0, 900.0]);
 }

@@ -252,6 +252,9 @@ impl DeviceVisits {
         let shed_mw = self.shed_read.filter(|_| self.reporter.status.state == DeviceState::Following);
         let shed_kw = shed_mw.map(|cap_mw| cap_mw * KW_PER_MW);
         let mut status = DeviceStatus { shed_kw, ..self.reporter.status(now) };
+        if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
+            status.kept_kw = Some(values.p * KW_PER_MW);
+        }
         if self.is_moved && status.state == DeviceState::Lapsed {
             status.state = DeviceState::Unconfirmed;
         }

@@ -58,6 +58,9 @@ pub struct DeviceStatus {
     pub v_pu: Option<f64>,
     /// The cap below its setpoint that it is held to, because a line is overloaded.
     pub shed_kw: Option<f64>,
+    /// The real power, or the cap on it, of a setpoint from before this incarnation that it still follows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_kw: Option<f64>,
     /// Where a regulator or capacitor was last found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,

@@ -7,7 +7,6 @@ use crate::{Conditions, Network};
 use feederwide_model::{DeviceId, DeviceKind, DeviceRange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
-use std::iter::zip;
 use std::path::Path;
 use std::time::Duration;
 
@@ -53,8 +52,6 @@ pub struct HighSun {
     until_unix_s: f64,
     now_unix_s: f64,
     highest: Vec<Option<f64>>,
-    /// The same of the readings under a setpoint that its host did not know, and so perhaps at a cap.
-    highest_kept: Vec<Option<f64>>,
     /// A bit for each of the [`SPELLS`] in which it has a reading.
     seen: Vec<u16>,
 }
@@ -65,7 +62,6 @@ impl HighSun {
     pub fn new(clear: BTreeMap<DeviceId, DeviceRange>, until_unix_s: f64, now_unix_s: f64) -> Self {
         Self {
             highest: vec![None; clear.len()],
-            highest_kept: vec![None; clear.len()],
             seen: vec![0; clear.len()],
             clear: Vec::from_iter(clear),
             until_unix_s,
@@ -94,9 +90,8 @@ impl HighSun {
         let mut table = Table::from_reader(name, csv, columns, &columns[3..])?;
         while let Some([unix_s, device, p_kw, told_kw, clear_sky_kw, kind, state]) = table.next_row()? {
             // What holds down a device that follows no setpoint is not in the table.
-            let state = state.optional(Cell::text)?.unwrap_or("following");
             let counts = kind.optional(Cell::text)?.is_none_or(|kind| kind == "solar")
-                && matches!(state, "following" | "kept");
+                && state.optional(Cell::text)?.is_none_or(|state| state == "following");
             let Some(unix_s) = counts.then(|| unix_s.number()).transpose()? else { continue };
             let is_misdated = unix_s > self.now_unix_s.max(self.until_unix_s) + STAMP_LEAD_S;
             let counts = is_misdated || (self.since_unix_s()..=self.until_unix_s).contains(&unix_s);
@@ -109,8 +104,7 @@ impl HighSun {
             // At a cap of 0, the meter shows the plant's own use.
             let is_at = |told: f64| p.max(0.0) >= told - AT_CAP_SLACK * size.max(told);
             let is_curtailed = is_misdated || told_kw.optional(Cell::number)?.is_some_and(is_at);
-            let highest = if state == "kept" { &mut self.highest_kept } else { &mut self.highest };
-            SunReading { device, p, clear_sky, is_curtailed }.raise(highest);
+            SunReading { device, p, clear_sky, is_curtailed }.raise(&mut self.highest);
             let spell = (unix_s - self.since_unix_s()) / (SUN_MEMORY / SPELLS).as_secs_f64();
             self.seen[device] |= 1 << (spell as u32).min(SPELLS - 1);
         }
@@ -124,14 +118,12 @@ impl HighSun {
         }
     }
 
-    /// The ranges to plan for, of the devices that have a reading, and have shown no more under an unknown cap.
+    /// The ranges to plan for, of the devices that have a reading.
     pub fn ranges(self) -> BTreeMap<DeviceId, DeviceRange> {
         let planned = |((device, clear), share): ((_, DeviceRange), Option<f64>)| {
             Some((device, planned_for(clear, share?)))
         };
-        let shares =
-            zip(self.highest, self.highest_kept).map(|(known, kept)| known.filter(|_| known >= kept));
-        self.clear.into_iter().zip(shares).filter_map(planned).collect()
+        self.clear.into_iter().zip(self.highest).filter_map(planned).collect()
     }
 }
 
@@ -198,19 +190,6 @@ mod tests {
         };
         assert_eq!([sun_kw(-0.02, 0.0), sun_kw(-1.0, 0.0), sun_kw(1.9, 1.99)], [32.0; 3]);
         assert_eq!(sun_kw(1.0, 2.0), 1.0);
-    }
-
-    #[test]
-    fn a_plant_under_an_unknown_cap_keeps_the_clear_sky_unless_it_has_shown_as_much_under_a_known_one() {
-        let sun_kw = |rows: &str| {
-            let clear = DeviceRange { p_ref: 32.0, p_min: 0.0, p_max: 32.0 };
-            let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
-            let csv = format!("unix_s,device,state,p_kw,told_kw\n{rows}\n0,7,kept,8,\n");
-            sun.read(Path::new("history.csv"), csv.as_bytes()).unwrap();
-            sun.ranges().get(&DeviceId(7)).unwrap_or(&clear).p_ref
-        };
-        let before = ["0,7,released,1,", "0,7,following,4,8", "0,7,following,8,20", "0,7,following,16,20"];
-        assert_eq!(before.map(sun_kw), [32.0, 32.0, 8.0, 16.0]);
     }
 
     #[test]

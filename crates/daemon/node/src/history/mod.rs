@@ -7,7 +7,6 @@ mod database;
 
 pub(crate) use database::{Span, Unanswered};
 
-use crate::devices::DeviceState;
 use crate::engine::Handle;
 use crate::{Bundle, BusStatus, clock};
 use database::{Database, Row};
@@ -110,8 +109,7 @@ fn rows_of(bus: &BusStatus, kinds: &BTreeMap<DeviceId, DeviceKind>, unix_s: f64)
     }
     for device in &bus.devices {
         let row = devices.entry(device.device).or_insert(blank);
-        let is_kept = device.state == DeviceState::Following && row.told_kw.is_none();
-        row.state = Some(if is_kept { "kept" } else { device.state.into() });
+        (row.state, row.told_kw) = (Some(device.state.into()), device.kept_kw.or(row.told_kw));
         (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
     }
     let meter = bus.meter.map(|state| Row {

@@ -329,6 +329,7 @@ components:
         q_kvar: { type: [number, "null"] }
         v_pu: { type: [number, "null"] }
         shed_kw: { type: [number, "null"], description: "The cap below its setpoint that it is held to, because a line is overloaded." }
+        kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }
         drops_idle_connections: { type: [boolean, "null"], description: "Whether it closes an idle connection, once that has been tested. If not, a paused virtual machine can make a late write." }
         age_s: { type: number, description: The time since the visit that found this state. }
