@@ -13,6 +13,20 @@ Having the supplied end release before it has caught up was not chosen. That nee
 
 The manual first said this of either end. The fix's tester then joined two sessions with a dark host at the *supplying* end of a tie, which came back on its old bundle and restored its setpoints. The rule is now only for an end without supply, as in `change`.
 
-**Cost.** The supplied end keeps its setpoints until the section's host is up. The operator must know that the host is off, and not just out of reach.
+**Cost.** The supplied end kept its setpoints until the section's host was up. The operator had to know that the host is off, and not just out of reach.
 
 **Test.** `a_section_whose_host_has_no_power_is_switched_back_in`.
+
+## The dark host restored its setpoints
+
+A tester of the operator's tools followed that rule, with the open switch between two buses of the dark host, and a tie from a tree that had applied session 2 meanwhile.
+The host got power and started on its old bundle. No key of its links had changed, so it caught up, and 6 s later held session 1 beside session 2, with no `proof_void`.
+
+**Cause.** The rule trusted the dark end to stay without setpoints, and no bundle can be installed on a host that is off.
+
+**Fix.** The supplied end is now always the one that lets go. A bus that a reload gives a new neighbour renews nothing until it has caught up, which needs no lease. Its devices then show `released`, and the procedure waits for that.
+A restart with the new bundle does not do so: its disk may be from before a commit on the new network, whose setpoints promise 3 wants kept. The procedure then keeps the dark host from starting.
+
+**Cost.** Any bus whose new neighbour's host is more than `revert_s` late loses its setpoints then, and not when that host comes.
+
+**Test.** `hosts::a_bus_lets_its_setpoints_lapse_while_it_waits_for_a_new_neighbour`.

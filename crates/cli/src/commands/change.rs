@@ -134,12 +134,12 @@ fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> 
             "Do not close the real switch {id} yet. Reload the hosts first, and wait until bus {a} or bus {b} shows \
              `local_control`, with all its devices `released`."
         ));
-        // Neither end can catch up, and so release, while the host of one is off.
+        // Neither end can catch up while the host of one is off, and that may restore its setpoints as it gets power.
         let dark = ends.into_iter().filter(|&bus| update.is_some_and(|update| update.is_new_bus(bus)));
         lines.extend(dark.map(|bus| {
             format!(
-                "  If the host of bus {bus} has no power, neither may show that. Close the switch then once that host has \
-                 been off for twice `revert_s`, and no standby runs the bus, since its devices then hold no setpoints."
+                "  If the host of bus {bus} has no power, neither may show `local_control`. Close the switch then once all \
+                 devices at the other end are `released`, which takes about `revert_s` after the reload."
             )
         }));
         let shrunk = ends.into_iter().filter(|&bus| update.is_some_and(|update| update.shrinks(bus)));

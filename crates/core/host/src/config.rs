@@ -183,6 +183,10 @@ impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
         // A change and its undoing count too, or the next commit would seem to be from before them.
         let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
+        let has_new_neighbour =
+            config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
+        self.has_new_line |=
+            has_new_neighbour && config.revision > self.config.revision && self.running.is_some();
         let has_new_device = config
             .serials
             .0

@@ -61,7 +61,7 @@ impl<T: Tap> Host<T> {
             shard.awaiting_lease.insert(place);
         }
         if !*is_caught_up && controller.is_caught_up() {
-            *is_caught_up = true;
+            (*is_caught_up, bus.has_new_line) = (true, false);
             self.schedule.mark(Task::Supervisor(place));
         }
         actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));
@@ -180,6 +180,9 @@ impl<T: Tap> Host<T> {
         // A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
         if self.woke_at.is_some_and(|at| terms.confirmed_at <= at) {
             terms.change_until = Instant::default();
+        }
+        if bus.has_new_line {
+            terms.renew_until = Instant::default();
         }
         shard.with_holdovers(terms, &self.failover, now)
     }

@@ -131,6 +131,8 @@ impl<T: Tap> Host<T> {
         if has_stopped {
             // After a handover, writes may be under way. They must end before the datagram leaves that tells of it.
             for place in self.shards[index].places.clone() {
+                // Another host may commit on the new network before this one runs the bus again.
+                self.buses[place].has_new_line = false;
                 self.poll_supervisor(place, now.instant, out);
             }
         }

@@ -1565,6 +1565,29 @@ fn an_inverter_of_another_rating_is_not_proved_at_the_cap_of_the_one_that_it_rep
     assert_eq!(lose_an_inverter_in_a_reload(2.0), [DeviceId(1)]);
 }
 
+/// Bus 3 is to be fed from bus 1 of the other chain, and its host has no power until that switch closes. On its old bundle
+/// it would then restore its last setpoints. Only the revision of a later change shows that the line is new.
+#[test]
+fn a_bus_lets_its_setpoints_lapse_while_it_waits_for_a_new_neighbour() {
+    for (revision, held) in [(1, None), (0, Some(1))] {
+        let mut fleet = Fleet::new(chains(&[2, 2]), &[0, 1, 2, 2], false);
+        fleet.run_session(1);
+        fleet.kill(2);
+        fleet.run_for(60);
+        fleet.case = chains(&[2, 2]).with_each_bus(|spec| {
+            spec.feed.iter_mut().filter(|_| spec.bus == BusId(3)).for_each(|(parent, _)| *parent = BusId(1))
+        });
+        let mut config = fleet.config(1, false);
+        config.buses[0].revision = revision;
+        fleet.reload(1, config);
+        fleet.run_for(32);
+        assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(1)], vec![held]));
+        let shown = fleet.machines[1].host.as_ref().unwrap().bus_statuses(None, fleet.now).into_iter();
+        let states = Vec::from_iter(shown.flat_map(|bus| bus.devices).map(|device| device.state));
+        assert_eq!(states == [feederwide_supervisor::DeviceState::Released], held.is_none());
+    }
+}
+
 /// A change has been made and undone before any host had it.
 #[test]
 fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
