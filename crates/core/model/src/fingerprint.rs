@@ -27,7 +27,10 @@ fn hash(data: &impl Serialize) -> u64 {
 impl Fingerprint {
     /// Of one bus, with its line, its neighbours and its devices.
     pub fn of(site: &Site) -> Self {
-        Self(hash(site) << MEMBER_BITS | low_bits(hash(&site.bus), MEMBER_BITS))
+        // A limit that is not given is left out, so a lone upper one has the bytes of a lone lower one.
+        let lone = site.devices.iter().filter(|it| it.q_min_mvar.is_none() && it.q_max_mvar.is_some());
+        let whole = lone.fold(hash(site), |so_far, device| hash(&(so_far, device.id)));
+        Self(whole << MEMBER_BITS | low_bits(hash(&site.bus), MEMBER_BITS))
     }
 
     /// The same, with those of its neighbours that are `in_shard` with it. A restarted centre does not ask such buses what
@@ -81,5 +84,21 @@ impl Fingerprint {
     /// Of these buses without the other ones.
     pub fn minus(self, other: Self) -> Self {
         Self(low_bits(self.0.wrapping_sub(other.0), BITS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Device, DeviceId, DeviceKind};
+
+    #[test]
+    fn a_device_that_only_absorbs_is_told_from_one_that_only_injects() {
+        let of = |q_min_mvar, q_max_mvar| {
+            let device =
+                Device { q_min_mvar, q_max_mvar, ..Device::new(DeviceId(1), DeviceKind::Solar, 0.04) };
+            Fingerprint::of(&Site { devices: vec![device], ..Site::new(BusId(1)) })
+        };
+        assert_ne!(of(Some(0.0), None), of(None, Some(0.0)));
     }
 }
