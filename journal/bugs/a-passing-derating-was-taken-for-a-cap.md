@@ -30,5 +30,13 @@ Now only an equal one does, since a lower one is read back anyway (a further cas
 Now a limit that stands at the value to which it reverts is not in force (`a_resting_cap_is_not_taken_for_a_setpoint_when_w_max_changes`). It is still counted and written anew. No cost is known.
 
 **Still open: a derating below the `fallback_kw` switches the cap off** (`known_issue_a_derating_below_the_cap_switches_that_off`), so an inverter whose node is down as that passes gives all its sun. The proof counts on its nameplate meanwhile.
-No share is right for both kinds of `WMax`. One that keeps 20 of 40 kW afterwards allows 5 kW under a `WMax` of 10, and so halves an inverter whose installer has set that for good. Nothing was tried.
-The tester of these fixes found that the driver then has no cap to know a resting limit by. So an inverter without `WSet` that refuses writes is still waited for without end (`known_issue_a_resting_cap...`). Its neighbours show `proof_void`.
+No share is right for both kinds of `WMax`. One that keeps 20 of 40 kW afterwards allows 5 kW under a `WMax` of 10, and so halves an inverter whose installer has set that for good. Keeping whatever share the device has would do that too, to each that was capped before its installer came. So nothing was built.
+
+## Found by the tester of those fixes, and in mending that
+
+**Under such a derating the driver had no cap to know a resting limit by.** So an inverter without `WSet` that refused writes was waited for without end, and its neighbours stayed under local control.
+Now a limit that is to keep no cap is not in force either if it stands at the value to which it reverts. It is switched off like any former cap (`a_resting_cap_is_not_taken_for_a_setpoint_under_a_deeper_derating`). That costs up to four requests in a reading of a limit that the driver has not set up.
+
+**A cap that a derating had lowered was taken to last.** A developer read that an inverter which refuses its new share, or is lost before it gets that, was proved at its old share of the lowered `WMax`: 0.2 kW for a cap of 2.
+Now such a share is proved both of `WMax` and of the nameplate, until the cap has been written anew (`a_cap_that_a_derating_has_lowered_is_not_taken_to_last`). No cost is known.
+`known_issue_a_cap_that_was_set_during_a_derating...` had put its share in by hand, which is now such a case. It has the driver write it instead.

@@ -26,6 +26,8 @@ pub(super) struct Control {
     /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
     /// off. It is released by going back to this value, as it does by itself when its timer runs out.
     pub cap: Option<i32>,
+    /// For a limit that could keep one: the value and the switch that it reverts to.
+    pub reversion: Option<[Register; 2]>,
 }
 
 /// How one control was found.
@@ -37,6 +39,8 @@ pub(super) struct Found<T> {
     pub is_in_force: bool,
     /// Whether it is switched on, with the settings that we give it.
     pub is_set_up: bool,
+    /// Whether it rests at a cap, and is to keep none.
+    pub has_former_cap: bool,
 }
 
 /// The levels of a 32-bit register of W or var, times ten to the `factor`. SunSpec allows factors from -10 to 10.
@@ -95,12 +99,24 @@ impl Control {
     }
 
     /// Sees that a control with a cap, and with no setpoint in force, holds that cap and would revert to it.
+    /// One without is switched off if it rests at a former one.
     pub async fn keep_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let Some(cap) = self.cap else { return Ok(()) };
+        let Some(cap) = self.cap else {
+            let is_left = self.rests_at_former_cap(writer.device).await?;
+            return if is_left { self.release(writer).await } else { Ok(()) };
+        };
         for &(register, value) in self.settings.iter().chain(&[(self.value, cap), (self.enable, ENABLED)]) {
             writer.ensure(register, value).await?;
         }
         Ok(())
+    }
+
+    /// Whether it is to keep no cap, as under a `WMax` below that, and stands at one to which it would revert.
+    async fn rests_at_former_cap(&self, device: &Connection) -> Result<bool, Fault> {
+        let Some([value, enable]) = self.reversion.filter(|_| self.cap.is_none()) else { return Ok(false) };
+        Ok(device.read(enable).await? == ENABLED
+            && device.read(self.enable).await? != DISABLED
+            && device.read(value).await? == device.read(self.value).await?)
     }
 
     pub async fn read(&self, device: &Connection) -> Result<Found<f64>, Fault> {
@@ -113,10 +129,12 @@ impl Control {
         let is_enabled = device.read(self.enable).await? != DISABLED;
         // It may rest at a cap that was counted for another `WMax`, or another case.
         let is_at_cap = self.cap.is_some_and(|cap| counts == cap || found == [counts, ENABLED]);
+        let has_former_cap = is_enabled && !has_settings && self.rests_at_former_cap(device).await?;
         Ok(Found {
             timer_s,
             value: f64::from(counts) * self.levels.step,
-            is_in_force: is_enabled && !is_at_cap,
+            is_in_force: is_enabled && !is_at_cap && !has_former_cap,
+            has_former_cap,
             is_set_up: is_enabled && has_settings,
         })
     }

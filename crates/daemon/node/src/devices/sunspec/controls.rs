@@ -48,7 +48,8 @@ impl Controls {
     pub async fn read(&self, device: &Connection) -> Result<Reading, Fault> {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
-        let (mut lacks_cap, mut lacks_curve) = (self.real.cap.is_some() && !real.is_set_up, false);
+        let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
+        let mut lacks_curve = false;
         let (mut timers_s, mut keeps_other_curve) = (Vec::new(), false);
         if let Some(control) = &self.reactive {
             let found = control.read(device).await?;
@@ -97,7 +98,14 @@ impl Controls {
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
         if let Some(limit) = &self.power_limit {
-            cap_mw = limit.at_rest(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
+            if let Some(mut resting_mw) = limit.at_rest(device).await? {
+                // A share that was not counted for this `WMax` may be from before a derating, and rise again with that.
+                if lacks_cap && limit.most_rise > 1.0 {
+                    capability.p_max = capability.p_max.min(resting_mw);
+                    resting_mw *= limit.most_rise;
+                }
+                cap_mw = cap_mw.min(resting_mw);
+            }
             if self.is_limit_foreign
                 && let Some(limit) = limit.now(device).await?
             {

@@ -189,6 +189,7 @@ fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         levels: absolute(model.w_set_sf?)?,
         enable: Register::of("WSetEna", at, Model704::W_SET_ENA),
         cap: None,
+        reversion: None,
     })
 }
 
@@ -203,6 +204,10 @@ fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> O
         levels: limit(model.w_max_lim_pct_sf?, w_max)?,
         enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
         cap: None,
+        reversion: model
+            .w_max_lim_pct_rvrt
+            .and(model.w_max_lim_pct_ena_rvrt)
+            .map(|_| [Register::of("WMaxLimPctRvrt", at, Model704::W_MAX_LIM_PCT_RVRT), afterwards.0]),
     })
 }
 
@@ -217,6 +222,7 @@ fn vars_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         levels: absolute(model.var_set_sf?)?,
         enable: Register::of("VarSetEna", at, Model704::VAR_SET_ENA),
         cap: None,
+        reversion: None,
     })
 }
 
@@ -230,6 +236,7 @@ fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> O
         levels: limit(model.w_max_lim_pct_sf, scaled(ratings.w_max, ratings.w_max_sf))?,
         enable: Register::of("WMaxLim_Ena", at, Model123::W_MAX_LIM_ENA),
         cap: None,
+        reversion: None,
     })
 }
 
@@ -251,6 +258,7 @@ fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Op
         levels: per_cent(model.v_ar_pct_sf?, full)?,
         enable: Register::of("VArPct_Ena", at, Model123::V_AR_PCT_ENA),
         cap: None,
+        reversion: None,
     })
 }
 

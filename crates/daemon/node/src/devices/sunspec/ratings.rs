@@ -106,6 +106,8 @@ pub(super) struct PowerLimit {
     enable: Register,
     value: Register,
     step_mw: f64,
+    /// The nameplate's multiple of the `WMax` of which it is a share.
+    pub most_rise: f64,
     timer: Option<Register>,
     /// What the switch and the value become when the timer runs out.
     reversion: Option<[Register; 2]>,
@@ -119,6 +121,8 @@ impl PowerLimit {
             enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
             value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
             step_mw: limit(model.w_max_lim_pct_sf?, w_max)?.step,
+            most_rise: (ratings.w_max_rtg.zip(ratings.w_max))
+                .map_or(1.0, |(rated, set)| f64::from(rated) / f64::from(set)),
             timer: (model.w_max_lim_pct_rvrt_tms)
                 .map(|_| Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS)),
             reversion: model.w_max_lim_pct_ena_rvrt.and(model.w_max_lim_pct_rvrt).map(|_| {

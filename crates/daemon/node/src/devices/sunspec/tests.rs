@@ -1224,10 +1224,9 @@ async fn known_issue_a_derating_below_the_cap_switches_that_off() {
     assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 1, "its cap is switched off");
 }
 
-/// One that refuses writes is then waited for without end.
+/// One that refuses writes would be waited for without end.
 #[tokio::test]
-#[should_panic(expected = "it rests at its cap")]
-async fn known_issue_a_resting_cap_is_taken_for_a_setpoint_under_a_deeper_derating() {
+async fn a_resting_cap_is_not_taken_for_a_setpoint_under_a_deeper_derating() {
     let mut rig = Rig::new().await;
     rig.served().words[at(CONTROLS, Model704::W_SET_ENA)] = ABSENT;
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
@@ -1237,6 +1236,31 @@ async fn known_issue_a_resting_cap_is_taken_for_a_setpoint_under_a_deeper_derati
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 1000;
     let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
     assert!(!unit.read().await.unwrap().contents.is_in_force, "it rests at its cap");
+    assert!(unit.read().await.unwrap().lacks_fallback);
+    assert!(!unit.visit(Change::Fallback).await.lacks_fallback);
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 0);
+}
+
+/// The inverter refuses the new share, or is lost before it gets that.
+#[tokio::test]
+async fn a_cap_that_a_derating_has_lowered_is_not_taken_to_last() {
+    for (w_max, has_w_set) in [(8000, true), (1000, true), (8000, false), (1000, false)] {
+        let (mut rig, device) = (Rig::new().await, Device { fallback_mw: Some(0.002), ..DEVICE });
+        rig.served().words[at(RATINGS, Model702::W_MAX_RTG)] = 10_000;
+        rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
+        if !has_w_set {
+            rig.served().words[at(CONTROLS, Model704::W_SET_ENA)] = ABSENT;
+        }
+        rig.unit(device, 1).visit(Change::Fallback).await;
+        rig.served().words[at(RATINGS, Model702::W_MAX)] = w_max;
+        let reading = rig.unit(device, 1).read().await.unwrap();
+        let ends = [reading.resolution.capability.p_max, reading.cap_mw.unwrap()];
+        assert_eq!(
+            ends.map(|mw| (mw * 1e6).round()),
+            [f64::from(w_max) / 5.0, 2000.0],
+            "{w_max} {has_w_set}"
+        );
+    }
 }
 
 /// `WMaxLimPct` is a share of `WMax`, so the cap rises with that.
@@ -1245,8 +1269,7 @@ async fn known_issue_a_resting_cap_is_taken_for_a_setpoint_under_a_deeper_derati
 async fn known_issue_a_cap_that_was_set_during_a_derating_is_taken_to_last() {
     let (mut rig, device) = (Rig::new().await, Device { fallback_mw: Some(0.002), ..DEVICE });
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
-    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
-    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] = 50;
+    assert!(!rig.unit(device, 1).visit(Change::Fallback).await.lacks_cap);
     let derated = rig.unit(device, 1).read().await.unwrap().cap_mw;
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 10_000;
     assert_eq!(rig.unit(device, 1).read().await.unwrap().cap_mw, derated, "its cap has risen");
