@@ -16,3 +16,15 @@ A digest of the site would not do: a bus that is moved and moved back has the sa
 **What is left.** A revision is still too low if the bundles are old and the clock is before an earlier change's date, because it is behind now or was ahead then.
 `change` sees the same bundles and the same clock in a run where the backup is the newest, and no number is sure to be above one that it has never seen.
 The tests are `known_issue_bundles_from_a_backup_use_a_revision_again_after_a_wrong_clock` and `known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints`.
+
+## They also forgot caps and curves
+
+Found by a developer, and shown in the simulator. Only the bundles knew which caps and fallback curves a lost inverter may still have. With bundles from before it got one, a restarted host proved it without that, and showed no `proof_void`.
+
+**Fix.** A host saves what its bundles have given the devices of each changed bus, and adds it to what a new bundle tells.
+
+**Cost.** One more record for each such bus, written when a cap or a limit changes. Like the bundles, it holds for a device's number.
+
+**Tests.** `hosts::a_host_remembers_a_cap_that_its_new_bundle_has_forgotten` and `..._a_curve_...`.
+
+**What is left.** A host that has lost its disk too has nothing to tell by, like [a new fleet without the old bundles](the-proof-counted-on-a-cap-that-was-never-written.md), whose test shows it.

@@ -54,6 +54,18 @@ While the settings name another serial than the record, a controller that starts
 **What that broke.** Its tester found that a replacement whose `SN` is not text, such as a filler of 0xFFFF, could never be let in: once a serial was expected, that was a fault. Now it counts as `""`
 (the end of `another_device_at_the_same_address_is_not_driven`).
 
+## One without a serial replaced another
+
+A tester of the operator's tools followed the steps for a replacement where the unit had `serial = ""` already. The new inverter was silent, and was proved at its predecessor's cap: 1.082 pu against 1.05, with no `proof_void`.
+
+**Cause.** The named serial was the saved one, so nothing seemed to have been replaced.
+
+**Fix.** A controller that starts drops the saved cap of a device whose serial is named as `""`. It keeps the limits that were last published, which are proved both with and without.
+
+**Cost.** If such an inverter is out of reach at a restart or a takeover, its cap is unknown until it answers, which can fail safe sessions.
+
+**Test.** `hosts::an_inverter_without_a_serial_may_have_been_replaced_at_any_start`.
+
 ## What is left
 
 Both need something that the node has not been told.

@@ -19,6 +19,7 @@
 mod action;
 mod controller;
 mod devices;
+mod fallbacks;
 mod farewell;
 mod followed;
 mod forecast;
@@ -42,6 +43,7 @@ mod voting;
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::{DeviceCondition, OtherCap};
+pub use fallbacks::Fallbacks;
 pub use farewell::Farewell;
 pub use feederwide_agreement::{LONGEST_LEAD, OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{

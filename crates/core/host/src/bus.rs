@@ -216,6 +216,9 @@ impl Bus {
         for (position, device) in self.config.site.devices.iter().enumerate() {
             if self.is_replaced(device.id, &self.config) {
                 controller.on_replaced_device(now.instant, position);
+            } else if self.config.serials.0.get(&device.id).is_some_and(String::is_empty) {
+                // The settings cannot show that one without a serial has been replaced by another.
+                controller.on_device_cap(now.instant, position, None);
             }
         }
         if let Some(Supervising { supervisor, .. }) =

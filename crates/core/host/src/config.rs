@@ -115,7 +115,8 @@ impl<T: Tap> Host<T> {
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
-        for config in buses {
+        for mut config in buses {
+            self.complete_fallbacks(&mut config, now.instant, out);
             let has_same_shard = config.site.neighbours.iter().all(|other| {
                 let [was_in, is_in] = homes.each_ref().map(|homes| homes.get(other) == Some(&config.home));
                 was_in == is_in

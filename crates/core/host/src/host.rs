@@ -3,14 +3,15 @@
 use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
+use crate::fallbacks::Given;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use crate::{refills, timers};
 use feederwide_controller::{
-    Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Serials, ShownStates, Slot,
-    WIRE_VERSION, addressee, version_of,
+    Action, Address, Controller, Fallbacks, ForecastError, ForecastKind, ForecastRecord, Serials,
+    ShownStates, Slot, WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
@@ -43,6 +44,7 @@ pub struct Host<T = ()> {
     pub(crate) former_serials: Serials,
     /// And the states that those have shown.
     pub(crate) former_shown: BTreeMap<DeviceId, ShownStates>,
+    pub(crate) given: Given,
     /// The last record of refills that this process has written, and the bus that has it.
     pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
     /// Likewise of other hosts' timers.
@@ -92,6 +94,10 @@ impl<T: Tap> Host<T> {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
         let [refills, timers] = [refills::SLOT, timers::SLOT]
             .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
+        let mut given = Given::default();
+        for (&bus, records) in &mut saved {
+            records.remove(&Fallbacks::SLOT).iter().for_each(|record| given.recall(bus, record));
+        }
         let serials =
             saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Serials::SLOT)?));
         let (serials, shown): (Vec<_>, Vec<_>) = serials.unzip();
@@ -112,6 +118,7 @@ impl<T: Tap> Host<T> {
             unsaved_serials: BTreeSet::new(),
             former_serials,
             former_shown: shown.into_iter().flatten().collect(),
+            given,
             saved_refills: None,
             saved_timers: None,
             schedule: Schedule::default(),

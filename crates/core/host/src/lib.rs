@@ -17,6 +17,7 @@
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
 //! | `serials` | likewise which device has answered for each number |
+//! | `fallbacks` | likewise which caps and curves its bundles have given them |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
@@ -28,6 +29,7 @@ mod config;
 mod copies;
 mod disk;
 mod doubt;
+mod fallbacks;
 mod followed;
 mod forward;
 mod holdover;

@@ -2,12 +2,13 @@
 
 mod fleet;
 
-use feederwide_controller::{Address, Cause, ForecastError, ForecastKind, Key, Phase, Slot};
+use feederwide_controller::{Address, Cause, ForecastError, ForecastKind, Key, Phase, Serials, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
 use feederwide_model::{
-    BusId, DeviceId, DeviceKind, DeviceRange, DeviceTiming, Epoch, Forecast, HostId, Session, UnixTime,
+    BusId, ControlMode, DeviceId, DeviceKind, DeviceRange, DeviceTiming, Epoch, Forecast, HostId, Session,
+    UnixTime,
 };
 use fleet::Fleet;
 use std::ops::Range;
@@ -1582,10 +1583,90 @@ fn a_bus_lets_its_setpoints_lapse_while_it_waits_for_a_new_neighbour() {
         fleet.reload(1, config);
         fleet.run_for(32);
         assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(1)], vec![held]));
-        let shown = fleet.machines[1].host.as_ref().unwrap().bus_statuses(None, fleet.now).into_iter();
+        let shown = fleet.machines[1].host.as_ref().unwrap().bus_statuses(None, fleet.now);
         let states = Vec::from_iter(shown.flat_map(|bus| bus.devices).map(|device| device.state));
         assert_eq!(states == [feederwide_supervisor::DeviceState::Released], held.is_none());
     }
+}
+
+/// A chain of two with inverters that have 40 kW of sun, this cap and this upper limit of the voltage.
+fn with_inverters(cap_mw: Option<f64>, v_max_pu: f64, control: ControlMode) -> Case {
+    let case = chains(&[2]).with_each_bus(|spec| {
+        spec.v_max_pu = if spec.feed.is_some() { v_max_pu } else { spec.v_max_pu };
+        for device in &mut spec.devices {
+            (device.kind, device.fallback_mw, device.control) = (DeviceKind::Solar, cap_mw, control);
+        }
+    });
+    let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
+    crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny))
+}
+
+/// Restarts machine 1 without its inverter, and returns the unsure caps of the next session, if that is applied.
+fn unsure_caps_after_a_restart(fleet: &mut Fleet) -> Option<Vec<DeviceId>> {
+    fleet.machines[1].out_of_reach.insert(1);
+    fleet.start(1);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    let applied = fleet.statuses(1).remove(0).applied;
+    applied.filter(|applied| applied.session == Session(2)).map(|applied| applied.unsure_caps)
+}
+
+#[test]
+fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
+    for (serial, unsure) in [("", vec![DeviceId(1)]), ("3006120417", vec![])] {
+        let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
+        fleet.run_session(1);
+        let (own, serials) = (&mut fleet.machines[1], Serials([(DeviceId(1), serial.into())].into()));
+        let record = serials.seal(&Default::default(), BusId(1));
+        own.disk.entry(BusId(1)).or_default().insert(Serials::SLOT, record.into());
+        own.config.buses[0].serials = serials;
+        assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
+    }
+}
+
+/// The inverter gets a cap, and is lost. The next change stems from a backup from before that.
+#[test]
+fn a_host_remembers_a_cap_that_its_new_bundle_has_forgotten() {
+    let mut fleet = Fleet::new(with_inverters(None, 1.05, ControlMode::Fixed), &[0, 1], false);
+    fleet.case = with_inverters(Some(0.01), 1.05, ControlMode::Fixed);
+    change_both(&mut fleet, 1, true);
+    fleet.run_session(1);
+    fleet.case = with_inverters(None, 1.05, ControlMode::Fixed);
+    change_both(&mut fleet, 2, false);
+    assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(vec![DeviceId(1)]));
+}
+
+/// Likewise with a curve for a far lower limit. The line has no room for what that would absorb.
+#[test]
+fn a_host_remembers_a_curve_that_its_new_bundle_has_forgotten() {
+    let case = |v_max_pu| {
+        with_inverters(None, v_max_pu, ControlMode::Curve).with_each_bus(|spec| {
+            spec.v_min_pu = if spec.feed.is_some() { 0.85 } else { spec.v_min_pu };
+            spec.feed.iter_mut().for_each(|(_, line)| line.i_max_pu = Some(0.066));
+        })
+    };
+    for (v_max_pu, commits) in [(0.93, false), (1.04, true)] {
+        let mut fleet = Fleet::new(case(1.05), &[0, 1], false);
+        fleet.case = case(v_max_pu);
+        change_both(&mut fleet, 1, true);
+        fleet.case = case(1.05);
+        change_both(&mut fleet, 2, false);
+        assert_eq!(unsure_caps_after_a_restart(&mut fleet).is_some(), commits, "{v_max_pu}");
+    }
+}
+
+/// Gives both machines the case under this revision. Machine 1 may get it only at its next start.
+fn change_both(fleet: &mut Fleet, revision: u64, reloads: bool) {
+    for machine in 0..2 {
+        let mut config = fleet.config(machine, false);
+        config.buses[0].revision = revision;
+        if reloads || machine == 0 {
+            fleet.reload(machine, config);
+        } else {
+            fleet.machines[machine].config = config;
+        }
+    }
+    fleet.run_for(30);
 }
 
 /// A change has been made and undone before any host had it.
