@@ -58,6 +58,12 @@ impl MessageTiming {
         let by_ms = saturate((by.as_micros() + 500) / 1000);
         Self { age_ms: self.age_ms.map(|age_ms| age_ms.saturating_add(by_ms)), ..self }
     }
+
+    /// Likewise, but only as far as that leaves the session no older than the `most`.
+    pub fn aged_up_to(self, by: Duration, most: Duration) -> Self {
+        let age = Duration::from_millis(self.age_ms.unwrap_or_default().into());
+        self.aged(by.min(most.saturating_sub(age)))
+    }
 }
 
 /// The mean and variance of the time that news takes along a path.

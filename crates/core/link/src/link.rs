@@ -94,6 +94,8 @@ pub struct Update<'a> {
     pub bytes: &'a [u8],
     /// An estimate of the time since the neighbour offered it.
     pub age: Duration,
+    /// The part of that which is a delay beyond the least, or else a pause of the neighbour's clock that has yet to show.
+    pub excess: Duration,
 }
 
 impl Link {

@@ -211,7 +211,9 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == OVERLOAD_LANE => {
                 self.site.parent_port() == Some(port) && self.overloads.hear(update, now)
             }
-            Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
+            Some(Received::Update(update)) => {
+                self.voting.hear(port, link, update, self.tree_wide.clock().best_guess(now), now)
+            }
         };
         if !is_readable {
             link.count_malformed();

@@ -15,6 +15,7 @@ use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::tree_wide::Digest;
+use crate::tree_wide::LONGEST_SURE_DELAY;
 use crate::{Action, Cause, Order, Slot};
 use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
@@ -23,7 +24,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
-use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, Violation};
+use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -152,7 +153,7 @@ impl Voting {
     }
 
     /// Takes the lane's newest value, to be [passed on](Self::pass_on). Returns whether it could be read.
-    pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
+    pub fn hear(&mut self, port: Port, link: &Link, update: Update, time: UnixTime, now: Instant) -> bool {
         let Some((timing, message)) = decode(update.bytes, self.peers[port].versions) else { return false };
         self.peers[port].versions = message.versions;
         if let Some(subtree) = message.subtree {
@@ -160,7 +161,12 @@ impl Voting {
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.peers[port].early = Some(Box::new((message, timing.aged(update.age), now)));
+        let timing = if update.excess > LONGEST_SURE_DELAY {
+            timing.aged(update.age - update.excess).aged_up_to(update.excess, time - message.session.issued())
+        } else {
+            timing.aged(update.age)
+        };
+        self.peers[port].early = Some(Box::new((message, timing, now)));
         true
     }
 

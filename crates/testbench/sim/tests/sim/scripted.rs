@@ -215,3 +215,30 @@ fn a_wall_clock_that_is_ahead_in_a_tree_of_two_causes_nothing_worse_than_doubt()
         }
     }
 }
+
+/// One of two hosts is paused with its monotonic clock, wakes just after a forecast, and speaks before it has heard anything.
+#[test]
+fn a_host_that_wakes_makes_its_neighbour_fail_no_session() {
+    let paused = "session = 1; after_s = 238.02; for_s = 62";
+    let script = at_bus(1, paused, "'pause'")
+        + &at_bus(1, paused, "'clock_step', by_s = -62")
+        + &at_bus(1, "session = 1; after_s = 238; for_s = 62.5", "'cut', direction = 'in'");
+    for seed in 0..10 {
+        let outcomes = endings(&sunny(2, 1, 3), &Options { seed, ..with_script(&script) });
+        assert_eq!(outcomes, [Applied; 3], "seed {seed}");
+    }
+}
+
+/// Bus 1 wakes likewise in the middle of a chain. It learns the session's age from one side, and cannot hear the other yet.
+#[test]
+fn a_host_that_wakes_passes_on_no_age_with_its_pause_added() {
+    let recipe = Recipe { buses: 5, depth: 4, shape: Shape::Chain, sessions: 3, ..Recipe::default() };
+    let paused = "session = 1; after_s = 238.02; for_s = 62";
+    let script = at_bus(1, paused, "'pause'")
+        + &at_bus(1, paused, "'clock_step', by_s = -62")
+        + &at_bus(1, "session = 1; after_s = 238; for_s = 65", "'cut', neighbour = 2, direction = 'in'");
+    for seed in 0..10 {
+        let outcomes = endings(&generate(&recipe).unwrap(), &Options { seed, ..with_script(&script) });
+        assert_eq!(outcomes, [Applied; 3], "seed {seed}");
+    }
+}
