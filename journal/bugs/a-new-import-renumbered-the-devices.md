@@ -17,6 +17,9 @@ The tester's case is now refused. With the units renumbered and the file deleted
 
 **Cost.** One more file, for cases with names. After such an import, the case or the units must be renumbered by hand.
 
-**Left over.** Bundles of 0.2.0 have no names to compare, and the devices of `add_devices` have none at all. Two devices of one element are not told apart.
+**What the tester of the fix found.** Regulators and capacitors were left out, so a new import shifted their numbers in silence: 1.087 pu. They now count as devices (`steppers_that_have_moved_up_are_renumbered`).
+And `provision` refused a case with a column that is not UTF-8. Such a case now has no names (`a_column_in_another_encoding_does_not_stop_provisioning`). Correcting a name that several devices share is refused too, until the file is deleted.
+
+**Left over.** Bundles of 0.2.0 have no names to compare, and the devices of `add_devices` have none at all. Two devices of one element are not told apart. The test is `known_issue_bundles_without_names_...`.
 
 **Tests.** `an_import_that_renumbers_devices_is_refused` and `a_transfer_in_a_case_without_switches_has_an_order_too`, in `crates/cli/tests/processes/switching.rs`.

@@ -21,7 +21,8 @@ If none does, their rows are the same in both tables, so nothing is mixed. A hos
 
 **Test.** `over_http_a_repeat_with_another_table_does_not_reach_a_host_that_lacks_the_first`.
 
-**Cost.** A silent host delays such a repeat by 2 s, and one that gives its status and then falls silent by 6 s. After a change, a repeat names other trees, so it is refused and held back too.
+**Cost.** A silent host delays such a repeat by 2 s, and one that gives its status and then falls silent by 6 s. After a change, a repeat names other trees, so it is refused and held back too: with standbys, also from a tree that was not changed. So is a repeat whose `--readings` have grown.
+The tester of the fix found both, and that tables are still mixed if the time of issue lies ahead, since the repeat is then taken for a first copy.
 
 ## What is left
 

@@ -34,8 +34,8 @@ pub fn refuse_renumbered_devices(names: &Names, old: &Names, bundles: &Path) -> 
     if let Some(which) = some_of(&names.renumbered_devices(old)) {
         bail!(
             "devices have been renumbered, as by importing again, and would get each other's setpoints: {which}. Give them \
-             their former numbers, which {} has, in all of the case's files. Or renumber `units` in each node.toml, each with \
-             its `serial`, and delete that file",
+             their former numbers, which {} has, in all of the case's files. Or renumber `units` and `steppers` in each node.toml, \
+             each with any `serial`, and delete that file",
             bundles.join(FILE).display()
         );
     }
@@ -45,7 +45,7 @@ pub fn refuse_renumbered_devices(names: &Names, old: &Names, bundles: &Path) -> 
 pub fn warnings(names: &Names, old: &Names, bundles: &Path) -> Vec<String> {
     let dir = bundles.display();
     let devices = some_of(&names.renumbered_devices(old)).map(|which| {
-        format!("warning: devices have other numbers than in {dir}: {which}. Renumber `units` in each node.toml, or they get each other's setpoints.")
+        format!("warning: devices have other numbers than in {dir}: {which}. Renumber `units` and `steppers` in each node.toml, or they get each other's setpoints.")
     });
     let buses = some_of(&names.renumbered_buses(old)).map(|which| {
         format!("warning: buses have other numbers than in {dir}: {which}. Renumber `meters` in each node.toml, and the rows of every forecast.")

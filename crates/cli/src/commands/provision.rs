@@ -85,7 +85,8 @@ pub fn run(args: &Args) -> Result<Exit> {
     let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let division = division.after(past(args).map_err(bad_input)?);
-    let names = Names::read(&args.case).map_err(bad_input)?;
+    // The case is valid, but a column that nothing uses may be in another encoding.
+    let names = Names::read(&args.case).unwrap_or_default();
     let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
     let old = if replaced.is_dir() { names::read(replaced).map_err(bad_input)? } else { Names::default() };
     let (host, buses) = division.most_exposed();

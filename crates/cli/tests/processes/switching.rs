@@ -521,6 +521,29 @@ fn an_import_that_renumbers_devices_is_refused() {
     bench.succeed(line);
 }
 
+/// As those of 0.2.0 have none.
+#[test]
+#[should_panic(expected = "renumbered in silence")]
+fn known_issue_bundles_without_names_do_not_show_that_an_import_has_renumbered_devices() {
+    let (bench, _) = two_feeders("--links lan");
+    let swapped = |text: String| text.replace("\n1,1,", "\n3,1,").replace("\n3,3,", "\n1,3,");
+    let element = |number| format!("sgen,{number}");
+    bench.edit("case/devices.csv", |text| swapped(name_rows(&text, "element_type,element", element)));
+    bench.edit("case/forecast.csv", |text| text.replace(",1,1,0,", ",1,3,0,").replace(",3,3,0,", ",3,1,0,"));
+    let said = bench.succeed("change case --bundles bundles");
+    assert!(said.contains("units"), "they are renumbered in silence");
+}
+
+#[test]
+fn a_column_in_another_encoding_does_not_stop_provisioning() {
+    let (bench, _) = two_feeders("--links lan");
+    let buses = name_rows(&bench.read("case/buses.csv"), "street", |_| "M?hlweg".to_owned());
+    let latin = Vec::from_iter(buses.bytes().map(|byte| if byte == b'?' { 0xfc } else { byte }));
+    fs::write(bench.path("case/buses.csv"), latin).unwrap();
+    bench.write("new-hosts", "127.0.0.1:7400\n127.0.0.1:7410\n");
+    bench.succeed("provision case --hosts new-hosts --out bundles-new");
+}
+
 #[test]
 fn a_transfer_in_a_case_without_switches_has_an_order_too() {
     let (bench, _) = two_feeders("--links lan");

@@ -109,7 +109,7 @@ impl Draft {
 
     /// The names in the changed case.
     pub fn names(&self) -> Names {
-        Names::of(&self.files.devices, &self.files.buses)
+        Names::of(&self.files.devices, &self.files.steppers, &self.files.buses)
     }
 }
 

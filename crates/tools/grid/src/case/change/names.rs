@@ -15,13 +15,15 @@ pub struct Names {
 }
 
 impl Names {
-    pub(super) fn of(devices: &Sheet, buses: &Sheet) -> Self {
-        Self { devices: names_in(devices, "device"), buses: names_in(buses, "bus") }
+    pub(super) fn of(devices: &Sheet, steppers: &Sheet, buses: &Sheet) -> Self {
+        let devices = [devices, steppers].into_iter().flat_map(|sheet| names_in(sheet, "device")).collect();
+        Self { devices, buses: names_in(buses, "bus") }
     }
 
     /// Those of the case in this folder.
     pub fn read(folder: &Path) -> Result<Self, InputError> {
-        Ok(Self::of(&Sheet::read(folder, "devices.csv")?, &Sheet::read(folder, "buses.csv")?))
+        let read = |name| Sheet::read(folder, name);
+        Ok(Self::of(&read("devices.csv")?, &read("steppers.csv")?, &read("buses.csv")?))
     }
 
     /// Without those of these devices.
@@ -66,4 +68,21 @@ fn renumbered(what: &str, old: &BTreeMap<u64, String>, new: &BTreeMap<u64, Strin
         Some(format!("{what} {number} was `{was}` and is now `{is}`"))
     };
     old.iter().filter_map(describe).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steppers_that_have_moved_up_are_renumbered() {
+        let import = |rows: &str| {
+            let folder = tempfile::tempdir().unwrap();
+            std::fs::write(folder.path().join("steppers.csv"), format!("device,name\n{rows}")).unwrap();
+            Names::read(folder.path()).unwrap()
+        };
+        let old = import("1,a\n2,b\n");
+        assert_eq!(import("1,b\n").renumbered_devices(&old), ["device 1 was `a` and is now `b`"]);
+        assert!(import("2,b\n").renumbered_devices(&old).is_empty());
+    }
 }
