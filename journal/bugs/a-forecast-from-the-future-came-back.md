@@ -51,6 +51,9 @@ Sweep seed 130000825, and 108019982 with `--failover`. Of two clocks one leapt h
 
 **Test.** `a_clock_that_has_leapt_ahead_of_the_only_other_vouches_for_no_forecast` in `kept`. Of its 30 draws 10 failed before.
 
+**What that broke.** Its tester cut a host off, and stepped its clock while that was behind. It confirmed a timely forecast, and reported nothing until the cut healed. A forecast that is current by the tree's former time is now taken again.
+The test is `a_host_that_is_cut_off_reports_a_timely_forecast_although_its_clock_has_been_set_back`.
+
 ## The way back from clocks that were all ahead
 
 | what went wrong | fix |

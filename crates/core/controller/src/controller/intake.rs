@@ -161,7 +161,9 @@ impl Controller {
         }
         record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
         let is_past = self.is_surely_issued(record, arrived);
-        if is_past || record.is_current_at(own) { Ok(()) } else { Err(ForecastError::Undated) }
+        // What is current by a clock has the client's with it.
+        let is_current = record.is_current_at(own) || record.is_current_at(self.time(arrived));
+        if is_past || is_current { Ok(()) } else { Err(ForecastError::Undated) }
     }
 
     /// Whether two clocks have agreed that a forecast had been issued when it `arrived`.

@@ -38,6 +38,19 @@ fn it_fails_no_session_when_it_is_stepped_just_before_the_forecast() {
 }
 
 #[test]
+fn a_host_that_is_cut_off_reports_a_timely_forecast_although_its_clock_has_been_set_back() {
+    let mut feeder = Feeder::after(1);
+    (feeder.buses[4].deaf_to, feeder.buses[5].deaf_to) = (Some(5), Some(4));
+    // Nothing runs meanwhile, so the step looks like a leap of the monotonic clock.
+    feeder.now = feeder.now + std::time::Duration::from_secs(23);
+    feeder.buses[5].clock.1 = -20.0;
+    feeder.run(3.0);
+    assert_eq!(feeder.give(5, forecast(2)), Ok(()));
+    feeder.run(62.0);
+    assert!(feeder.reported(5, EventKind::Failed, 2).is_some());
+}
+
+#[test]
 fn a_forecast_that_reaches_every_bus_late_does_not_restart_the_deadline() {
     for ahead_s in ERRORS_S {
         let mut feeder = with_wrong_clock(1, ahead_s);
