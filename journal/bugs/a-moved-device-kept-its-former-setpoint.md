@@ -62,3 +62,5 @@ The new one cannot tell whether another renewal is to come. It could withhold `r
 The test is `known_issue_a_former_host_undoes_the_release_of_a_moved_device`.
 
 `change` cannot know of a timer that was raised only on the host and not in its bundle, nor tell a second number that was added more than a day earlier from another device. The procedure rules out both.
+The first is in no file that it reads. To allow the second any time would put the host of every device that was ever added under local control at each removal.
+The tests are `known_issue_a_timer_that_was_raised_only_on_the_former_host_is_not_waited_out` and `known_issue_a_device_that_was_added_over_a_day_before_its_removal...`.

@@ -75,3 +75,6 @@ They now count where the others are missing (`the_state_and_the_power_of_the_mod
 
 **So was one that had been disconnected by `Conn` of model 123,** at 0.884 pu. Only model 701 was asked for that. Without it `Conn` now counts, once it has been seen to be set (`an_inverter_that_has_been_disconnected_by_model_123...`).
 It is an order, so an inverter that stands by under it is not expected to wake. One that shows sleep or is starting keeps its sun as before, in case its make clears `Conn` by itself at night.
+
+That tester then showed one that slept under it, at 0.884 pu with no `proof_void`. It is now treated like one that is starting: if it has not woken 5 s after it was told to give power, its bus is void, and its sun is not counted on while it is told so (`an_inverter_that_sleeps_while_model_123...`). The tester's case then kept its limits.
+The cost is such a void at dawn for a make that clears `Conn` at night and wakes later than its forecast. A session can still count on it first (`known_issue_an_inverter_that_sleeps_while_model_123...`), since a limit of 0 all night might keep such a make from ever waking.

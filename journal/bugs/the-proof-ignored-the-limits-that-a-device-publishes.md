@@ -80,3 +80,13 @@ The smaller circle alone would keep a battery that is nearly full from dischargi
 The tester of that fix found that a nearly full battery, whose rate of charge had fallen to 2 of 40 kVA, lost its reactive power while it discharged. Its bus showed `proof_void`, and sessions failed.
 Under half of the larger circle, charging is now given up instead, so such a battery stops short of full, and one that always has so low a rate is never charged.
 A low rate of discharge keeps the box, since reactive power alone may count against it. Only the controller could choose by the forecast, and that was not built.
+
+A setpoint in force is checked against the same narrower limits, which is a further cost. That tester saw a false `proof_void` for a battery that charged at 17.3 kVA as its rate of charge went from 21 to 19 kVA, and for one that charged as its rate of discharge fell to 2 kVA.
+The next session applied, within limits. To mend it, a reading would have to carry two sets of limits (`known_issue_a_charging_battery_is_taken_not_to_follow...`).
+
+## Older models beside model 704
+
+**Open.** A tester of the clients gave a device with model 704 a `WMax` of 10 kW in model 121 and no model 702, and another an enabled `WMaxLimPct` of 25% in model 123. Each left the feeder at 0.895 pu with no `proof_void`, since those limits are read only without model 704.
+
+No fix was tried, since none is plainly safe without real devices. One with both maps usually mirrors them, so model 123 may show the node's own limit, which would then hold every later session down.
+And a model 121 that is only there for old clients may hold zeros, which would take all power from a device that works now. The tests are `known_issue_a_device_with_model_704_is_not_kept_to...`.

@@ -279,6 +279,21 @@ fn other_losses_leave_the_bus_of_a_new_device_alone() {
     }
 }
 
+/// Devices 7 and 8 are one inverter, which has both numbers for two days.
+#[test]
+#[should_panic(expected = "it is taken for another device")]
+fn known_issue_a_device_that_was_added_over_a_day_before_its_removal_does_not_count_as_moved() {
+    let chain = Chain::new();
+    chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n8,1,solar,60,,0,1,1,6\n");
+    for (mut part, host) in chain.change().into_iter().zip(["ash", "elm"]) {
+        part.added_in.values_mut().for_each(|revision| *revision -= 172_800_000);
+        part.write(&chain.path("bundles").join(host)).unwrap();
+    }
+    chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+    let is_moved = chain.change().iter().any(|part| part.moved_in.contains_key(&DeviceId(8)));
+    assert!(is_moved, "it is taken for another device");
+}
+
 /// Before the former host has got the move, the new bus is switched out and in, or the fleet is provisioned anew.
 #[test]
 fn a_move_outlasts_a_switching_and_a_new_fleet() {

@@ -87,6 +87,7 @@ impl Service {
             _ if is_busy => Mode::Working,
             (Some(InvSt::Fault), _) | (_, Some(St::Fault)) => Mode::Out,
             (_, Some(St::Standby)) if is_switched_out => Mode::Out,
+            (_, Some(St::Sleeping)) if is_switched_out => Mode::Resting,
             (_, Some(St::Off)) if is_solar && !is_disconnected => Mode::Asleep,
             (Some(InvSt::Starting | InvSt::Standby), _) | (_, Some(St::Starting | St::Standby))
                 if is_disconnected =>

@@ -735,6 +735,43 @@ async fn known_issue_a_battery_with_a_low_rate_of_charge_in_va_is_not_charged() 
     assert!(able.allows(Power { p: -0.004, q: 0.0 }), "it can charge at 4 kVA");
 }
 
+/// A setpoint in force that the limits do not allow voids the proof.
+#[tokio::test]
+#[should_panic(expected = "it is within both rates")]
+async fn known_issue_a_charging_battery_is_taken_not_to_follow_when_its_rate_of_discharge_in_va_falls() {
+    let mut rig = Rig::new().await;
+    rig.served().words[at(RATINGS, Model702::VA_DIS_CHA_RTE_MAX)] = 500;
+    let able = rig.unit(BATTERY, 1).read().await.unwrap().resolution.capability;
+    assert!(able.allows(Power { p: -0.002, q: -0.002 }), "it is within both rates");
+}
+
+#[tokio::test]
+#[should_panic(expected = "model 121 is not read")]
+async fn known_issue_a_device_with_model_704_is_not_kept_to_the_limits_of_model_121() {
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [&[121, 30][..], &[0; 30]].concat());
+    rig.served().words[at(end + 2, Model121::W_MAX)] = 2500;
+    rig.served().words[at(end + 2, Model121::VA_MAX)] = 10_000;
+    // No such model is known, so that it has no model 702.
+    rig.served().words[RATINGS - 2] = 60_000;
+    let able = rig.unit(DEVICE, 1).read().await.unwrap().resolution.capability;
+    assert!(able.p_max <= 0.0025, "model 121 is not read");
+}
+
+#[tokio::test]
+#[should_panic(expected = "model 123 is not read")]
+async fn known_issue_a_device_with_model_704_is_not_kept_to_the_limit_of_model_123() {
+    use sunspec::models::model123::Model123;
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [&[123, 24][..], &[0; 24]].concat());
+    rig.served().words[at(end + 2, Model123::W_MAX_LIM_PCT)] = 25;
+    rig.served().words[at(end + 2, Model123::W_MAX_LIM_ENA)] = 1;
+    let able = rig.unit(DEVICE, 1).read().await.unwrap().resolution.capability;
+    assert!(able.p_max <= 0.0025, "model 123 is not read");
+}
+
 #[tokio::test]
 async fn a_reading_has_the_limits_of_model_121() {
     let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
@@ -940,6 +977,40 @@ async fn an_inverter_that_has_been_disconnected_by_model_123_is_counted_on_for_n
         let found = [able.p_max > 0.0, able.q_max > 0.0];
         assert_eq!(found, expected, "{was_connected}, {state}, {is_connected}");
     }
+}
+
+/// Whether its sun is counted on, once it has slept with this `Conn` of model 123 and been told 5 kW for so long.
+async fn is_sleeper_counted_on(is_connected: u16, told_for: Duration) -> bool {
+    use sunspec::models::{model103::Model103, model123::Model123};
+    let (sleeping, running) = (2, 4);
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [&[103, 50][..], &[0; 50], &[123, 24], &[0; 24]].concat());
+    let mut unit = rig.unit(DEVICE, 1);
+    for (state, is_connected) in [(running, 1), (sleeping, is_connected)] {
+        rig.served().words[at(end + 2, Model103::ST)] = state;
+        rig.served().words[at(end + 2 + 50 + 2, Model123::CONN)] = is_connected;
+        unit.visit(Change::Mark(30)).await;
+    }
+    if !told_for.is_zero() {
+        unit.visit(Change::Hold(Session(1), Power { p: 0.005, q: 0.0 }.into(), None)).await;
+        tokio::time::sleep(told_for).await;
+    }
+    unit.read().await.unwrap().resolution.capability.p_max > 0.0
+}
+
+#[tokio::test]
+async fn an_inverter_that_sleeps_while_model_123_has_disconnected_it_is_not_counted_on_once_it_fails_to_wake()
+{
+    let told_for = Duration::from_secs(5);
+    let found = tokio::join!(is_sleeper_counted_on(0, told_for), is_sleeper_counted_on(1, told_for));
+    assert_eq!(found, (false, true));
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is taken for one that will wake")]
+async fn known_issue_an_inverter_that_sleeps_while_model_123_has_disconnected_it_is_counted_on_at_first() {
+    assert!(!is_sleeper_counted_on(0, Duration::ZERO).await, "it is taken for one that will wake");
 }
 
 #[tokio::test]

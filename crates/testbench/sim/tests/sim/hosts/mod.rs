@@ -1434,11 +1434,11 @@ fn commits_in_quick_succession_do_not_begin_that_wait_again() {
     assert_eq!(fleet.held([3]), [Some(4)]);
 }
 
-/// The battery of bus 1 goes to bus 4, whose host cannot reach it.
-#[test]
-fn a_moved_device_is_waited_out_by_its_former_hosts_timer() {
+/// The battery of bus 1 goes to bus 4, whose host cannot reach it. The former host runs with a timer of 180 s.
+fn move_from_a_host_with_a_long_timer(is_timer_in_its_bundle: bool) {
     let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
     let former = DeviceTiming { revert: Duration::from_secs(180), ..DeviceTiming::default() };
+    let noted = if is_timer_in_its_bundle { former } else { DeviceTiming::default() };
     fleet.machines[0].config.settings.devices = Some(former);
     fleet.start(0);
     fleet.run_session(1);
@@ -1449,7 +1449,7 @@ fn a_moved_device_is_waited_out_by_its_former_hosts_timer() {
         let mut config =
             Config { settings: fleet.machines[machine].config.settings, ..fleet.config(machine, false) };
         for bus in config.buses.iter_mut().filter(|bus| bus.site.bus == BusId(4)) {
-            (bus.revision, bus.moved_in, bus.earlier_timing) = (1, [(DeviceId(1), 1)].into(), former);
+            (bus.revision, bus.moved_in, bus.earlier_timing) = (1, [(DeviceId(1), 1)].into(), noted);
         }
         fleet.reload(machine, config);
     }
@@ -1457,6 +1457,17 @@ fn a_moved_device_is_waited_out_by_its_former_hosts_timer() {
     fleet.run_session(2);
     fleet.run_for(180);
     assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(2)], vec![None]));
+}
+
+#[test]
+fn a_moved_device_is_waited_out_by_its_former_hosts_timer() {
+    move_from_a_host_with_a_long_timer(true);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_timer_that_was_raised_only_on_the_former_host_is_not_waited_out() {
+    move_from_a_host_with_a_long_timer(false);
 }
 
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
