@@ -17,5 +17,8 @@ It now knows the rest: two writes after one apply, each unanswered for 2 s, with
 
 The node is unchanged too. It cannot tell such a device from one that hangs whenever it is switched on, which would void every proof that counted on it. So two late writes can cost a healthy device half an hour at its fallback.
 
+**A meter that nobody believed.** No record of `Shedding` had a write that sheds, which showed when its forgery passed the check. The audit's meter called itself model 201, of one phase, and gave the power of three.
+Since dcca070f a node calls that `absurd`. It is now model 203, and the three trials had 3,170 such writes.
+
 **Tests.** The two records pass when checked again. Three of the `NEAR_MISSES` still fail: a doubt that is shown after 63 s, one late write, and two after which the device took its setpoint.
 Shown after 60 s, or with two writes and no setpoint, they pass. [The results](../../audit/results.md) have the rerun.

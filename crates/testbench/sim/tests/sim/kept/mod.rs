@@ -55,6 +55,18 @@ fn known_issue_a_stopped_clock_that_no_link_shows_makes_the_boot_seem_later() {
     }
 }
 
+/// Session 1 collapses the voltage, and every host is down from after it until just before session 3. Most seeds show it.
+#[test]
+#[should_panic(expected = "NoRecovery")]
+fn known_issue_the_first_session_after_an_outage_begins_from_an_iterate_that_has_run_away() {
+    for seed in 1..9 {
+        let (period, links, policy) = (Duration::from_secs(77), Profile::Field, Policy::BestEffort);
+        let options =
+            Options { period, links, seed, policy, machines: Some(5), failover: true, ..Options::default() };
+        assert_recovers("runaway-across-a-restart", options);
+    }
+}
+
 /// Buses 0 to 2 lose power as they release, and bus 3, which joins them to the only survivor, is rewired.
 #[test]
 #[should_panic(expected = "had not applied it a minute after the last fault")]
