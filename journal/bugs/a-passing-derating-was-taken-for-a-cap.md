@@ -37,6 +37,7 @@ No share is right for both kinds of `WMax`. One that keeps 20 of 40 kW afterward
 **Under such a derating the driver had no cap to know a resting limit by.** So an inverter without `WSet` that refused writes was waited for without end, and its neighbours stayed under local control.
 Now a limit that is to keep no cap is not in force either if it stands at the value to which it reverts. It is switched off like any former cap (`a_resting_cap_is_not_taken_for_a_setpoint_under_a_deeper_derating`). That costs up to four requests in a reading of a limit that the driver has not set up.
 
-**A cap that a derating had lowered was taken to last.** A developer read that an inverter which refuses its new share, or is lost before it gets that, was proved at its old share of the lowered `WMax`: 0.2 kW for a cap of 2.
-Now such a share is proved both of `WMax` and of the nameplate, until the cap has been written anew (`a_cap_that_a_derating_has_lowered_is_not_taken_to_last`). No cost is known.
-`known_issue_a_cap_that_was_set_during_a_derating...` had put its share in by hand, which is now such a case. It has the driver write it instead.
+**Still open: a cap that a derating has lowered is taken to last.** A developer read that an inverter which refuses its new share, or is lost before it gets that, is proved at its old share of the lowered `WMax`: 0.2 kW for a cap of 2.
+Proving such a share both of `WMax` and of the nameplate was built, and undone. Its lower end was one of the device's published limits, which hold under a setpoint too. So its tester saw a healthy inverter committed at about 12 of 40 kW
+in 23 of 28 sessions, with no fault, whenever `WMax` had moved just before (`a_step_of_w_max_does_not_confine...`). The upper end alone would count on power that is not there. A reading would need limits that hold only for a device that is left out.
+The test is `known_issue_a_cap_that_a_derating_has_lowered_is_taken_to_last`.

@@ -23,8 +23,8 @@ A tester of the clients found that the fix had left those out. After the loss of
 
 A bus that knows of a commit and cannot apply it is now void if it has a stepper (`steppers::a_bus_that_does_not_know_its_committed_position...`). Watching for a move from where it is first found would miss one while the node was down, and a step that was never sent, as the same tester then showed with a disk that was lost between a commit and its step.
 The cost is that such a bus shows `proof_void` until the next commit even if nothing has moved.
-The tester of that fix saw it for about 2 ms in 15 of 40 ordinary sessions too, while the bus saved a commit before its release. That phase is now left out (`a_bus_does_not_lack_its_positions...`).
-It also showed for 5.7 s while the bus was `solving`, after a restart in mid-session with an intact disk. That stays as a cost: to let the void wait would delay the true ones too, and the alerts wait a minute anyway.
+The tester of that fix saw it for about 2 ms in 15 of 40 ordinary sessions too, while the bus saved a commit before its release. Leaving that phase out was built, and undone: the next tester hung a disk in it, and the tap stayed, at 1.056 pu with no `proof_void`.
+It also showed for 5.7 s while the bus was `solving`, after a restart in mid-session with an intact disk. Both stay as a cost (`known_issue_a_bus_that_is_about_to_release...`): to let the void wait would delay the true ones too, and the alerts wait a minute anyway.
 
 ## A device that was never found
 

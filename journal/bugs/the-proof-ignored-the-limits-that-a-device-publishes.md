@@ -79,6 +79,7 @@ The smaller circle alone would keep a battery that is nearly full from dischargi
 
 The tester of that fix found that a nearly full battery, whose rate of charge had fallen to 2 of 40 kVA, lost its reactive power while it discharged. Its bus showed `proof_void`, and sessions failed.
 Under half of the larger circle, charging is now given up instead, so such a battery stops short of full, and one that always has so low a rate is never charged.
+The next tester found that this also kept a battery from charging whose case lets it give no reactive power. It is now done only if the box would cost some that the case allows (`a_battery_gives_up_no_charging...`).
 A low rate of discharge keeps the box, since reactive power alone may count against it. Only the controller could choose by the forecast, and that was not built.
 
 A setpoint in force is checked against the same narrower limits, which is a further cost. That tester saw a false `proof_void` for a battery that charged at 17.3 kVA as its rate of charge went from 21 to 19 kVA, and for one that charged as its rate of discharge fell to 2 kVA.

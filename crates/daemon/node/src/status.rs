@@ -128,8 +128,8 @@ impl BusStatus {
             Some(applied) => deviation(applied, device),
             // A stepper stands somewhere whether or not it got its order, so what is found shows nothing.
             None if site.steppers().iter().any(|stepper| stepper.id == device.device) => {
-                lacks_positions(status.phase, status.lacks_setpoints)
-                    .then(|| format!("it does not know the committed position of device {}", device.device))
+                let why = || format!("it does not know the committed position of device {}", device.device);
+                status.lacks_setpoints.then(why)
             }
             None => deviation_from_found(device, status.lacks_setpoints),
         });
@@ -192,11 +192,6 @@ fn deviation_from_found(status: &DeviceStatus, lacks_setpoints: bool) -> Option<
     let why = problem.as_deref().or((*state != DeviceState::Following).then_some("it has dropped that"));
     why.filter(|_| *was_found_following || (lacks_setpoints && problem.is_some()))
         .map(|why| format!("device {device} may not be following its setpoint: {why}"))
-}
-
-/// A bus that is about to release for a commit also `lacks_setpoints`, while it saves that. A [`HoldUp`] follows if it cannot apply it.
-fn lacks_positions(phase: Phase, lacks_setpoints: bool) -> bool {
-    lacks_setpoints && phase != Phase::Released
 }
 
 /// The sums and the extremes over some buses. Each is absent if none of them has such a figure.
@@ -277,12 +272,6 @@ mod tests {
         };
         assert!(is_void(Some("no answer in time"), true));
         assert!(!is_void(None, true) && !is_void(Some("no answer in time"), false));
-    }
-
-    #[test]
-    fn a_bus_does_not_lack_its_positions_in_an_ordinary_changeover() {
-        assert!(!lacks_positions(Phase::Released, true));
-        assert!(lacks_positions(Phase::LocalControl, true) && lacks_positions(Phase::Failed, true));
     }
 
     /// As when its writes wait for the lease.

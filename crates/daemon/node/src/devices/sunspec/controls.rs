@@ -98,14 +98,7 @@ impl Controls {
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
         if let Some(limit) = &self.power_limit {
-            if let Some(mut resting_mw) = limit.at_rest(device).await? {
-                // A share that was not counted for this `WMax` may be from before a derating, and rise again with that.
-                if lacks_cap && limit.most_rise > 1.0 {
-                    capability.p_max = capability.p_max.min(resting_mw);
-                    resting_mw *= limit.most_rise;
-                }
-                cap_mw = cap_mw.min(resting_mw);
-            }
+            cap_mw = limit.at_rest(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
             if self.is_limit_foreign
                 && let Some(limit) = limit.now(device).await?
             {

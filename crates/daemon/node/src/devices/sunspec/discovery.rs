@@ -62,7 +62,7 @@ async fn controls_704(
     let watts = watts_704(model, at);
     let needs_limit = watts.is_none() || device.fallback_mw.is_some();
     let ratings = read::<Model702>(found).await?;
-    let capability = ratings.as_ref().map(|model| ratings::of_702(model, device.kind)).unwrap_or_default();
+    let capability = ratings.as_ref().map(|model| ratings::of_702(model, device)).unwrap_or_default();
     let power_limit = ratings.as_ref().and_then(|ratings| PowerLimit::of(model, at, ratings));
     let mut limit =
         ratings.as_ref().filter(|_| needs_limit).and_then(|ratings| limit_704(model, at, ratings));

@@ -16,7 +16,8 @@ fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
     })
 }
 
-pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
+pub(super) fn of_702(model: &Model702, device: &Device) -> Capability {
+    let kind = device.kind;
     let mut p_max = least([model.w_max, model.w_max_rtg], model.w_sf);
     let mut most_taken = f64::MAX;
     let charge = [model.w_cha_rte_max, model.w_cha_rte_max_rtg];
@@ -42,16 +43,17 @@ pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
     let charge_mva = rate([model.va_cha_rte_max, model.va_cha_rte_max_rtg]);
     match kind {
         DeviceKind::Battery => {
-            within_rates(able, charge_mva, rate([model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg]))
+            let discharge_mva = rate([model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg]);
+            within_rates(able, charge_mva, discharge_mva, device)
         }
-        DeviceKind::Flex => within_rates(able, charge_mva, charge_mva),
+        DeviceKind::Flex => within_rates(able, charge_mva, charge_mva, device),
         _ => able,
     }
 }
 
 /// A battery has a half circle for each way, but the proof has one circle. That is the larger, and a box is fitted into
 /// the smaller. To take the smaller circle would keep a battery that is nearly full from discharging.
-fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64) -> Capability {
+fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64, device: &Device) -> Capability {
     able.s_max = able.s_max.min(charge_mva.max(discharge_mva));
     let (radius, is_charge) = (charge_mva.min(discharge_mva), charge_mva < discharge_mva);
     if radius >= able.s_max {
@@ -63,7 +65,7 @@ fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64) -> Ca
     let most_q = beside(most_p).max(radius * FRAC_1_SQRT_2).min(all_q);
     // So small a box would cost more reactive power than the charge is worth. Reactive power alone may count as a
     // discharge, so that way cannot be given up likewise.
-    if is_charge && radius < able.s_max / 2.0 && most_q < all_q {
+    if is_charge && radius < able.s_max / 2.0 && most_q < all_q.min(usable_mvar(device)) {
         return Capability { p_min: 0.0, ..able };
     }
     (able.q_min, able.q_max) = (able.q_min.max(-most_q), able.q_max.min(most_q));
@@ -73,6 +75,13 @@ fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64) -> Ca
         able.p_max = able.p_max.min(beside(most_q));
     }
     able
+}
+
+/// The most reactive power, either way, that its case lets a device give.
+fn usable_mvar(device: &Device) -> f64 {
+    let bounded = |bound: Option<f64>| bound.map_or(f64::MAX, f64::abs);
+    let share = device.q_per_p.map_or(1.0, |ratio| ratio.abs() / ratio.hypot(1.0));
+    (share * device.s_max_mva).min(bounded(device.q_min_mvar).max(bounded(device.q_max_mvar)))
 }
 
 /// Only a solar inverter is driven by this, and that works in the first and the fourth quadrant.
@@ -106,8 +115,6 @@ pub(super) struct PowerLimit {
     enable: Register,
     value: Register,
     step_mw: f64,
-    /// The nameplate's multiple of the `WMax` of which it is a share.
-    pub most_rise: f64,
     timer: Option<Register>,
     /// What the switch and the value become when the timer runs out.
     reversion: Option<[Register; 2]>,
@@ -121,8 +128,6 @@ impl PowerLimit {
             enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
             value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
             step_mw: limit(model.w_max_lim_pct_sf?, w_max)?.step,
-            most_rise: (ratings.w_max_rtg.zip(ratings.w_max))
-                .map_or(1.0, |(rated, set)| f64::from(rated) / f64::from(set)),
             timer: (model.w_max_lim_pct_rvrt_tms)
                 .map(|_| Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS)),
             reversion: model.w_max_lim_pct_ena_rvrt.and(model.w_max_lim_pct_rvrt).map(|_| {
