@@ -78,3 +78,4 @@ It is an order, so an inverter that stands by under it is not expected to wake. 
 
 That tester then showed one that slept under it, at 0.884 pu with no `proof_void`. It is now treated like one that is starting: if it has not woken 5 s after it was told to give power, its bus is void, and its sun is not counted on while it is told so (`an_inverter_that_sleeps_while_model_123...`). The tester's case then kept its limits.
 The cost is such a void at dawn for a make that clears `Conn` at night and wakes later than its forecast. A session can still count on it first (`known_issue_an_inverter_that_sleeps_while_model_123...`), since a limit of 0 all night might keep such a make from ever waking.
+The tester of that fix found a further cost. With `control = curve` its lifted cap counts as being told to give power, so it is capped at 0 in every other session of the night, and can wake to that until the next commit. The registers do not show which was meant.

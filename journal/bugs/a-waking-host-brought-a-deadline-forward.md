@@ -9,8 +9,9 @@ If that one then lost its record, the repeated forecast was committed and applie
 A woken host between two others did the same with the session's age, which it had from one side and passed on to the other. Real nodes showed that once the first was mended.
 
 **Fix.** A report that seems delayed by over 5 s, and that puts the neighbour's clock further ahead than was known, is not taken. The clocks are compared again, and the neighbour can answer that only once it has heard from this bus, and so has seen its pause.
+The tester of the fix woke a host whose wall clock was still behind, in a chain of four. Its own reading then looks right, and the clocks that it passes on look ahead, with the same result. So those are compared with what was known too.
 Such a delay also makes a session no older than the tree's time does.
 
-**Cost.** A bus does without the tree's time for as long as every report of a neighbour whose clock is ahead takes over 5 s. If most clocks are behind, a message that really is so late tells too low an age.
+**Cost.** A bus does without the tree's time for as long as every report of a neighbour that has a clock which is ahead takes over 5 s. If most clocks are behind, a message that really is so late tells too low an age.
 
-**Tests.** `a_host_that_wakes_makes_its_neighbour_fail_no_session` and `a_host_that_wakes_passes_on_no_age_with_its_pause_added` in the simulator's `scripted`.
+**Tests.** `a_host_that_wakes_makes_its_neighbour_fail_no_session`, `a_host_that_wakes_passes_on_no_age_with_its_pause_added` and `..._no_clocks_...` in the simulator's `scripted`.

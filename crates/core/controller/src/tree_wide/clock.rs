@@ -215,6 +215,23 @@ impl TreeClock {
         expected.is_some_and(|expected| report.offset(age, now).ahead_of(expected) > Offset(0))
     }
 
+    /// The same of the clocks that it passes on. Its own may have stood still too, and then looks right.
+    pub(super) fn is_sample_further_ahead(
+        &self,
+        port: Port,
+        report: &Report,
+        age: Duration,
+        now: Instant,
+    ) -> bool {
+        let expected = |id| {
+            let mut before = self.heard[port].iter().flat_map(|heard| &heard.sample);
+            before.find(|one| one.0 == id).map(|one| one.1).or(self.own.map(|own| own.latest))
+        };
+        let theirs = report.offset(age, now);
+        (report.sample.iter().take(SAMPLE_SIZE))
+            .any(|&(id, ahead)| expected(id).is_some_and(|was| theirs.plus(ahead).ahead_of(was) > Offset(0)))
+    }
+
     /// Takes a report that was made `age` ago, by a neighbour against whose monotonic clock this one has `lost` time.
     pub(super) fn hear(&mut self, port: Port, report: Report, age: Duration, lost: Duration, now: Instant) {
         if !report.has_leapt {

@@ -242,3 +242,18 @@ fn a_host_that_wakes_passes_on_no_age_with_its_pause_added() {
         assert_eq!(outcomes, [Applied; 3], "seed {seed}");
     }
 }
+
+/// Its wall clock is still behind by the pause, so that its own reading looks right, and those that it passes on ahead.
+#[test]
+fn a_host_that_wakes_passes_on_no_clocks_with_its_pause_added() {
+    let recipe = Recipe { buses: 4, depth: 3, shape: Shape::Chain, sessions: 3, ..Recipe::default() };
+    let paused = "session = 1; after_s = 238.02; for_s = 62";
+    let script = at_bus(1, paused, "'pause'")
+        + &at_bus(1, paused, "'clock_step', by_s = -62")
+        + &at_bus(1, "session = 1; after_s = 239; for_s = 130", "'wall_clock', ahead_s = -62")
+        + &at_bus(1, "session = 1; after_s = 238; for_s = 67", "'cut', neighbour = 0, direction = 'in'");
+    for seed in 0..10 {
+        let outcomes = endings(&generate(&recipe).unwrap(), &Options { seed, ..with_script(&script) });
+        assert_eq!(outcomes, [Applied; 3], "seed {seed}");
+    }
+}
