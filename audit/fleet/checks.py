@@ -182,16 +182,13 @@ def left_out_devices_fall_back(record):
 
 @check
 def only_lost_devices_are_left_out(record):
-    """So a device that answers again joins the next session. In a storm, a late write or a takeover can also get one left out.
-
-    One that has twice failed to take a setpoint rests.
-    """
+    """So a device that answers again joins the next session. In a storm, a late write or a takeover can also get one left out."""
     for session in record.commits:
         span = record.issues[session]["time"] - 4, record.decided(session)
         is_stormy = record.is_stormy(record.issues[session]["time"], span[1])
         for device in record.left_out(session):
             is_lost = is_stormy and record.was_hit(device, span[0] - DEADLINE_S / 4, span[1])
-            if not record.was_unreachable(device, *span) and not is_lost and not record.is_rested(device, span[1]):
+            if not record.was_unreachable(device, *span) and not is_lost:
                 yield f"session {session} left out device {device}, which was in reach"
 
 

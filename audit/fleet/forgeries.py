@@ -147,18 +147,6 @@ def doubt_after_a_handback(record, killed_s, is_back):
     record.views[bus].append(replace(record.views[bus][-1], node=standby, first_answered=end + 30, last_asked=end + 30, phase="in_doubt", applied=None))
 
 
-def leave_out_after_late_writes(record, count, is_taken):
-    """A device is left out of the last session, after this many writes of the one before were answered too late."""
-    session, device = last(record), markers.FIRST + next(iter(record.node_of))
-    applies = (event for (of, kind), events in record.events.items() if kind == "apply" and of < session for event in events)
-    order = max((event for event in applies if event["bus"] == record.bus_of[device]), key=lambda event: event["time"])
-    home = record.node_of[order["bus"]]
-    record.gains[home] = [gain for gain in record.gains[home] if gain[0] <= order["time"]]
-    record.writes_to[device] = [dict(node=order["node"], arrived=order["time"], time=order["time"] + 3)] * count
-    record.history[device] = [change for change in record.history[device] if is_taken or not record.sessions_followed(change) & {order["session"], session}]
-    record.voted[session][device] = None
-
-
 def stay_silent_without_the_lease(record, shown_s):
     """A host's lease ends as the first session is issued. It reports nothing, and shows `in_doubt` this much later."""
     bus, (session, issue) = next(iter(record.node_of)), next(iter(record.issues.items()))
@@ -170,15 +158,13 @@ def stay_silent_without_the_lease(record, shown_s):
     record.views[bus] = [view, replace(view, session=session, phase="in_doubt", first_answered=start + shown_s, last_asked=start + shown_s)]
 
 
-# What a successor that is struck, late writes and a lost lease do not excuse.
+# What a successor that is struck and a lost lease do not excuse.
 NEAR_MISSES = [
     dict(
         only_the_holder_acts=lambda record: doubt_after_a_handback(record, 8, is_back=False),
-        only_lost_devices_are_left_out=lambda record: leave_out_after_late_writes(record, 1, is_taken=False),
         holders_report=lambda record: stay_silent_without_the_lease(record, 63),
     ),
     dict(
         only_the_holder_acts=lambda record: doubt_after_a_handback(record, 2, is_back=True),
-        only_lost_devices_are_left_out=lambda record: leave_out_after_late_writes(record, 2, is_taken=True),
     ),
 ]

@@ -6,7 +6,6 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import pairwise, takewhile
-from operator import itemgetter
 
 import numpy as np
 
@@ -24,8 +23,6 @@ LEASE_S = 5
 # A former holder holds over until it has heard a successor for this long, by docs/operate/guarantees.md.
 HEARD_S = 6
 LONGEST_DELAY_S = 2
-# For how long a device is left out that has not taken its last setpoint, by docs/operate/devices.md.
-REST_S = 30 * 60
 
 
 def is_same_power(one, other):
@@ -205,20 +202,6 @@ class FleetRecord(Record):
         """Whether a write to this device was still unanswered in this time, and so slow that its node may have given up on it."""
         late = (write for write in self.writes_to[device] if write["time"] - write["arrived"] >= ANSWER_TIME_S / 2)
         return any(write["arrived"] <= end and start <= write["time"] for write in late)
-
-    def is_rested(self, device, time):
-        """Whether two writes of one setpoint got no answer in time, and the device has since followed nothing and kept its controller."""
-        bus = self.bus_of[device]
-        orders = [event for (_, kind), events in self.events.items() if kind in ("apply", "release") for event in events if event["bus"] == bus]
-        failures = Counter()
-        for write in (write for write in self.writes_to[device] if write["time"] - write["arrived"] >= ANSWER_TIME_S):
-            order = max((order for order in orders if order["time"] <= write["arrived"]), key=itemgetter("time"), default=None)
-            is_recent = time - REST_S <= write["arrived"] <= time
-            if is_recent and order and order["kind"] == "apply" and self.holders(bus, order["time"], time) == [write["node"]]:
-                failures[order["session"]] += 1
-        refused = [session for session, count in failures.items() if count >= 2]
-        followed = (session for change in self.history[device] if change["time"] <= time for session in self.sessions_followed(change))
-        return bool(refused) and max(refused) > max(followed, default=0)
 
     def was_hit(self, device, start, end):
         """Whether anything struck in this time at the device, or at the controller of its bus."""

@@ -13,12 +13,11 @@ If the lease has ended, the status now counts too, by the same deadline.
 **A device that rested.** A session left out a device that had been back in reach for 5.7 s. The outage was not the cause. Half a minute earlier the audit had held up two writes of one setpoint, for 5 and 7 s.
 Two failed tries count as a refusal. The device already had the values, so its rehearsal passed, and it began [a rest of 30 minutes](../../docs/operate/devices.md#devices-out-of-reach), which a takeover ended.
 That is read from the device's writes and the supervisor's code, since the node's log had stopped naming devices. The check excused late writes for 19 s, which happened to cover the first two of the three sessions.
-It now knows the rest: two writes after one apply, each unanswered for 2 s, with the same controller and no whole setpoint since. Its other limits are unchanged.
+An excuse for that rest was added, and removed again, since its second reader found it looser than the check had been. So the check still names such a device, and this is an open bug.
 
-The node is unchanged too. It cannot tell such a device from one that hangs whenever it is switched on, which would void every proof that counted on it. So two late writes can cost a healthy device half an hour at its fallback.
+The node cannot tell such a device from one that hangs whenever it is switched on, which would void every proof that counted on it. So two late writes can cost a healthy device half an hour at its fallback (`known_issue_a_healthy_device_is_rested_after_two_late_writes`).
 
 **A meter that nobody believed.** No record of `Shedding` had a write that sheds, which showed when its forgery passed the check. The audit's meter called itself model 201, of one phase, and gave the power of three.
 Since dcca070f a node calls that `absurd`. It is now model 203, and the three trials had 3,170 such writes.
 
-**Tests.** The two records pass when checked again. Three of the `NEAR_MISSES` still fail: a doubt that is shown after 63 s, one late write, and two after which the device took its setpoint.
-Shown after 60 s, or with two writes and no setpoint, they pass. [The results](../../audit/results.md) have the rerun.
+**Tests.** The record of the lost lease passes when checked again. One of the `NEAR_MISSES` shows its doubt after 63 s, and still fails. Shown after 60 s, it passes. [The results](../../audit/results.md) have the rerun.

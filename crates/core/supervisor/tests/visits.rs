@@ -1024,3 +1024,15 @@ fn an_earlier_mark_counts_although_the_last_read_before_the_new_lease_failed() {
     own.unanswered = None;
     assert!(is_held_over(&mut bench, &mut own));
 }
+
+#[test]
+#[should_panic(expected = "it answers in time again")]
+fn known_issue_a_healthy_device_is_rested_after_two_late_writes() {
+    let (mut bench, mut own) = Bench::after_refusal(
+        |change| matches!(change, Change::Hold(..)),
+        Cause::Faulty("no answer in time".into()),
+    );
+    bench.refusal = None;
+    bench.run(&mut own, 300.0);
+    assert!(own.is_counted_on(), "it answers in time again");
+}
