@@ -27,7 +27,7 @@ The host got power and started on its old bundle. No key of its links had change
 **Fix.** The supplied end is now always the one that lets go. A bus that a reload gives a new neighbour renews nothing until it has caught up, which needs no lease. Its devices then show `released`, and the procedure waits for that.
 A restart with the new bundle does not do so: its disk may be from before a commit on the new network, whose setpoints promise 3 wants kept. The procedure then keeps the dark host from starting.
 
-Nor does a reload of a bus that has not caught up. The tester of the fix started a host on an old bundle and then reloaded it, and it dropped setpoints that were for the new network (`hosts::but_not_if_it_had_not_caught_up_before_the_reload`).
+Nor does a reload of a bus that has only found its setpoints. The tester of the fix started a host on an old bundle and then reloaded it, and it dropped setpoints that were for the new network (`hosts::but_not_if_it_had_only_found_them`). Asking only whether it had caught up did not mend that.
 
 **Cost.** Any bus whose new neighbour's host is more than `revert_s` late loses its setpoints then, and not when that host comes.
 

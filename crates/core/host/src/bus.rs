@@ -46,7 +46,7 @@ pub(crate) struct Bus {
     pub held_over: Option<Supervisor>,
     /// Whether the supervisor that a reload has just stopped had shut out all former holders.
     pub was_sole_holder: bool,
-    /// Whether a reload has given it a new neighbour after it had caught up here, and it has not caught up again. Its setpoints are then
+    /// Whether a reload has given it a new neighbour as it applied a session, and it has not caught up since. Its setpoints are then
     /// surely for the former network, and that neighbour's host may get power only once they have gone.
     pub has_new_line: bool,
     /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.

@@ -188,7 +188,7 @@ impl Bus {
             config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
         self.has_new_line |= has_new_neighbour
             && config.revision > self.config.revision
-            && self.running.as_ref().is_some_and(|running| running.is_caught_up);
+            && self.running.as_ref().is_some_and(|running| running.controller.is_applying());
         let has_new_device = config
             .serials
             .0

@@ -250,6 +250,11 @@ impl Controller {
         self.voting.agreement.is_caught_up()
     }
 
+    /// Whether this incarnation has told the devices to follow committed setpoints, and has not released them since.
+    pub fn is_applying(&self) -> bool {
+        self.voting.agreement.applying().is_some()
+    }
+
     /// Whether this bus decides for its tree.
     pub fn is_centre(&self) -> bool {
         self.voting.agreement.is_centre()

@@ -1602,20 +1602,23 @@ fn a_bus_lets_its_setpoints_lapse_while_it_waits_for_a_new_neighbour() {
 
 /// As after a start on an old bundle. What it has found may have been committed on the new network.
 #[test]
-fn but_not_if_it_had_not_caught_up_before_the_reload() {
-    let mut fleet = Fleet::new(chains(&[2, 2]), &[0, 1, 2, 2], false);
-    fleet.run_session(1);
-    (0..3).for_each(|machine| fleet.kill(machine));
-    fleet.start(1);
-    fleet.run_for(5);
-    fleet.case = chains(&[2, 2]).with_each_bus(|spec| {
-        spec.feed.iter_mut().filter(|_| spec.bus == BusId(3)).for_each(|(parent, _)| *parent = BusId(1))
-    });
-    let mut config = fleet.config(1, false);
-    config.buses[0].revision = 1;
-    fleet.reload(1, config);
-    fleet.run_for(60);
-    assert_eq!(fleet.held([1]), [Some(1)]);
+fn but_not_if_it_had_only_found_them() {
+    for is_alone in [true, false] {
+        let mut fleet = Fleet::new(chains(&[2, 2]), &[0, 1, 2, 2], false);
+        fleet.run_session(1);
+        (usize::from(!is_alone)..3).for_each(|machine| fleet.kill(machine));
+        fleet.machines[1].disk.clear();
+        fleet.start(1);
+        fleet.run_for(5);
+        fleet.case = chains(&[2, 2]).with_each_bus(|spec| {
+            spec.feed.iter_mut().filter(|_| spec.bus == BusId(3)).for_each(|(parent, _)| *parent = BusId(1))
+        });
+        let mut config = fleet.config(1, false);
+        config.buses[0].revision = 1;
+        fleet.reload(1, config);
+        fleet.run_for(60);
+        assert_eq!(fleet.held([1]), [Some(1)], "{is_alone}");
+    }
 }
 
 /// A chain of two with inverters that have 40 kW of sun, this cap and this upper limit of the voltage.
