@@ -14,4 +14,7 @@ Such a delay also makes a session no older than the tree's time does.
 
 **Cost.** A bus does without the tree's time for as long as every report of a neighbour that has a clock which is ahead takes over 5 s. If most clocks are behind, a message that really is so late tells too low an age.
 
+**Still open.** The next tester showed that this can cost a session that used to be applied: a link took 6 s, and a clock beyond it went 30 s ahead. Each answer looks further ahead again, since comparing anew forgets the last.
+Keeping the last report across that might mend it, and was not built. The test is `known_issue_a_clock_that_goes_ahead_beyond_a_very_slow_link_fails_a_session`.
+
 **Tests.** `a_host_that_wakes_makes_its_neighbour_fail_no_session`, `a_host_that_wakes_passes_on_no_age_with_its_pause_added` and `..._no_clocks_...` in the simulator's `scripted`.

@@ -257,3 +257,13 @@ fn a_host_that_wakes_passes_on_no_clocks_with_its_pause_added() {
         assert_eq!(outcomes, [Applied; 3], "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the votes did not reach the centre in time")]
+fn known_issue_a_clock_that_goes_ahead_beyond_a_very_slow_link_fails_a_session() {
+    let recipe = Recipe { buses: 4, depth: 3, shape: Shape::Chain, sessions: 2, ..Recipe::default() };
+    let script = at_bus(2, "session = 1; after_s = 280; for_s = 100", "'delay', by_s = 6, neighbour = 1")
+        + &at_bus(3, "session = 1; after_s = 295; for_s = 100", "'wall_clock', ahead_s = 30");
+    let outcomes = endings(&generate(&recipe).unwrap(), &with_script(&script));
+    assert_eq!(outcomes, [Applied; 2]);
+}
