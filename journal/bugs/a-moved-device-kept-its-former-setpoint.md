@@ -40,12 +40,8 @@ The former bus could have withheld its vote instead. That would fail its whole t
 
 That tester also added the device under a new number first, and removed the old one in a second change, which showed the first bug again. Sessions may commit in between, so the first change's revision does not show when the former host has left.
 
-**Fix.** `change` notes in `added_in` when a number was new. If another number leaves the case from another bus within a day, the new one counts as moved in that later change, and its bus gets that revision.
-
-**Cost.** Such a removal also affects the hosts of the devices that were added in the last day, and their buses are under local control until the next commit.
-
-**Tests.** `a_device_that_is_added_before_another_number_is_removed_counts_as_moved` and `other_losses_leave_the_bus_of_a_new_device_alone` in `provision`.
-`bundles_remember_that_a_device_has_come_from_another_bus` had added its bystander just before, which is now such a case, so it provisions anew in between.
+**What failed.** Any device that had been added within a day was made to count as moved when another left the case, and its bus got a new revision. The audit then saw such buses, even of other trees, release their devices with no commit
+and no fault, after an ordinary addition and removal. The old bug takes a move that is entered against the procedure and a device out of reach, so that was undone, and this is open. The test is `removing_a_device_leaves_the_bus_of_a_new_one_alone`.
 
 ## The note was lost
 
@@ -61,6 +57,6 @@ Two hosts that both reach a moved device undo each other's writes until the form
 The new one cannot tell whether another renewal is to come. It could withhold `released` until the next commit, but the procedure needs that before it. So `released` is to be believed only in step 5, after every host has reloaded.
 The test is `known_issue_a_former_host_undoes_the_release_of_a_moved_device`.
 
-`change` cannot know of a timer that was raised only on the host and not in its bundle, nor tell a second number that was added more than a day earlier from another device. The procedure rules out both.
-The first is in no file that it reads. To allow the second any time would put the host of every device that was ever added under local control at each removal.
-The tests are `known_issue_a_timer_that_was_raised_only_on_the_former_host_is_not_waited_out` and `known_issue_a_device_that_was_added_over_a_day_before_its_removal...`.
+`change` cannot know of a timer that was raised only on the host and not in its bundle, nor tell a second number that an earlier change has added from another device. The procedure rules out both.
+The first is in no file that it reads.
+The tests are `known_issue_a_timer_that_was_raised_only_on_the_former_host_is_not_waited_out` and `known_issue_a_device_that_is_added_before_it_is_removed...`.

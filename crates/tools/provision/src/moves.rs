@@ -15,7 +15,6 @@ const INSTALLED_WITHIN: Duration = Duration::from_secs(24 * 3600);
 pub(crate) struct Moves {
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
     pub moved_in: BTreeMap<DeviceId, u64>,
-    pub added_in: BTreeMap<DeviceId, u64>,
     pub timers: BTreeMap<BusId, Timers>,
 }
 
@@ -46,7 +45,6 @@ impl Division<'_> {
         for Share { part, .. } in old.values() {
             moves.shrunk_at.extend(&part.shrunk_at);
             moves.moved_in.extend(&part.moved_in);
-            moves.added_in.extend(&part.added_in);
             moves.timers.extend(&part.earlier_timers);
         }
         let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
@@ -80,10 +78,9 @@ impl Division<'_> {
         }
     }
 
-    /// A device may have got another number, and the change that removes it may come before or after the one that adds it.
-    /// So any device counts as moved that is new to its bus, if another bus has lately lost one. So does any whose number
-    /// was lately new, once another number leaves the case. In a fleet that replaces another, so does any that is new to its
-    /// host, with revision 0.
+    /// A device may have got another number, or have been removed by an earlier change that is not installed yet. So any device
+    /// counts as moved that is new to its bus, if another bus has lately lost one. In a fleet that replaces another, so does any
+    /// that is new to its host, with revision 0.
     fn note_arrivals(&self, moves: &mut Moves, old: &Shares, now: UnixTime, this: u64) {
         for (bus, device) in self.case.network().devices() {
             if self.past.is_new_to(&self.hosts[self.host_of[*bus]].name, device.id) {
@@ -95,21 +92,9 @@ impl Division<'_> {
         let losers =
             BTreeSet::from_iter(moves.shrunk_at.iter().filter(|(_, at)| **at > since).map(|(bus, _)| *bus));
         let known = BTreeSet::from_iter(old.values().flat_map(Share::sites).flat_map(placed_devices));
-        let numbers = BTreeSet::from_iter(known.iter().map(|&(_, device)| device));
-        let supplied = || self.case.sites().iter().flat_map(placed_devices);
-        for (bus, device) in supplied().filter(|placed| !old.is_empty() && !known.contains(placed)) {
-            moves.suspect((bus, device), &losers, this);
-            moves.added_in.extend((!numbers.contains(&device)).then_some((device, this)));
-        }
-        let unsupplied = self.case.unsupplied_devices().iter().map(|(&device, &bus)| (bus, device));
-        let all = BTreeMap::from_iter(supplied().chain(unsupplied).map(|(bus, device)| (device, bus)));
-        let gone = self.lost(old).filter(|(_, device)| !all.contains_key(device));
-        let losers = BTreeSet::from_iter(gone.map(|(bus, _)| bus));
-        let is_late = |revision: &u64| UnixTime::from_secs_f64(*revision as f64 / 1e3) > since;
-        for (device, bus) in all {
-            if moves.added_in.get(&device).is_some_and(is_late) {
-                moves.suspect((bus, device), &losers, this);
-            }
+        let supplied = self.case.sites().iter().flat_map(placed_devices);
+        for placed in supplied.filter(|placed| !old.is_empty() && !known.contains(placed)) {
+            moves.suspect(placed, &losers, this);
         }
     }
 

@@ -62,18 +62,16 @@ impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
         let this = next_revision(old);
-        let Moves { shrunk_at, moved_in, added_in, timers } = self.moves(old, this);
-        // A bus that is found to have a moved device must start anew, and tell the next commit from earlier ones.
-        let is_found = |site: &Site| site.devices.iter().any(|it| moved_in.get(&it.id) == Some(&this));
+        let Moves { shrunk_at, moved_in, timers } = self.moves(old, this);
         let revisions =
-            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this, is_found)));
+            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
         let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
-        let site_revisions = site_revisions(old, self.case.sites(), this, is_found);
+        let site_revisions = site_revisions(old, self.case.sites(), this);
         let mut fleet_keys = FleetKeys::kept_from(old);
         let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
@@ -90,7 +88,6 @@ impl Division<'_> {
             let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| &device.id);
             for device in devices.chain(unsupplied()) {
                 part.moved_in.extend(moved_in.get_key_value(device));
-                part.added_in.extend(added_in.get_key_value(device));
             }
             let buses =
                 part.sites.iter().map(|site| &site.bus).chain(keepers.keys().filter(|bus| is_kept(bus)));
@@ -223,7 +220,6 @@ impl Division<'_> {
             failover: self.failover_plan(host),
             shrunk_at,
             moved_in: BTreeMap::new(),
-            added_in: BTreeMap::new(),
             earlier_timers: BTreeMap::new(),
             batteries: self.batteries_at(buses),
         }
@@ -277,12 +273,12 @@ impl Division<'_> {
     }
 
     /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.
-    fn shard_revision(&self, old: &Shares, home: usize, this: u64, is_found: impl Fn(&Site) -> bool) -> u64 {
+    fn shard_revision(&self, old: &Shares, home: usize, this: u64) -> u64 {
         let Some(Share { part, .. }) = old.get(&HostId(home as u32)) else { return 0 };
         let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
         let (before, now) = (part.home_buses().len(), &self.buses_of[home]);
         let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
-        let is_known = |site: &Site| known.get(&site.bus) == Some(&site) && !is_found(site);
+        let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
         if is_same { revision.unwrap_or(0) } else { this }
     }
@@ -298,18 +294,11 @@ fn next_revision(old: &Shares) -> u64 {
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
-fn site_revisions(
-    old: &Shares,
-    sites: &[Site],
-    this: u64,
-    is_found: impl Fn(&Site) -> bool,
-) -> BTreeMap<BusId, u64> {
+fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
     let parts = || old.values().map(|share| &share.part);
     let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
-    let altered = sites
-        .iter()
-        .filter(|site| !old.is_empty() && (before.get(&site.bus) != Some(site) || is_found(site)));
+    let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions
 }

@@ -234,8 +234,6 @@ fn bundles_remember_that_a_device_has_come_from_another_bus() {
         let chain = Chain::new();
         chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n5,2,solar,60,,0,1,1,6\n");
         assert!(chain.change().iter().all(|part| part.moved_in.is_empty()));
-        // While device 5 is new, it could be device 7 too.
-        chain.provision_anew();
         chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
         if !is_at_once {
             chain.change();
@@ -248,50 +246,24 @@ fn bundles_remember_that_a_device_has_come_from_another_bus() {
     }
 }
 
-/// Its bus is altered again by the removal, since sessions may have been committed in between.
 #[test]
-fn a_device_that_is_added_before_another_number_is_removed_counts_as_moved() {
+fn removing_a_device_leaves_the_bus_of_a_new_one_alone() {
     let chain = Chain::new();
-    chain.set_timer(4, 180);
     chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n8,1,solar,60,,0,1,1,6\n");
     let revision = |parts: &[Part]| parts.iter().find_map(|part| part.revisions.get(&BusId(1)).copied());
     let added = revision(&chain.change());
     chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
-    let parts = chain.change();
-    let moved = Vec::from_iter(parts.iter().flat_map(|part| part.moved_in.clone()));
-    assert_eq!(moved, [(DeviceId(8), revision(&parts).unwrap())]);
-    assert!(revision(&parts) > added);
-    assert_eq!(chain.earlier_timers(), [(1, 180), (4, 180)]);
+    assert_eq!(revision(&chain.change()), added);
 }
 
-/// Device 8 is new. Device 7 keeps its number as it moves, or goes from the same bus, or goes two days later.
 #[test]
-fn other_losses_leave_the_bus_of_a_new_device_alone() {
-    for (bus, rest, age_ms) in [(1, "7,3,solar,60,,0,1,1,6\n", 0), (4, "", 0), (1, "", 172_800_000)] {
-        let chain = Chain::new();
-        chain.edit("devices.csv", "fallback_kw\n", &format!("fallback_kw\n8,{bus},solar,60,,0,1,1,6\n"));
-        for (mut part, host) in chain.change().into_iter().zip(["ash", "elm"]) {
-            part.added_in.values_mut().for_each(|revision| *revision -= age_ms);
-            part.write(&chain.path("bundles").join(host)).unwrap();
-        }
-        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", rest);
-        assert!(chain.change().iter().all(|part| !part.moved_in.contains_key(&DeviceId(8))), "{bus} {rest}");
-    }
-}
-
-/// Devices 7 and 8 are one inverter, which has both numbers for two days.
-#[test]
-#[should_panic(expected = "it is taken for another device")]
-fn known_issue_a_device_that_was_added_over_a_day_before_its_removal_does_not_count_as_moved() {
+#[should_panic(expected = "it may be the same")]
+fn known_issue_a_device_that_is_added_before_it_is_removed_does_not_count_as_moved() {
     let chain = Chain::new();
     chain.edit("devices.csv", "fallback_kw\n", "fallback_kw\n8,1,solar,60,,0,1,1,6\n");
-    for (mut part, host) in chain.change().into_iter().zip(["ash", "elm"]) {
-        part.added_in.values_mut().for_each(|revision| *revision -= 172_800_000);
-        part.write(&chain.path("bundles").join(host)).unwrap();
-    }
+    chain.change();
     chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
-    let is_moved = chain.change().iter().any(|part| part.moved_in.contains_key(&DeviceId(8)));
-    assert!(is_moved, "it is taken for another device");
+    assert!(chain.change().iter().any(|part| !part.moved_in.is_empty()), "it may be the same");
 }
 
 /// Before the former host has got the move, the new bus is switched out and in, or the fleet is provisioned anew.

@@ -228,9 +228,8 @@ fn next_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Resu
 }
 
 fn differing_buses(old: &Part, new: &Part) -> Vec<BusId> {
-    let [old, new] = [old, new].map(|part| {
-        BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, (site, part.revisions.get(&site.bus)))))
-    });
+    let [old, new] =
+        [old, new].map(|part| BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site))));
     let differing = old.keys().chain(new.keys()).filter(|bus| old.get(bus) != new.get(bus));
     BTreeSet::from_iter(differing).into_iter().copied().collect()
 }

@@ -90,9 +90,6 @@ pub struct Part {
     /// For each of its devices that may have come from another bus or host, the revision of its site in which it did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub moved_in: BTreeMap<DeviceId, u64>,
-    /// For each of its devices that a change has added under a new number, the revision of that. It may yet turn out to have been moved.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub added_in: BTreeMap<DeviceId, u64>,
     /// For each of its buses that is to wait for a removed or moved device, the longest timers of the hosts that drove that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_timers: BTreeMap<BusId, Timers>,
