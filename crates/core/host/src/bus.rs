@@ -1,20 +1,17 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
-use crate::disk::Disk;
 use crate::doubt::Doubts;
 use crate::holdover::Unreported;
+use crate::inbox::Inbox;
 use crate::records::Records;
-use crate::{BusConfig, Now, Output, Record, Settings, Tap};
+use crate::{BusConfig, Now, Record, Settings, Tap};
 use feederwide_controller::{
-    Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Serials,
-    ShownStates, Slot, commit_revision, last_applied,
+    Controller, DeviceCondition, Followed, Serials, ShownStates, Slot, commit_revision, last_applied,
 };
 use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 use std::time::Duration;
-
-const EARLY_MAX: usize = 4;
 
 pub(crate) struct Bus {
     pub config: BusConfig,
@@ -23,14 +20,7 @@ pub(crate) struct Bus {
     /// The index of its piece among that shard's.
     pub piece: usize,
     pub records: Records,
-    /// For a controller that starts later.
-    pub held: Forecasts,
-    /// The last few that await the clocks, each with when it came.
-    early: Vec<(ForecastRecord, Instant)>,
-    /// The last real one that this process has added to those held, and when.
-    last_kept: (SessionId, Instant),
-    /// The session from the future that its records were last erased for.
-    void: Option<SessionId>,
+    pub inbox: Inbox,
     pub followed: Followed,
     /// As its devices last gave them, to this host or another holder.
     pub serials: Serials,
@@ -73,8 +63,7 @@ pub(crate) struct Supervising {
 
 impl Bus {
     pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
-        let held =
-            records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
+        let inbox = Inbox::open(config.site.bus, &mut records);
         let followed =
             records.remove(&Followed::SLOT).and_then(|record| Followed::open(config.site.bus, &record));
         let serials =
@@ -87,10 +76,7 @@ impl Bus {
             shown,
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
-            held: held.unwrap_or_default(),
-            early: Vec::new(),
-            last_kept: Default::default(),
-            void: None,
+            inbox,
             unreported: None,
             shard: 0,
             piece: 0,
@@ -104,11 +90,6 @@ impl Bus {
             since: None,
             running: None,
         }
-    }
-
-    pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
-        let bus = self.config.site.bus;
-        disk.write(bus, Forecasts::SLOT, self.held.seal(bus).into(), now, out);
     }
 
     /// Drops its controller and its supervisor, which leaves the devices as they are.
@@ -133,7 +114,8 @@ impl Bus {
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
         let site = &self.config.site;
         let commit = self.records.durable().get(&Slot(0)).map(|record| &record[..]);
-        let has_lost_device = self.held.tell_of_removed_device(site, self.config.shrunk_at, commit, wall);
+        let has_lost_device =
+            self.inbox.held.tell_of_removed_device(site, self.config.shrunk_at, commit, wall);
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         // A host needs no driver once its last device is gone, but must still wait for that one's timer, or a removed neighbour's.
         let former_timing = site.equipment().next().is_none().then(|| self.former_timing.unwrap_or_default());
@@ -201,7 +183,6 @@ impl Bus {
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
-        self.void.into_iter().for_each(|session| controller.set_void(session));
         for (position, device) in self.config.site.devices.iter().enumerate() {
             let earlier = self.config.earlier_caps.iter().filter(|(id, _)| *id == device.id);
             earlier.for_each(|&(_, cap_mw)| controller.on_earlier_cap(position, cap_mw));
@@ -229,140 +210,8 @@ impl Bus {
             }
             supervisor.probe();
         }
-        controller.recall(&self.held);
         self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });
-        for record in self.held.clone().iter() {
-            // Nobody is waiting for the answer.
-            let _ = self.give(record, Some(now.instant), settings, now, tap);
-        }
-    }
-
-    /// Gives a forecast to the controller. One that is given again `arrived` earlier.
-    pub fn give(
-        &mut self,
-        record: &ForecastRecord,
-        arrived: Option<Instant>,
-        settings: &Settings,
-        now: Now,
-        tap: &mut impl Tap,
-    ) -> Result<(), ForecastError> {
-        let first_came = self.first_came(record);
-        let Running { controller, .. } = self.running.as_mut().expect("only a running bus is given one");
-        controller.set_wall_clock(now.instant, settings.clock, now.wall);
-        let taken = match arrived {
-            Some(arrived) => controller.on_held_forecast(now.instant, arrived, record.clone()),
-            // A client that keeps asking must not make a forecast from the future right.
-            None => match first_came.map(|first| controller.check_not_early(record, first)) {
-                Some(Err(why)) => Err(why),
-                _ => controller.on_forecast(now.instant, record.clone()),
-            },
-        };
-        // The controller has not compared it with anything. It would be confirmed, and take the place of the first copy.
-        let taken = match (taken, self.held.check(record, record.issued, record.issued)) {
-            (Err(ForecastError::Undated), Err(why @ ForecastError::Conflicting(_))) if arrived.is_none() => {
-                Err(why)
-            }
-            (taken, _) => taken,
-        };
-        // An iterate may have waited for this forecast.
-        (0..self.config.site.neighbours.len())
-            .for_each(|port| tap.given_datagram(&self.config.site, controller, port));
-        tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
-        // A held one was never refused, so better clocks may still let it in.
-        let taken = taken.map_err(|why| if arrived.is_some() { why.by_lone_clock() } else { why });
-        match taken.inspect_err(|why| self.note_answer(record, arrived.unwrap_or(now.instant), why)) {
-            Ok(()) | Err(ForecastError::Undated) if record.kind == ForecastKind::Real => {
-                self.held.note_taken(record.session());
-                Ok(())
-            }
-            other => other,
-        }
-    }
-
-    /// Judges a forecast for a controller that may start later, by a wall clock that `is_compared` with others or not.
-    pub fn check(
-        &mut self,
-        record: &ForecastRecord,
-        is_compared: bool,
-        other_behind: Duration,
-        now: Now,
-    ) -> Result<(), ForecastError> {
-        let came = self.first_came(record).unwrap_or(now.instant);
-        let time = now.wall - (now.instant - came);
-        let newest = self.held.newest(ForecastKind::Real);
-        let is_from_the_disk = self.last_kept.0 != newest;
-        let since = if is_from_the_disk { Duration::ZERO } else { came - self.last_kept.1 };
-        let is_real = record.kind == ForecastKind::Real;
-        if is_compared && is_real && record.disproves(newest, since, is_from_the_disk, time) {
-            self.held.drop_void(newest, record.session());
-        }
-        let may_be_void = is_from_the_disk && record.gainsays(newest) && record.is_current_at(now.wall);
-        let checked = self.held.check(record, time - other_behind, time).map_err(|why| match why {
-            ForecastError::Stale { current, .. } if may_be_void => ForecastError::SeemsStale(current),
-            why if is_compared => why,
-            why => why.by_lone_clock(),
-        });
-        checked.inspect_err(|why| self.note_answer(record, came, why))
-    }
-
-    /// When a forecast that awaits the clocks first came.
-    fn first_came(&self, record: &ForecastRecord) -> Option<Instant> {
-        self.early.iter().find(|(other, _)| other == record).map(|&(_, arrived)| arrived)
-    }
-
-    /// Keeps a forecast that awaits the clocks, and forgets one that is refused.
-    fn note_answer(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
-        let arrived = self.first_came(record).unwrap_or(arrived);
-        self.early.retain(|(other, _)| other != record);
-        if why.awaits_clocks() {
-            self.early.push((record.clone(), arrived));
-            self.early.drain(..self.early.len().saturating_sub(EARLY_MAX));
-        }
-    }
-
-    /// Gives the controller the forecasts that it now knows not to have been early, and keeps those that it takes.
-    pub fn give_early(
-        &mut self,
-        settings: &Settings,
-        now: Now,
-        tap: &mut impl Tap,
-        disk: &mut Disk,
-        out: &mut Vec<Output>,
-    ) {
-        let Some(Running { controller, .. }) = &self.running else { return };
-        let was_in_time = |(record, arrived): &mut (ForecastRecord, Instant)| {
-            // The neighbours have taken it. A jump of the monotonic clock may have put its arrival too far back.
-            if record.session() == controller.session() {
-                *arrived = now.instant;
-            }
-            // To a clock that has gone ahead, one from the future looks old.
-            let is_issued = record.is_current_at(controller.time(*arrived))
-                || controller.is_surely_issued(record, *arrived);
-            controller.check_not_early(record, *arrived).is_ok()
-                && ((is_issued && !controller.is_misdated(record, now.instant))
-                    || self.held.iter().any(|held| held == record))
-        };
-        for (record, arrived) in Vec::from_iter(self.early.extract_if(.., was_in_time)) {
-            if self.give(&record, Some(arrived), settings, now, tap).is_ok() {
-                self.keep(record, now, disk, out);
-            }
-        }
-    }
-
-    /// Its records are being erased for this `session` from the future.
-    pub fn note_void(&mut self, session: SessionId) {
-        self.void = Some(session);
-        self.held.drop_void(session, self.last_kept.0);
-    }
-
-    /// Saves a forecast that has been taken.
-    pub fn keep(&mut self, record: ForecastRecord, now: Now, disk: &mut Disk, out: &mut Vec<Output>) {
-        let time = self.running.as_ref().map_or(now.wall, |running| running.controller.time(now.instant));
-        let session = (record.kind == ForecastKind::Real).then(|| record.session());
-        if self.held.keep(record, time) {
-            self.last_kept = session.map_or(self.last_kept, |session| (session, now.instant));
-            self.write_held(disk, now.instant, out);
-        }
+        self.give_held(settings, now, tap);
     }
 }
 

@@ -6,12 +6,11 @@ use crate::disk::Disk;
 use crate::fallbacks::Given;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
-use crate::shard::{Guard, Shard, clock_epoch};
+use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use crate::{refills, timers};
 use feederwide_controller::{
-    Action, Address, Controller, Fallbacks, ForecastError, ForecastKind, ForecastRecord, Serials,
-    ShownStates, Slot, WIRE_VERSION, addressee, version_of,
+    Action, Address, Controller, Fallbacks, Serials, ShownStates, Slot, WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
@@ -176,67 +175,6 @@ impl<T: Tap> Host<T> {
         Ok(())
     }
 
-    /// Takes one bus's share of a forecast. Unless it is refused, it is safe once all the writes so far are durable.
-    pub fn on_forecast(
-        &mut self,
-        now: Now,
-        bus: BusId,
-        record: ForecastRecord,
-        out: &mut Vec<Output>,
-    ) -> Result<(), ForecastError> {
-        let now = self.corrected(now);
-        let place =
-            self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
-        self.schedule.mark(Task::Controller(place));
-        let bus = &mut self.buses[place];
-        let shard = &mut self.shards[bus.shard];
-        if record.kind == ForecastKind::Real {
-            shard.forecast_at = Some(now.instant);
-        }
-        if shard.is_displaced() {
-            self.review_due = now.instant;
-        }
-        let taken = if shard.may_act(now.instant) && bus.running.is_some() {
-            bus.give(&record, None, &self.settings, now, &mut self.tap)
-        } else {
-            let is_borne_out = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
-            bus.check(
-                &record,
-                is_borne_out && shard.guard == Guard::Standbys,
-                self.failover.other_clock_behind(),
-                now,
-            )
-        };
-        if taken.is_err() && bus.held.note_refused(&record) {
-            bus.write_held(&mut self.disk, now.instant, out);
-        }
-        taken?;
-        // If no controller has it, whichever starts next must report it, even after newer ones have come.
-        let has_holder =
-            self.failover.holder(shard.home, now.instant).is_some_and(|host| host != self.number);
-        if record.kind == ForecastKind::Real && !has_holder {
-            bus.held.note_taken(record.session());
-        }
-        bus.expect_report(&record, now);
-        bus.keep(record, now, &mut self.disk, out);
-        Ok(())
-    }
-
-    /// Notes one bus's share of a forecast that the caller has refused, so that no provisional one stands in for it.
-    pub fn on_refused_forecast(
-        &mut self,
-        now: Instant,
-        bus: BusId,
-        record: &ForecastRecord,
-        out: &mut Vec<Output>,
-    ) {
-        let Some(place) = self.place_of(bus) else { return };
-        self.tell_controller(place, |controller| controller.on_refused_forecast(record));
-        if self.buses[place].held.note_refused(record) {
-            self.buses[place].write_held(&mut self.disk, now, out);
-        }
-    }
-
     /// This many of the writes since the boot are durable.
     pub fn on_synced(&mut self, now: Instant, writes: u64) {
         self.disk.on_synced(writes, now);
@@ -326,7 +264,7 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    fn corrected(&mut self, now: Now) -> Now {
+    pub(crate) fn corrected(&mut self, now: Now) -> Now {
         Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now }
     }
 

@@ -18,7 +18,8 @@
 //! | `refills` | likewise which refills of its groups are in effect |
 //! | `serials` | likewise which device has answered for each number |
 //! | `fallbacks` | likewise which caps and curves its bundles have given them |
-//! | `bus` | one bus's records, held forecasts, controller and supervisor |
+//! | `bus` | one bus's records, controller and supervisor |
+//! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
@@ -34,6 +35,7 @@ mod followed;
 mod forward;
 mod holdover;
 mod host;
+mod inbox;
 mod interface;
 mod parting;
 mod piece;

@@ -127,7 +127,7 @@ impl<T: Tap> Host<T> {
             Action::ProbeDevices => self.tell_supervisor(place, Supervisor::probe),
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),
             Action::Report(event) => {
-                if bus.held.note_report(&event) {
+                if bus.inbox.held.note_report(&event) {
                     bus.write_held(&mut self.disk, now, out);
                 }
                 bus.note_outcome(&event);

@@ -90,7 +90,12 @@ impl<T: Tap> Host<T> {
             has_seen_second_copy: self.has_seen_second_copy,
             has_working_disk: self.disk.works(now),
             held_sessions: idle
-                .map(|bus| (bus.held.newest(ForecastKind::Real), bus.held.newest(ForecastKind::Provisional)))
+                .map(|bus| {
+                    (
+                        bus.inbox.held.newest(ForecastKind::Real),
+                        bus.inbox.held.newest(ForecastKind::Provisional),
+                    )
+                })
                 .collect(),
             failover,
         }

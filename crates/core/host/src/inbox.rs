@@ -1,0 +1,243 @@
+//! Which forecasts a bus takes, and keeps for its controllers.
+
+use crate::bus::{Bus, Running};
+use crate::disk::Disk;
+use crate::schedule::Task;
+use crate::shard::Guard;
+use crate::{Host, Now, Output, Record, Settings, Tap};
+use feederwide_controller::{ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot};
+use feederwide_model::{BusId, Instant, SessionId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const EARLY_MAX: usize = 4;
+
+/// One bus's forecasts. It outlives the bus's controllers.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// For a controller that starts later.
+    pub held: Forecasts,
+    /// The last few that await the clocks, each with when it came.
+    early: Vec<(ForecastRecord, Instant)>,
+    /// The last real one that this process has added to those held, and when.
+    last_kept: (SessionId, Instant),
+    /// The session from the future that its records were last erased for.
+    void: Option<SessionId>,
+}
+
+impl Inbox {
+    /// Takes its record out of those that were saved for `bus`.
+    pub fn open(bus: BusId, records: &mut BTreeMap<Slot, Record>) -> Self {
+        let held = records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(bus, &record));
+        Self { held: held.unwrap_or_default(), ..Self::default() }
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// Takes one bus's share of a forecast. Unless it is refused, it is safe once all the writes so far are durable.
+    pub fn on_forecast(
+        &mut self,
+        now: Now,
+        bus: BusId,
+        record: ForecastRecord,
+        out: &mut Vec<Output>,
+    ) -> Result<(), ForecastError> {
+        let now = self.corrected(now);
+        let place =
+            self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
+        self.schedule.mark(Task::Controller(place));
+        let bus = &mut self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        if record.kind == ForecastKind::Real {
+            shard.forecast_at = Some(now.instant);
+        }
+        if shard.is_displaced() {
+            self.review_due = now.instant;
+        }
+        let taken = if shard.may_act(now.instant) && bus.running.is_some() {
+            bus.give(&record, None, &self.settings, now, &mut self.tap)
+        } else {
+            let is_borne_out = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
+            bus.check(
+                &record,
+                is_borne_out && shard.guard == Guard::Standbys,
+                self.failover.other_clock_behind(),
+                now,
+            )
+        };
+        if taken.is_err() && bus.inbox.held.note_refused(&record) {
+            bus.write_held(&mut self.disk, now.instant, out);
+        }
+        taken?;
+        // If no controller has it, whichever starts next must report it, even after newer ones have come.
+        let has_holder =
+            self.failover.holder(shard.home, now.instant).is_some_and(|host| host != self.number);
+        if record.kind == ForecastKind::Real && !has_holder {
+            bus.inbox.held.note_taken(record.session());
+        }
+        bus.expect_report(&record, now);
+        bus.keep(record, now, &mut self.disk, out);
+        Ok(())
+    }
+
+    /// Notes one bus's share of a forecast that the caller has refused, so that no provisional one stands in for it.
+    pub fn on_refused_forecast(
+        &mut self,
+        now: Instant,
+        bus: BusId,
+        record: &ForecastRecord,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(place) = self.place_of(bus) else { return };
+        self.tell_controller(place, |controller| controller.on_refused_forecast(record));
+        if self.buses[place].inbox.held.note_refused(record) {
+            self.buses[place].write_held(&mut self.disk, now, out);
+        }
+    }
+}
+
+impl Bus {
+    /// Gives a controller that has just booted the forecasts that are held, and what is known of earlier ones.
+    pub fn give_held(&mut self, settings: &Settings, now: Now, tap: &mut impl Tap) {
+        let Some(Running { controller, .. }) = &mut self.running else { return };
+        self.inbox.void.into_iter().for_each(|session| controller.set_void(session));
+        controller.recall(&self.inbox.held);
+        for record in self.inbox.held.clone().iter() {
+            // Nobody is waiting for the answer.
+            let _ = self.give(record, Some(now.instant), settings, now, tap);
+        }
+    }
+
+    pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
+        let bus = self.config.site.bus;
+        disk.write(bus, Forecasts::SLOT, self.inbox.held.seal(bus).into(), now, out);
+    }
+
+    /// Gives a forecast to the controller. One that is given again `arrived` earlier.
+    pub fn give(
+        &mut self,
+        record: &ForecastRecord,
+        arrived: Option<Instant>,
+        settings: &Settings,
+        now: Now,
+        tap: &mut impl Tap,
+    ) -> Result<(), ForecastError> {
+        let first_came = self.first_came(record);
+        let Running { controller, .. } = self.running.as_mut().expect("only a running bus is given one");
+        controller.set_wall_clock(now.instant, settings.clock, now.wall);
+        let taken = match arrived {
+            Some(arrived) => controller.on_held_forecast(now.instant, arrived, record.clone()),
+            // A client that keeps asking must not make a forecast from the future right.
+            None => match first_came.map(|first| controller.check_not_early(record, first)) {
+                Some(Err(why)) => Err(why),
+                _ => controller.on_forecast(now.instant, record.clone()),
+            },
+        };
+        // The controller has not compared it with anything. It would be confirmed, and take the place of the first copy.
+        let taken = match (taken, self.inbox.held.check(record, record.issued, record.issued)) {
+            (Err(ForecastError::Undated), Err(why @ ForecastError::Conflicting(_))) if arrived.is_none() => {
+                Err(why)
+            }
+            (taken, _) => taken,
+        };
+        // An iterate may have waited for this forecast.
+        (0..self.config.site.neighbours.len())
+            .for_each(|port| tap.given_datagram(&self.config.site, controller, port));
+        tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
+        // A held one was never refused, so better clocks may still let it in.
+        let taken = taken.map_err(|why| if arrived.is_some() { why.by_lone_clock() } else { why });
+        match taken.inspect_err(|why| self.note_answer(record, arrived.unwrap_or(now.instant), why)) {
+            Ok(()) | Err(ForecastError::Undated) if record.kind == ForecastKind::Real => {
+                self.inbox.held.note_taken(record.session());
+                Ok(())
+            }
+            other => other,
+        }
+    }
+
+    /// Judges a forecast for a controller that may start later, by a wall clock that `is_compared` with others or not.
+    pub fn check(
+        &mut self,
+        record: &ForecastRecord,
+        is_compared: bool,
+        other_behind: Duration,
+        now: Now,
+    ) -> Result<(), ForecastError> {
+        let came = self.first_came(record).unwrap_or(now.instant);
+        let time = now.wall - (now.instant - came);
+        let newest = self.inbox.held.newest(ForecastKind::Real);
+        let is_from_the_disk = self.inbox.last_kept.0 != newest;
+        let since = if is_from_the_disk { Duration::ZERO } else { came - self.inbox.last_kept.1 };
+        let is_real = record.kind == ForecastKind::Real;
+        if is_compared && is_real && record.disproves(newest, since, is_from_the_disk, time) {
+            self.inbox.held.drop_void(newest, record.session());
+        }
+        let may_be_void = is_from_the_disk && record.gainsays(newest) && record.is_current_at(now.wall);
+        let checked = self.inbox.held.check(record, time - other_behind, time).map_err(|why| match why {
+            ForecastError::Stale { current, .. } if may_be_void => ForecastError::SeemsStale(current),
+            why if is_compared => why,
+            why => why.by_lone_clock(),
+        });
+        checked.inspect_err(|why| self.note_answer(record, came, why))
+    }
+
+    /// When a forecast that awaits the clocks first came.
+    fn first_came(&self, record: &ForecastRecord) -> Option<Instant> {
+        self.inbox.early.iter().find(|(other, _)| other == record).map(|&(_, arrived)| arrived)
+    }
+
+    /// Keeps a forecast that awaits the clocks, and forgets one that is refused.
+    fn note_answer(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
+        let arrived = self.first_came(record).unwrap_or(arrived);
+        self.inbox.early.retain(|(other, _)| other != record);
+        if why.awaits_clocks() {
+            self.inbox.early.push((record.clone(), arrived));
+            self.inbox.early.drain(..self.inbox.early.len().saturating_sub(EARLY_MAX));
+        }
+    }
+
+    /// Gives the controller the forecasts that it now knows not to have been early, and keeps those that it takes.
+    pub fn give_early(
+        &mut self,
+        settings: &Settings,
+        now: Now,
+        tap: &mut impl Tap,
+        disk: &mut Disk,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(Running { controller, .. }) = &self.running else { return };
+        let was_in_time = |(record, arrived): &mut (ForecastRecord, Instant)| {
+            // The neighbours have taken it. A jump of the monotonic clock may have put its arrival too far back.
+            if record.session() == controller.session() {
+                *arrived = now.instant;
+            }
+            // To a clock that has gone ahead, one from the future looks old.
+            let is_issued = record.is_current_at(controller.time(*arrived))
+                || controller.is_surely_issued(record, *arrived);
+            controller.check_not_early(record, *arrived).is_ok()
+                && ((is_issued && !controller.is_misdated(record, now.instant))
+                    || self.inbox.held.iter().any(|held| held == record))
+        };
+        for (record, arrived) in Vec::from_iter(self.inbox.early.extract_if(.., was_in_time)) {
+            if self.give(&record, Some(arrived), settings, now, tap).is_ok() {
+                self.keep(record, now, disk, out);
+            }
+        }
+    }
+
+    /// Its records are being erased for this `session` from the future.
+    pub fn note_void(&mut self, session: SessionId) {
+        self.inbox.void = Some(session);
+        self.inbox.held.drop_void(session, self.inbox.last_kept.0);
+    }
+
+    /// Saves a forecast that has been taken.
+    pub fn keep(&mut self, record: ForecastRecord, now: Now, disk: &mut Disk, out: &mut Vec<Output>) {
+        let time = self.running.as_ref().map_or(now.wall, |running| running.controller.time(now.instant));
+        let session = (record.kind == ForecastKind::Real).then(|| record.session());
+        if self.inbox.held.keep(record, time) {
+            self.inbox.last_kept = session.map_or(self.inbox.last_kept, |session| (session, now.instant));
+            self.write_held(disk, now.instant, out);
+        }
+    }
+}
