@@ -12,6 +12,7 @@
 
 mod costs;
 mod deliveries;
+mod digest;
 mod engine;
 mod excuses;
 mod holders;
@@ -33,6 +34,7 @@ mod view;
 mod watch;
 
 pub use costs::{Traffic, Work};
+pub use digest::Digests;
 pub use excuses::{Spell, fault_times};
 pub use meters::Meters;
 pub use observer::run;

@@ -107,6 +107,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             by_tree: by_tree.filter(|(_, own)| *own != TreeAllowances::default()).collect(),
             started_s: run.started_s(),
             fault_times,
+            digests: run.digests(),
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,
             work_by_session,

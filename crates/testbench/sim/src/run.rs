@@ -78,6 +78,10 @@ impl<'a> Run<'a> {
         -self.origin.as_secs_f64()
     }
 
+    pub fn digests(&self) -> crate::Digests {
+        self.engine.digests()
+    }
+
     pub fn now(&self) -> Instant {
         self.shown(self.engine.now())
     }

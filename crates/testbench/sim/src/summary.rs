@@ -40,6 +40,9 @@ pub struct Summary {
     /// The same, as `verify` needs it.
     #[serde(skip)]
     pub fault_times: FaultTimes,
+    /// Of all that the hosts asked for.
+    #[serde(skip)]
+    pub digests: crate::Digests,
     /// What the plant went through.
     #[serde(flatten)]
     pub plant: Totals,

@@ -14,9 +14,9 @@ mod region;
 pub(crate) use event::{Event, Input};
 pub(crate) use region::EventQueue;
 
-use crate::Work;
 use crate::log::Entry;
 use crate::machine::Machine;
+use crate::{Digests, Work};
 use feederwide_model::Instant;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -74,6 +74,15 @@ impl Engine {
 
     pub fn machines(&mut self) -> impl Iterator<Item = &Machine> {
         self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors)
+    }
+
+    /// Of all that the hosts have asked for.
+    pub fn digests(&self) -> Digests {
+        let mut all = Digests::default();
+        for cell in &self.cells {
+            cell.region.lock().actors.iter().for_each(|machine| all.append(&machine.digests));
+        }
+        all
     }
 
     /// All that the hosts have done since the last call.

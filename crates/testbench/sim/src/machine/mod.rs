@@ -18,9 +18,9 @@ pub(crate) use faults::EARLIER_CHANGE;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use wire::{End, Wire};
 
-use crate::Bug;
 use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Observation, Outage};
+use crate::{Bug, Digests};
 use client::Client;
 use clock::{Clock, unix_time};
 use directory::Directory;
@@ -56,6 +56,7 @@ pub(crate) struct Machine {
     /// Those of each bus in turn, by port, and then those to the other members of its groups.
     pub wires: Vec<Wire>,
     pub world: World,
+    pub digests: Digests,
     /// `None` while it is dead.
     process: Option<Process>,
     /// Counts its deaths.
@@ -150,6 +151,7 @@ impl Machine {
             buses,
             wires,
             world,
+            digests: Digests::default(),
             process: None,
             incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),

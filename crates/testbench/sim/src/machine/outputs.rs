@@ -18,6 +18,7 @@ impl Machine {
         let mut outputs = take(&mut queue.outputs);
         for output in outputs.drain(..) {
             if self.process.is_some() {
+                self.digests.add(queue.now, &output);
                 self.carry_out(output, queue);
             }
         }
