@@ -16,6 +16,7 @@ from ._errors import FileError, InputError
 
 # These look like numbers in some rows, but `12` is a pair of phases and `1 -1` is a matrix.
 TEXT_COLUMNS = ["phases", "connection", "ratio", "angle_deg"]
+ID_COLUMNS = ["bus", "session", "switch", "from_bus", "to_bus", "stepper"]
 # Integers that may be missing. As floats they would lose digits above 2**53.
 OPTIONAL_ID_COLUMNS = ["parent", "device", "element", "candidate", "vote"]
 # Older versions of pandas get the last digit of some numbers wrong unless asked not to. Newer ones warn if they are asked.
@@ -39,6 +40,9 @@ def matrix_cell(matrix: Any) -> str | None:
 def read(path: Path) -> pd.DataFrame:
     types = dict.fromkeys(TEXT_COLUMNS, "str") | dict.fromkeys(OPTIONAL_ID_COLUMNS, "Int64")
     table: pd.DataFrame = pd.read_csv(path, dtype=types, skipinitialspace=True, low_memory=False, **EXACT_NUMBERS)
+    table = table.rename(columns=str.strip)
+    if (is_empty := table.isna().all(axis=1)).any():  # as a spreadsheet leaves them. They have turned integers into floats
+        table = table[~is_empty].reset_index(drop=True).astype({name: "int64" for name in ID_COLUMNS if name in table and table[name][~is_empty].notna().all()})
     return table
 
 

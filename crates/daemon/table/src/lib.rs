@@ -2,7 +2,12 @@
 //!
 //! Cases, records and the forecasts that are posted to a node are all read with this.
 
-use csv::{ByteRecord, Reader, ReaderBuilder};
+mod header;
+mod rows;
+
+pub use rows::Rows;
+
+use csv::ByteRecord;
 use std::fmt;
 use std::fs::File;
 use std::io::Read;
@@ -43,10 +48,9 @@ impl fmt::Display for InputError {
     }
 }
 
-/// A CSV file being read for `N` of its columns. Other columns are ignored.
+/// A CSV file being read for `N` of its columns. Others are ignored, unless one looks like a misspelling of a missing one.
 pub struct Table<const N: usize, R = File> {
-    path: PathBuf,
-    reader: Reader<R>,
+    rows: Rows<R>,
     record: ByteRecord,
     columns: [(&'static str, Option<usize>); N],
 }
@@ -76,45 +80,22 @@ impl<const N: usize, R: Read> Table<N, R> {
         names: [&'static str; N],
         optional: &[&str],
     ) -> Result<Self, InputError> {
-        let mut reader = ReaderBuilder::new().buffer_capacity(1 << 16).from_reader(source);
-        let header = reader.byte_headers().map_err(|error| InputError::in_file(path, error))?;
-        let mut columns = names.map(|name| (name, None));
-        for (name, position) in &mut columns {
-            let mut matches = (0..header.len()).filter(|&at| header[at].trim_ascii() == name.as_bytes());
-            *position = matches.next();
-            if matches.next().is_some() {
-                return Err(InputError::in_row(path, 1, format_args!("the column `{name}` is repeated")));
-            }
-            if position.is_none() && !optional.contains(name) {
-                return Err(InputError::in_row(path, 1, format_args!("the column `{name}` is missing")));
-            }
-        }
-        Ok(Self { path: path.to_owned(), reader, record: ByteRecord::new(), columns })
+        let (mut rows, mut record) = (Rows::new(path, source), ByteRecord::new());
+        let row = rows.read(&mut record)?.unwrap_or(1);
+        let positions = header::positions(&record, names, optional)
+            .map_err(|problem| InputError::in_row(path, row, problem))?;
+        Ok(Self { rows, record, columns: std::array::from_fn(|at| (names[at], positions[at])) })
     }
 
     /// The next row's cells, in the order in which the columns were named.
     pub fn next_row(&mut self) -> Result<Option<[Cell<'_>; N]>, InputError> {
-        if !self.reader.read_byte_record(&mut self.record).map_err(|error| malformed(&self.path, &error))? {
-            return Ok(None);
-        }
-        let row = self.record.position().map_or(0, csv::Position::line);
+        let Some(row) = self.rows.read(&mut self.record)? else { return Ok(None) };
         Ok(Some(self.columns.map(|(column, position)| Cell {
-            file: &self.path,
+            file: self.rows.path(),
             row,
             column,
             bytes: position.map_or(&[], |at| self.record[at].trim_ascii()),
         })))
-    }
-}
-
-fn malformed(path: &Path, error: &csv::Error) -> InputError {
-    match error.kind() {
-        csv::ErrorKind::UnequalLengths { pos: Some(position), expected_len, len } => InputError::in_row(
-            path,
-            position.line(),
-            format_args!("it has {len} values where the header has {expected_len}"),
-        ),
-        _ => InputError::in_file(path, error),
     }
 }
 

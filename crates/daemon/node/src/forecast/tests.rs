@@ -132,7 +132,10 @@ fn a_battery_without_a_reading_is_idle_but_not_taken_to_stop_by_itself() {
 fn what_is_missing_is_named() {
     let refusal = |body| from_csv(None, body).unwrap_err().to_string();
     assert_eq!(refusal(HEADER), "device 70 at bus 5 has no row");
-    assert_eq!(refusal("bus,q_kvar\n"), "header: the column `p_kw` is missing");
+    assert_eq!(
+        refusal("bus,q_kvar\n"),
+        "header: the column `p_kw` is missing from the header, which is `bus,q_kvar`"
+    );
     assert_eq!(refusal("bus,p_kw,bus\n"), "header: the column `bus` is repeated");
 }
 

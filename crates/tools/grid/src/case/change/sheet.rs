@@ -1,7 +1,9 @@
 //! A CSV file held as text, so that whatever a change does not touch keeps its exact value.
 
 use crate::InputError;
+use crate::table::Rows;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::Path;
 
 /// A row's cells by column. A column that it lacks is empty.
@@ -20,9 +22,8 @@ impl Sheet {
         let path = folder.join(name);
         let mut rows = Vec::new();
         if path.exists() {
-            let reader = csv::ReaderBuilder::new().has_headers(false).trim(csv::Trim::All).from_path(&path);
-            let read = reader.and_then(|reader| reader.into_deserialize().collect());
-            rows = read.map_err(|error| InputError::in_file(&path, error))?;
+            let file = File::open(&path).map_err(|error| InputError::in_file(&path, error))?;
+            rows = Rows::new(&path, file).into_text()?;
         }
         let header = if rows.is_empty() { Vec::new() } else { rows.remove(0) };
         Ok(Self { name, header, rows })

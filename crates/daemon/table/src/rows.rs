@@ -1,0 +1,89 @@
+//! The rows of a CSV file that have anything in them, numbered as an editor numbers its lines.
+
+use crate::InputError;
+use csv::{ByteRecord, Reader, ReaderBuilder};
+use std::io::{self, Chain, Read};
+use std::path::{Path, PathBuf};
+
+/// The header, and then the other rows. All have the same number of cells.
+pub struct Rows<R> {
+    path: PathBuf,
+    reader: Reader<LineFeeds<Chain<R, &'static [u8]>>>,
+    width: Option<usize>,
+}
+
+impl<R: Read> Rows<R> {
+    /// Reads from any source, which errors will call `path`.
+    pub fn new(path: &Path, source: R) -> Self {
+        let source = LineFeeds { source: source.chain(&b"\n"[..]), is_after_return: false };
+        let reader = ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .buffer_capacity(1 << 16)
+            .from_reader(source);
+        Self { path: path.to_owned(), reader, width: None }
+    }
+
+    /// Every cell without the spaces around it, beginning with the header.
+    pub fn into_text(mut self) -> Result<Vec<Vec<String>>, InputError> {
+        let (mut record, mut rows) = (ByteRecord::new(), Vec::new());
+        while let Some(row) = self.read(&mut record)? {
+            let cells = record.iter().map(|cell| String::from_utf8(cell.trim_ascii().to_vec()));
+            let cells: Result<_, _> = cells.collect();
+            rows.push(cells.map_err(|_| InputError::in_row(&self.path, row, "it is not UTF-8"))?);
+        }
+        Ok(rows)
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Reads the next row into `record`, and returns the line on which it begins.
+    pub(crate) fn read(&mut self, record: &mut ByteRecord) -> Result<Option<u64>, InputError> {
+        while self.reader.read_byte_record(record).map_err(|error| InputError::in_file(&self.path, error))? {
+            if record.as_slice().trim_ascii().is_empty() {
+                continue;
+            }
+            // A record's own position is that of the empty lines before it, so this counts back from its end.
+            let breaks = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
+            let row = (self.reader.position().line() - breaks as u64 - 1).max(1);
+            let (len, width) = (record.len(), *self.width.get_or_insert(record.len()));
+            if len != width {
+                let problem = format_args!("it has {len} values where the header has {width}");
+                return Err(InputError::in_row(&self.path, row, problem));
+            }
+            return Ok(Some(row));
+        }
+        Ok(None)
+    }
+}
+
+/// Ends every line with a line feed alone, since those are what the CSV reader counts.
+struct LineFeeds<R> {
+    source: R,
+    is_after_return: bool,
+}
+
+impl<R: Read> Read for LineFeeds<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let count = self.source.read(buffer)?;
+            if count == 0 || !self.is_after_return && !buffer[..count].contains(&b'\r') {
+                return Ok(count);
+            }
+            let mut kept = 0;
+            for at in 0..count {
+                let byte = buffer[at];
+                if !(self.is_after_return && byte == b'\n') {
+                    buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
+                    kept += 1;
+                }
+                self.is_after_return = byte == b'\r';
+            }
+            if kept > 0 {
+                return Ok(kept);
+            }
+        }
+    }
+}
