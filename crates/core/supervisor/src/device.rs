@@ -7,8 +7,8 @@ use crate::permit::{Permit, has_own_marks, mark_after};
 use crate::shedding::Shedding;
 use crate::status::Reporter;
 use crate::{
-    Answer, Cause, Change, Contents, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms,
-    Turn, Values, Writes,
+    Answer, Cause, Change, Claim, Contents, DeviceState, DeviceStatus, Failure, Output, Reading, Request,
+    Terms, Turn, Values, Writes,
 };
 use feederwide_controller::DeviceCondition;
 use feederwide_model::{Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint};
@@ -83,9 +83,11 @@ pub(crate) struct DeviceVisits {
     needs_reading: bool,
     permit: Permit,
     pub lapse: Lapse,
-    /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
-    timer_s: i32,
-    mark_s: Option<i32>,
+    /// The claim that it has while the setpoint is ours: first the one adopted, and then our mark.
+    holder: Claim,
+    /// How long a setpoint lasts under that claim.
+    lasts: Option<Duration>,
+    mark: Option<Claim>,
     /// Whether that was chosen while no setpoint was in force. A device that restarts may forget its mark, so a former
     /// holder's can then be the same.
     is_mark_blind: bool,
@@ -93,7 +95,7 @@ pub(crate) struct DeviceVisits {
     /// our write was read back or the lease has been confirmed since.
     marked_at: Option<Instant>,
     /// The mark and the values with which this process last found it to be its own, under this lease or the one before.
-    own: Option<(i32, Values)>,
+    own: Option<(Claim, Values)>,
     /// Whether the mark that follows ours has been found in its place, and ours not since.
     is_marked_over: bool,
     renewals: Renewals,
@@ -140,8 +142,9 @@ impl DeviceVisits {
             needs_reading: false,
             permit: Permit::default(),
             lapse: Lapse::new(timing, now),
-            timer_s: 0,
-            mark_s: None,
+            holder: Claim::default(),
+            lasts: None,
+            mark: None,
             is_mark_blind: false,
             marked_at: None,
             own: None,
@@ -237,7 +240,7 @@ impl DeviceVisits {
     }
 
     pub fn is_marking(&self) -> bool {
-        self.mark_s != Some(self.timer_s) && self.reporter.status.problem.is_none()
+        self.mark != Some(self.holder) && self.reporter.status.problem.is_none()
     }
 
     pub fn is_marked_over(&self) -> bool {
@@ -321,32 +324,31 @@ impl DeviceVisits {
             }
             if matches!(change, Change::Hold(..) | Change::Renew) {
                 self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
-                self.lapse.set_untimed(false);
+                self.lapse.set_untimed(contents.lasts.is_none());
             }
         }
         // A device that restarts may keep its setpoint, and forget its timer. That is started again as soon as it is marked.
         if contents.is_in_force
-            && contents.timer_s == 0
+            && contents.lasts.is_none()
             && self.own.is_some_and(|(_, values)| reading.has_values(values))
         {
             self.lapse.set_untimed(true);
             self.renewals.schedule(asked, Duration::ZERO, reading.reading_time, self.timing);
         }
-        if change == Some(Change::Mark(contents.timer_s)) {
+        if change == Some(Change::Claim(contents.holder)) {
             self.marked_at = Some(Instant::default());
         }
-        let was_marked = self.mark_s == Some(self.timer_s);
-        let shows_successor = was_marked && contents.timer_s == mark_after(self.timer_s, self.timing, None);
+        let was_marked = self.mark == Some(self.holder);
+        let shows_successor = was_marked && contents.holder == mark_after(self.holder, self.timing, None);
         let is_new_successor = shows_successor && !self.is_marked_over;
-        self.is_marked_over =
-            (self.is_marked_over || shows_successor) && self.mark_s != Some(contents.timer_s);
+        self.is_marked_over = (self.is_marked_over || shows_successor) && self.mark != Some(contents.holder);
         self.permit.found(contents, turn.now);
         self.fitness.note_reading(reading.reading_time, self.timing, turn.now);
         if matches!(change, Some(Change::Rehearse(_))) {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
         if contents.is_in_force {
-            self.lapse.note_in_force(asked, contents.timer_s, turn.terms);
+            self.lapse.note_in_force(asked, contents.lasts, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
             }
@@ -382,13 +384,13 @@ impl DeviceVisits {
     fn is_effect_of(&self, change: Change, reading: &Reading) -> bool {
         let (Some(before), after) = (self.permit.contents(), reading.contents) else { return false };
         match change {
-            Change::Mark(timer_s) => after == Contents { timer_s, ..before },
+            Change::Claim(holder) => after == Contents { holder, lasts: after.lasts, ..before },
             Change::Hold(_, setpoint, shed_mw) | Change::Shed(setpoint, shed_mw) => {
-                after.timer_s == before.timer_s
+                after.holder == before.holder
                     && reading.holds(Values::of(setpoint, shed_mw, reading.resolution))
             }
             Change::Release | Change::Fallback | Change::Rehearse(_) => {
-                after.timer_s == before.timer_s && !after.is_in_force
+                after.holder == before.holder && !after.is_in_force
             }
             Change::Renew => false,
         }
@@ -396,41 +398,41 @@ impl DeviceVisits {
 
     /// Notes whose setpoint the device holds.
     fn recognise(&mut self, reading: &Reading, turn: &mut Turn) {
-        let Contents { timer_s, values, is_in_force, is_whole, .. } = reading.contents;
-        if self.goal == Goal::Adopt && timer_s > 0 {
-            (self.goal, self.timer_s) = (Goal::Keep(values), timer_s);
+        let Contents { holder, lasts, values, is_in_force, is_whole, .. } = reading.contents;
+        if self.goal == Goal::Adopt && holder != Claim::default() {
+            (self.goal, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
         }
-        if self.mark_s == Some(timer_s) && self.timer_s != timer_s {
-            self.timer_s = timer_s;
+        if self.mark == Some(holder) && self.holder != holder {
+            (self.holder, self.lasts) = (holder, lasts);
             // A former incarnation that renews without a lease may have read the device just before.
             if is_in_force && turn.terms.renew_until > turn.terms.change_until {
                 self.lapse.expect_write(turn.now + DeviceTiming::ANSWER_TIME);
             }
         }
-        let is_marked = self.mark_s == Some(timer_s);
+        let is_marked = self.mark == Some(holder);
         self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
         self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(turn.now));
         let is_ours = self
             .marked_at
             .is_some_and(|at| at < turn.terms.confirmed_at || has_own_marks(self.timing, self.rank));
-        let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((timer_s, values)));
+        let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((holder, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
-        self.own = (is_own && (is_ours || is_unbroken)).then_some((timer_s, values));
+        self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {
-            Goal::Keep(_) if is_met && self.mark_s == Some(timer_s) => self.progress = Progress::Held,
+            Goal::Keep(_) if is_met && self.mark == Some(holder) => self.progress = Progress::Held,
             _ if is_met => {}
             // It has changed under our mark, so this is a late write. No order may come to put that right.
             Goal::Keep(_) | Goal::Leave if is_in_force && self.progress == Progress::Held => {
                 (self.goal, self.progress) = (Goal::Release, Progress::Met)
             }
-            Goal::Keep(_) | Goal::Leave if !is_in_force && self.mark_s == Some(timer_s) => {
+            Goal::Keep(_) | Goal::Leave if !is_in_force && self.mark == Some(holder) => {
                 (self.goal, self.progress) = (Goal::Leave, Progress::Held)
             }
             // Our mark may yet make it whole, if its timers are unequal. It is judged, and renewed, only then.
-            Goal::Keep(_) if is_in_force && !is_whole && self.mark_s != Some(timer_s) => {}
+            Goal::Keep(_) if is_in_force && !is_whole && self.mark != Some(holder) => {}
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
             Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
                 self.progress = Progress::Met;
@@ -445,9 +447,9 @@ impl DeviceVisits {
         let holds_goal = match self.goal {
             Goal::Keep(values) => {
                 // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
-                let is_half_marked = reading.odd_timer_s
-                    == Some(mark_after(self.timer_s, self.timing, self.rank))
-                    && self.mark_s != Some(self.timer_s);
+                let is_half_marked = reading.partial_claim
+                    == Some(mark_after(self.holder, self.timing, self.rank))
+                    && self.mark != Some(self.holder);
                 reading.holds(values) || (is_half_marked && reading.has_values(values))
             }
             Goal::Hold(_, setpoint) => [self.shed_read, self.shed_written]
@@ -455,19 +457,19 @@ impl DeviceVisits {
                 .any(|&shed_mw| reading.holds(Values::of(setpoint, shed_mw, reading.resolution))),
             Goal::Adopt | Goal::Leave | Goal::Release => false,
         };
-        holds_goal && reading.contents.timer_s == self.timer_s
+        holds_goal && reading.contents.holder == self.holder
     }
 
     /// The first of the changes that the device needs. Only what is in force is released, so a device that refuses
     /// writes meets a release once it has reverted.
     fn needed_change(&self, reading: &Reading) -> Option<Change> {
-        let Contents { timer_s, is_in_force, .. } = reading.contents;
+        let Contents { holder, is_in_force, .. } = reading.contents;
         match self.goal {
             Goal::Release if is_in_force => Some(Change::Release),
-            _ if self.mark_s != Some(timer_s) => {
+            _ if self.mark != Some(holder) => {
                 // A successor is overtaken in its turn, so that it can see that.
-                let own = self.mark_s.filter(|_| !self.is_marked_over);
-                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing, self.rank))))
+                let own = self.mark.filter(|_| !self.is_marked_over);
+                Some(Change::Claim(own.unwrap_or(mark_after(holder, self.timing, self.rank))))
             }
             Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(
                 session,
@@ -535,9 +537,9 @@ impl DeviceVisits {
 
     fn write(&mut self, change: Change, reading: &Reading, until: Instant, turn: &mut Turn) {
         match change {
-            Change::Mark(timer_s) if self.mark_s == Some(timer_s) => {}
-            Change::Mark(timer_s) => {
-                (self.mark_s, self.is_mark_blind) = (Some(timer_s), !reading.contents.is_in_force)
+            Change::Claim(holder) if self.mark == Some(holder) => {}
+            Change::Claim(holder) => {
+                (self.mark, self.is_mark_blind) = (Some(holder), !reading.contents.is_in_force)
             }
             Change::Hold(_, _, shed_mw) => (self.shed_read, self.shed_written) = (shed_mw, shed_mw),
             Change::Shed(_, shed_mw) => self.shed_written = shed_mw,
@@ -546,9 +548,12 @@ impl DeviceVisits {
         // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
         if matches!(change, Change::Hold(..)) {
             self.reporter.status.state = DeviceState::Unconfirmed;
+            if self.lasts.is_none() {
+                self.lapse.set_untimed(true);
+            }
         }
         self.stage = Stage::Asking { since: turn.now, change: Some(change) };
-        let request = Request::Write { change, timer_s: reading.contents.timer_s, until };
+        let request = Request::Write { change, holder: reading.contents.holder, until };
         turn.out.push(Output::Request(self.reporter.position, request));
     }
 
@@ -570,13 +575,13 @@ impl DeviceVisits {
 
     /// The timings, with the length that the timer has while the setpoint is ours.
     fn timer(&self) -> DeviceTiming {
-        DeviceTiming { revert: Duration::from_secs(self.timer_s.unsigned_abs().into()), ..self.timing }
+        DeviceTiming { revert: self.lasts.unwrap_or_default(), ..self.timing }
     }
 
     /// Such a write puts nothing in force, however late it lands.
     fn is_mark_of_released(&self, change: Change) -> bool {
         let was_released = self.permit.contents().is_some_and(|contents| !contents.is_in_force);
-        matches!(change, Change::Mark(_)) && was_released
+        matches!(change, Change::Claim(_)) && was_released
     }
 
     fn take_failure(&mut self, failure: Failure, asked: Instant, change: Option<Change>, turn: &mut Turn) {

@@ -117,9 +117,9 @@ impl Lapse {
         }
     }
 
-    /// The device was asked at this time, and had a setpoint in force under a timer of this length.
-    pub fn note_in_force(&mut self, asked: Instant, timer_s: i32, terms: Terms) {
-        self.note_timer(Duration::from_secs(timer_s.try_into().unwrap_or(0)));
+    /// The device was asked at this time, and had a setpoint in force that `lasts` so long.
+    pub fn note_in_force(&mut self, asked: Instant, lasts: Option<Duration>, terms: Terms) {
+        self.note_timer(lasts.unwrap_or_default());
         self.has_outstayed |= self.is_timer_out(asked, terms);
     }
 

@@ -6,7 +6,7 @@
 //!
 //! | module | concern |
 //! | --- | --- |
-//! | `registers` | what a driver is asked, and what it answers |
+//! | `driver` | what a driver is asked, and what it answers |
 //! | `permit` | whether a device may be written to: the lease, and the evidence that no successor has begun |
 //! | `lapse` | when a device has surely dropped its setpoint |
 //! | `holdover` | when a setpoint is renewed, and how often without the lease |
@@ -17,17 +17,17 @@
 //! | `status` | what operators, the log and the controller are told |
 
 mod device;
+mod driver;
 mod fitness;
 mod holdover;
 mod lapse;
 mod permit;
-mod registers;
 mod shedding;
 mod status;
 mod stepper;
 
+pub use driver::{Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Values, Writes};
 pub use permit::Terms;
-pub use registers::{Answer, Cause, Change, Contents, Failure, Reading, Request, Values, Writes};
 pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};

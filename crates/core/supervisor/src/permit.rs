@@ -5,14 +5,14 @@
 //! also needs evidence that no successor has begun, and that evidence must have been asked for *after* the need arose.
 //! There are two kinds, and neither rests on a clock's rate:
 //!
-//! - **The device is just as this incarnation left it.** Every incarnation begins by *marking* the device: it gives the
-//!   revert timer another length. So a successor shows in the registers. This costs no message to any other host.
+//! - **The device is just as this incarnation left it.** Every incarnation begins by *marking* the device: it gives it
+//!   another [`Claim`]. So a successor shows in the device. This costs no message to any other host.
 //! - **The lease has been confirmed since the device was found otherwise.** Then whatever changed it was no successor.
 //!   The device is read again before the write, in case the confirmation has itself waited out a pause.
 //!
 //! A pause between the evidence and the write still lets that one write through. The true holder watches for it.
 
-use crate::Contents;
+use crate::{Claim, Contents};
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
@@ -81,19 +81,20 @@ pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
     rank.is_some() && timing.revert.as_secs() as i32 + 1 - RANKED_MARKS >= LEAST_RANKED_S
 }
 
-/// The mark for a device whose timer has this length. Marks count down from the revert time and start again: 30, 29, 28,
+/// The mark for a device that has been `found` with this one. Marks count down from the revert time and start again: 30, 29, 28,
 /// 27, 26, 30. Only after a whole round of successors can a former holder find its own.
 ///
 /// A host with a `rank` takes only every fourth: 30 and 26 at the home, 29 and 25 at the first standby, and so on. So no
 /// other host ever brings its mark back, however long it is paused, unless that is below [`LEAST_RANKED_S`].
-pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming, rank: Option<usize>) -> i32 {
+pub(crate) fn mark_after(found: Claim, timing: DeviceTiming, rank: Option<usize>) -> Claim {
     let revert_s = timing.revert.as_secs() as i32;
     let rank = rank.filter(|_| revert_s >= LEAST_RANKED_S);
     let count = (revert_s / 6).max(rank.map_or(2, |_| RANKED_MARKS));
     let is_own =
         |mark_s: &i32| rank.is_none_or(|rank| (mark_s + rank as i32 - HOME_MARK_S) % MOST_CANDIDATES == 0);
     let marks = (revert_s + 1 - count..=revert_s).rev().filter(is_own);
-    marks.clone().find(|&mark_s| mark_s < found_s).or(marks.max()).unwrap_or(revert_s)
+    let marks = marks.map(|mark_s| Claim(mark_s.unsigned_abs()));
+    marks.clone().find(|&mark| mark < found).or(marks.max()).unwrap_or(Claim(revert_s.unsigned_abs()))
 }
 
 /// The evidence that no successor has touched one device.
@@ -143,7 +144,7 @@ mod tests {
         for (revert_s, rank) in (30..100).flat_map(|revert_s| (0..4).map(move |rank| (revert_s, rank))) {
             let timing = DeviceTiming { revert: Duration::from_secs(revert_s as u64), ..Default::default() };
             for found_s in 0..110 {
-                let mark_s = mark_after(found_s, timing, Some(rank));
+                let mark_s = mark_after(Claim(found_s), timing, Some(rank)).0;
                 assert!(mark_s != found_s && (revert_s * 3 / 4 + 1..=revert_s).contains(&mark_s));
                 assert_eq!(*ranks.entry(mark_s).or_insert(rank), rank);
             }
@@ -157,7 +158,7 @@ mod tests {
         for (revert_s, rank) in hosts.rev() {
             let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..Default::default() };
             for found_s in 0..110 {
-                let mark_s = mark_after(found_s, timing, rank);
+                let mark_s = mark_after(Claim(found_s), timing, rank).0;
                 assert!(mark_s != found_s && (revert_s * 2 / 3..=revert_s).contains(&(mark_s as u64)));
                 if has_own_marks(timing, rank) {
                     ranks.entry(mark_s).or_insert(rank);

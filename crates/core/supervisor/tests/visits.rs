@@ -7,7 +7,7 @@ use feederwide_model::{
 };
 use feederwide_plant::{Mode, Registers};
 use feederwide_supervisor::{
-    Cause, Change, DeviceState, Failure, Output, Reading, Request, Supervisor, Terms, Writes,
+    Cause, Change, Claim, DeviceState, Failure, Output, Reading, Request, Supervisor, Terms, Writes,
 };
 use std::time::Duration;
 
@@ -53,8 +53,8 @@ struct Bench {
     slowness: Duration,
     /// Whether a mark has reached only some of the device's timers, so that it is not whole until the next.
     is_half_marked: bool,
-    /// The length of those, if all else is whole.
-    odd_timer_s: Option<i32>,
+    /// The mark that those have, if all else is whole.
+    partial_claim: Option<u32>,
     /// The changes that fail, and how.
     refusal: Option<(Refused, Cause)>,
     reading_time: Duration,
@@ -192,10 +192,11 @@ impl Bench {
             }
             match self.device.serve(self.now, request) {
                 Some(mut answer) => {
-                    self.is_half_marked &= !matches!(request, Request::Write { change: Change::Mark(_), .. });
+                    self.is_half_marked &=
+                        !matches!(request, Request::Write { change: Change::Claim(_), .. });
                     answer.iter_mut().for_each(|reading| reading.contents.is_whole &= !self.is_half_marked);
-                    let odd_timer_s = self.odd_timer_s.filter(|_| self.is_half_marked);
-                    answer.iter_mut().for_each(|reading| reading.odd_timer_s = odd_timer_s);
+                    let partial_claim = self.partial_claim.filter(|_| self.is_half_marked);
+                    answer.iter_mut().for_each(|reading| reading.partial_claim = partial_claim.map(Claim));
                     answer.iter_mut().for_each(|reading| reading.reading_time = self.reading_time);
                     answer.iter_mut().for_each(|reading| reading.resolution.capability = self.capability);
                     own.supervisor.on_answer(0, answer)
@@ -321,10 +322,11 @@ fn known_issue_another_system_s_timer_is_remembered_like_a_node_s() {
 
 #[test]
 fn a_mark_that_was_cut_short_costs_no_setpoint() {
-    for (rank, odd_timer_s) in [(None, None), (Some(0), Some(26)), (Some(0), Some(29)), (Some(1), Some(26))] {
-        let mut bench = Bench { is_half_marked: true, odd_timer_s, ..Bench::following().0 };
+    for (rank, partial_claim) in [(None, None), (Some(0), Some(26)), (Some(0), Some(29)), (Some(1), Some(26))]
+    {
+        let mut bench = Bench { is_half_marked: true, partial_claim, ..Bench::following().0 };
         bench.run(&mut Incarnation { rank, ..Incarnation::new() }, 100.0);
-        assert_eq!(bench.modes, [], "{rank:?} {odd_timer_s:?}");
+        assert_eq!(bench.modes, [], "{rank:?} {partial_claim:?}");
     }
 }
 
@@ -362,11 +364,12 @@ fn known_issue_a_new_holder_is_too_late_for_some_of_eight() {
 
 #[test]
 fn without_the_lease_a_mark_that_was_cut_short_is_renewed_and_nothing_else_that_is_not_whole() {
-    for (odd_timer_s, is_renewed) in [(Some(29), true), (Some(0), false), (Some(300), false), (None, false)] {
-        let mut bench = Bench { is_half_marked: true, odd_timer_s, ..Bench::following().0 };
+    for (partial_claim, is_renewed) in [(Some(29), true), (Some(0), false), (Some(300), false), (None, false)]
+    {
+        let mut bench = Bench { is_half_marked: true, partial_claim, ..Bench::following().0 };
         let mut own = Incarnation { is_cut_off: true, has_standbys: false, ..Incarnation::new() };
         bench.run(&mut own, 100.0);
-        assert_eq!(bench.modes.is_empty(), is_renewed, "{odd_timer_s:?}");
+        assert_eq!(bench.modes.is_empty(), is_renewed, "{partial_claim:?}");
     }
 }
 
@@ -388,9 +391,9 @@ fn a_late_write_is_undone_although_there_is_no_order() {
             bench.release(&mut former);
         }
         bench.run(&mut successor, 10.0);
-        let timer_s = bench.device.serve(bench.now, Request::Read).unwrap().unwrap().contents.timer_s;
+        let holder = bench.device.serve(bench.now, Request::Read).unwrap().unwrap().contents.holder;
         let (change, until) = (Change::Hold(Session(7), setpoint(7), None), Instant::NEVER);
-        bench.device.serve(bench.now, Request::Write { change, timer_s, until });
+        bench.device.serve(bench.now, Request::Write { change, holder, until });
         bench.modes.clear();
         bench.run(&mut successor, 2.0);
         assert_eq!(bench.modes, [holding(7), Mode::Local]);
@@ -448,7 +451,7 @@ fn the_one_write_that_was_on_its_way_is_put_right_within_a_second_and_a_round_tr
     for wait_s in [100.0, 3.0, 0.5] {
         bench.run(&mut own, wait_s);
         let stale = Change::Hold(Session(1), setpoint(1), None);
-        bench.device.serve(bench.now, Request::Write { change: stale, timer_s: 30, until: bench.now });
+        bench.device.serve(bench.now, Request::Write { change: stale, holder: Claim(30), until: bench.now });
         bench.run(&mut own, 1.1);
         assert_eq!(std::mem::take(&mut bench.modes), [holding(1), holding(2)]);
     }
@@ -865,7 +868,8 @@ fn a_trip_under_a_setpoint_that_was_only_found_is_a_problem_too() {
 fn a_setpoint_that_has_lost_its_timer_does_not_lapse_until_it_is_renewed() {
     for (seconds, is_cut_off, lapses) in [(0.0, false, false), (20.0, true, false), (3.0, false, true)] {
         let (mut bench, mut own) = Bench::following();
-        let clear = Request::Write { change: Change::Mark(0), timer_s: 30, until: Instant::NEVER };
+        let clear =
+            Request::Write { change: Change::Claim(Claim(0)), holder: Claim(30), until: Instant::NEVER };
         bench.device.serve(bench.now, clear).unwrap().unwrap();
         (bench.readings, own.is_cut_off) = (0, is_cut_off);
         while bench.readings == 0 {
@@ -970,7 +974,8 @@ fn a_mark_that_got_no_answer_is_one_s_own_only_if_the_lease_has_been_confirmed_s
         let regained = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), own.now);
         let earlier = std::mem::replace(&mut own.supervisor, regained);
         own.supervisor.follow(earlier, own.now);
-        bench.refusal = Some((|change| matches!(change, Change::Mark(_)), Cause::Faulty("no answer".into())));
+        bench.refusal =
+            Some((|change| matches!(change, Change::Claim(_)), Cause::Faulty("no answer".into())));
         bench.run(&mut own, 1.5);
         bench.refusal = None;
         bench.run(&mut Incarnation::new(), 2.0);
@@ -989,13 +994,15 @@ fn a_mark_that_no_other_host_can_choose_is_held_over_although_it_got_no_answer()
         let regained = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), own.now);
         let earlier = std::mem::replace(&mut own.supervisor, regained);
         own.supervisor.follow(earlier, own.now);
-        bench.refusal = Some((|change| matches!(change, Change::Mark(_)), Cause::Faulty("no answer".into())));
+        bench.refusal =
+            Some((|change| matches!(change, Change::Claim(_)), Cause::Faulty("no answer".into())));
         bench.run(&mut own, 1.5);
         if has_landed {
-            let mark = Request::Write { change: Change::Mark(26), timer_s: 30, until: Instant::NEVER };
+            let mark =
+                Request::Write { change: Change::Claim(Claim(26)), holder: Claim(30), until: Instant::NEVER };
             bench.device.serve(bench.now, mark).unwrap().unwrap();
         } else {
-            (bench.is_half_marked, bench.odd_timer_s) = (true, Some(26));
+            (bench.is_half_marked, bench.partial_claim) = (true, Some(26));
         }
         assert!(is_held_over(&mut bench, &mut own), "{has_landed}");
     }
@@ -1006,7 +1013,7 @@ fn a_mark_that_no_other_host_can_choose_is_held_over_although_it_got_no_answer()
 #[should_panic(expected = "the setpoint is kept")]
 fn known_issue_a_successor_s_mark_that_is_cut_short_ends_a_holdover() {
     let (mut bench, mut own) = Bench::following();
-    (bench.is_half_marked, bench.odd_timer_s) = (true, Some(29));
+    (bench.is_half_marked, bench.partial_claim) = (true, Some(29));
     assert!(is_held_over(&mut bench, &mut own), "the setpoint is kept");
 }
 

@@ -4,7 +4,9 @@
 
 use crate::Mode;
 use feederwide_model::{Device, Instant, Position, Resolution, Session, Setpoint, Terminals};
-use feederwide_supervisor::{Answer, Cause, Change, Contents, Failure, Reading, Request, Values, Writes};
+use feederwide_supervisor::{
+    Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Values, Writes,
+};
 use std::time::Duration;
 
 /// The registers of one simulated device.
@@ -13,7 +15,7 @@ pub struct Registers {
     resolution: Resolution,
     /// It has been set up with its case's cap.
     pub cap_mw: Option<f64>,
-    timer_s: i32,
+    holder: Claim,
     /// The last setpoint that was written, and the session that committed it.
     written: (Session, Setpoint),
     /// The real power that was written in place of the setpoint's.
@@ -54,7 +56,7 @@ impl Registers {
         match request {
             _ if self.faults > 0 => return None,
             Request::Read => {}
-            Request::Write { timer_s, .. } if timer_s != self.timer_s => {
+            Request::Write { holder, .. } if holder != self.holder => {
                 return Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }));
             }
             Request::Write { change, .. } => self.write(now, change),
@@ -66,8 +68,14 @@ impl Registers {
         }
         let values = Values::of(self.written.1, self.shed_mw, self.resolution);
         let (is_in_force, position) = (self.expiry.is_some(), self.start + self.moved);
-        let contents =
-            Contents { timer_s: self.timer_s, values, is_in_force, is_whole: is_in_force, position };
+        let contents = Contents {
+            holder: self.holder,
+            lasts: self.lasts(),
+            values,
+            is_in_force,
+            is_whole: is_in_force,
+            position,
+        };
         let Self { resolution, cap_mw, terminals, .. } = *self;
         Some(Ok(Reading { contents, resolution, cap_mw, terminals, ..Reading::default() }))
     }
@@ -94,10 +102,9 @@ impl Registers {
     }
 
     fn write(&mut self, now: Instant, change: Change) {
-        let (before, restarted) =
-            (self.mode(), Some(now + Duration::from_secs(self.timer_s.unsigned_abs().into())));
+        let (before, restarted) = (self.mode(), Some(now + self.lasts().unwrap_or_default()));
         match change {
-            Change::Mark(timer_s) => self.timer_s = timer_s,
+            Change::Claim(holder) => self.holder = holder,
             Change::Hold(session, setpoint, shed_mw) => {
                 (self.written, self.shed_mw, self.expiry) = ((session, setpoint), shed_mw, restarted)
             }
@@ -114,6 +121,11 @@ impl Registers {
             Change::Fallback | Change::Rehearse(_) => {}
         }
         self.changes.extend(Some(self.mode()).filter(|&after| after != before));
+    }
+
+    /// Like a SunSpec device, it keeps the claim as the length of its timer.
+    fn lasts(&self) -> Option<Duration> {
+        (self.holder.0 > 0).then(|| Duration::from_secs(self.holder.0.into()))
     }
 
     fn mode(&self) -> Mode {

@@ -62,8 +62,8 @@ impl Machine {
             _ if now >= job.until => {
                 self.take_answer(asker, Err(Failure { cause: Cause::Outdated, writes: Writes::None }), queue)
             }
-            (Request::Write { timer_s, until, .. }, Some(change)) => {
-                self.send_to_device(asker, Request::Write { change, timer_s, until }, queue)
+            (Request::Write { holder, until, .. }, Some(change)) => {
+                self.send_to_device(asker, Request::Write { change, holder, until }, queue)
             }
             (Request::Write { change: Change::Hold(..), .. } | Request::Step { .. }, _) if !is_confirmed => {
                 self.go_on_after(WRITE_REQUESTS, asker, queue)

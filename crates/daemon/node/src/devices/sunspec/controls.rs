@@ -6,7 +6,7 @@ use super::modbus::{Connection, Register, Snapshot, Writer};
 use super::ratings::PowerLimit;
 use super::volt_var::VoltVar;
 use feederwide_model::{Capability, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
-use feederwide_supervisor::{Change, Contents, Reading, Values};
+use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
 pub(super) const FREE_RAMP: i32 = 100;
@@ -90,7 +90,9 @@ impl Controls {
         }
         timers_s.retain(|&timer_s| timer_s != real.timer_s);
         timers_s.dedup();
-        let odd_timer_s = (is_whole && timers_s.len() == 1).then(|| timers_s[0]);
+        let partial_claim = (is_whole && timers_s.len() == 1).then(|| Claim(timers_s[0].cast_unsigned()));
+        let holder = Claim(real.timer_s.cast_unsigned());
+        let lasts = (real.timer_s > 0).then(|| std::time::Duration::from_secs(holder.0.into()));
         is_whole &= timers_s.is_empty();
         let values = Values { p: real.value, curve };
         let fixed = self.reactive.as_ref().map(|control| control.levels);
@@ -107,8 +109,8 @@ impl Controls {
         }
         Ok(Reading {
             cap_mw: Some(cap_mw),
-            contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
-            odd_timer_s,
+            contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
+            partial_claim,
             resolution: Resolution { p, q, lacks_curves: curved.is_none(), keeps_other_curve, capability },
             lacks_fallback: lacks_cap || lacks_curve,
             lacks_cap,
@@ -119,7 +121,8 @@ impl Controls {
 
     pub async fn write(&self, writer: &mut Writer<'_>, change: Change) -> Result<(), Fault> {
         match change {
-            Change::Mark(timer_s) => {
+            Change::Claim(claim) => {
+                let timer_s = claim.0.cast_signed();
                 // The timer of real power guards every write, so it goes last.
                 if let Some(volt_var) = &self.volt_var {
                     writer.ensure(volt_var.timer, timer_s).await?;

@@ -199,10 +199,10 @@ impl Visits {
             self.service.recall(extension.shown);
         }
         let mut terminals = None;
-        if let Request::Write { change, timer_s, until } = request {
+        if let Request::Write { change, holder, until } = request {
             connection.forget().await;
             let (mark, expected, visited_at) =
-                ((controls.real.timer, timer_s), &mut self.expected, self.began);
+                ((controls.real.timer, holder.0.cast_signed()), &mut self.expected, self.began);
             let writer = &mut Writer {
                 device: connection,
                 mark,

@@ -4,7 +4,7 @@ use super::*;
 use feederwide_model::{
     Capability, ControlMode, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime,
 };
-use feederwide_supervisor::Change;
+use feederwide_supervisor::{Change, Claim};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -199,8 +199,11 @@ impl Visits {
     }
 
     async fn write(&mut self, change: Change) -> Answer {
-        self.answer(Request::Write { change, timer_s: 30, until: Instant::NEVER }, &Extension::default())
-            .await
+        self.answer(
+            Request::Write { change, holder: Claim(30), until: Instant::NEVER },
+            &Extension::default(),
+        )
+        .await
     }
 
     async fn visit(&mut self, change: Change) -> Reading {
@@ -221,14 +224,14 @@ fn hold() -> Change {
 async fn a_mark_that_was_cut_short_is_told_from_half_a_setpoint() {
     let mut rig = Rig::new().await;
     let mut unit = rig.unit(DEVICE, 1);
-    unit.visit(Change::Mark(30)).await;
-    assert_eq!(unit.visit(hold()).await.odd_timer_s, None);
+    unit.visit(Change::Claim(Claim(30))).await;
+    assert_eq!(unit.visit(hold()).await.partial_claim, None);
     rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET_RVRT_TMS)));
-    unit.write(Change::Mark(29)).await.unwrap_err();
+    unit.write(Change::Claim(Claim(29))).await.unwrap_err();
     let reading = unit.read().await.unwrap();
-    assert_eq!((reading.contents.is_whole, reading.odd_timer_s), (false, Some(29)));
+    assert_eq!((reading.contents.is_whole, reading.partial_claim), (false, Some(Claim(29))));
     rig.served().words[at(CONTROLS, Model704::VAR_SET_ENA)] = 0;
-    assert_eq!(unit.read().await.unwrap().odd_timer_s, None);
+    assert_eq!(unit.read().await.unwrap().partial_claim, None);
 }
 
 #[tokio::test]
@@ -293,7 +296,7 @@ async fn a_reading_asks_for_each_model_once_and_a_write_for_those_with_controls(
 async fn a_change_goes_on_for_as_long_as_it_is_extended() {
     let mut rig = Rig::new().await;
     let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::default());
-    let request = Request::Write { change: hold(), timer_s: 30, until: Instant::default() };
+    let request = Request::Write { change: hold(), holder: Claim(30), until: Instant::default() };
     unit.read().await.unwrap();
     assert_eq!(unit.answer(request, &extension).await.unwrap_err().cause, Cause::Outdated);
     extension.set(Instant::NEVER);
@@ -446,7 +449,7 @@ async fn an_earlier_fallback_curve_is_reported_for_as_long_as_the_device_may_fol
         assert!(!keeps_it(rig.unit(device, 1).read().await.unwrap()));
         let target = Target { device: CURVED, fallback_curve: Curve::flat(0.001) };
         let mut earlier = Visits::new(target, rig.gateways.route(rig.address, 1));
-        earlier.visit(Change::Mark(30)).await;
+        earlier.visit(Change::Claim(Claim(30))).await;
         assert!(!keeps_it(earlier.visit(before).await));
         let mut unit = rig.unit(device, 1);
         assert!(keeps_it(unit.read().await.unwrap()));
@@ -578,7 +581,7 @@ async fn without_standbys_a_live_lease_is_enough_for_a_setpoint() {
     let mut rig = Rig::new().await;
     let mut unit = rig.unit(DEVICE, 1);
     let request =
-        Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
+        Request::Write { change: hold(), holder: Claim(30), until: clock::now() + Duration::from_secs(5) };
     unit.read().await.unwrap();
     assert!(unit.answer(request, &Extension::new(false, None)).await.unwrap().contents.is_whole);
 }
@@ -588,7 +591,7 @@ async fn but_it_waits_for_news_of_a_second_copy() {
     let mut rig = Rig::new().await;
     let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::new(false, None));
     let request =
-        Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
+        Request::Write { change: hold(), holder: Claim(30), until: clock::now() + Duration::from_secs(5) };
     let began = clock::now();
     unit.read().await.unwrap();
     let revoke = async {
@@ -608,7 +611,7 @@ async fn no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection() {
         let mut rig = Rig::new().await;
         let (mut unit, extension) = (rig.unit(device, 1), Extension::default());
         let lease = || clock::now() + Duration::from_secs(5);
-        let request = Request::Write { change: hold(), timer_s: 30, until: lease() };
+        let request = Request::Write { change: hold(), holder: Claim(30), until: lease() };
         unit.read().await.unwrap();
         let confirm = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
@@ -813,7 +816,7 @@ async fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_r
         rig.served().words = only(&[(121, 30), (123, 24)]);
         rig.served().words[at(settings, Model121::W_MAX)] = 10_000;
         rig.served().words[at(controls, Model123::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
-        rig.unit(DEVICE, 1).visit(Change::Mark(30)).await;
+        rig.unit(DEVICE, 1).visit(Change::Claim(Claim(30))).await;
         rig.unit(DEVICE, 1).visit(hold()).await;
         assert_eq!(rig.served().words[at(controls, Model123::V_AR_PCT_ENA)], 1);
         rig.unit(Device { q_per_p: Some(0.0), ..DEVICE }, 1).visit(change).await;
@@ -856,7 +859,7 @@ async fn is_counted_on<const N: usize>(device: Device, states: &[[u16; N]]) -> [
         rig.set(points, state);
         unit.read().await.unwrap();
     }
-    let able = unit.visit(Change::Mark(30)).await.resolution.capability;
+    let able = unit.visit(Change::Claim(Claim(30))).await.resolution.capability;
     [(able.p_min, able.p_max), (able.q_min, able.q_max)].map(|range| range != (0.0, 0.0))
 }
 
@@ -902,7 +905,7 @@ async fn a_battery_that_shows_only_that_it_is_on_or_off_is_not_counted_on_if_it_
     let mut unit = rig.unit(BATTERY, 1);
     rig.set(points, &[ABSENT, 1, 0, ABSENT]);
     let gives = |reading: Reading| reading.resolution.capability.p_max > 0.0;
-    unit.visit(Change::Mark(30)).await;
+    unit.visit(Change::Claim(Claim(30))).await;
     for is_on in [1, 0] {
         rig.served().words[operating] = is_on;
         assert!(
@@ -990,7 +993,7 @@ async fn is_sleeper_counted_on(is_connected: u16, told_for: Duration) -> bool {
     for (state, is_connected) in [(running, 1), (sleeping, is_connected)] {
         rig.served().words[at(end + 2, Model103::ST)] = state;
         rig.served().words[at(end + 2 + 50 + 2, Model123::CONN)] = is_connected;
-        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Claim(Claim(30))).await;
     }
     if !told_for.is_zero() {
         unit.visit(Change::Hold(Session(1), Power { p: 0.005, q: 0.0 }.into(), None)).await;
@@ -1048,7 +1051,7 @@ async fn a_battery_that_does_not_wake_is_not_counted_on_for_what_it_is_told() {
         let (mut rig, points) = Rig::with_states().await;
         let mut unit = rig.unit(BATTERY, 1);
         rig.set(points, &state);
-        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Claim(Claim(30))).await;
         unit.visit(hold()).await;
         assert!(is_able(unit.read().await.unwrap()), "{state:?}");
         tokio::time::sleep(Duration::from_secs(5)).await;
@@ -1073,7 +1076,7 @@ async fn an_inverter_that_waits_to_reconnect_is_not_counted_on_for_its_sun() {
         let (mut rig, points) = Rig::with_states().await;
         let mut unit = rig.unit(DEVICE, 1);
         rig.set(points, &[3, 1, 1000]);
-        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Claim(Claim(30))).await;
         rig.set(points, &state);
         unit.visit(Change::Hold(Session(1), Power { p: 0.005, q: 0.0 }.into(), None)).await;
         tokio::time::sleep(Duration::from_secs(5)).await;
@@ -1097,7 +1100,7 @@ async fn a_battery_that_does_not_wake_for_the_vars_of_its_curve_is_not_counted_o
         let battery = Device { control: ControlMode::Curve, ..BATTERY };
         let mut unit = rig.unit(battery, 1);
         rig.set(points, &[7, 1, 0]);
-        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Claim(Claim(30))).await;
         let setpoint = Setpoint::from(Power { p: 0.0, q }).with_curve(&battery, 1.0, 0.1);
         unit.visit(Change::Hold(Session(1), setpoint, None)).await;
         tokio::time::sleep(Duration::from_secs(5)).await;
@@ -1112,7 +1115,7 @@ async fn a_battery_that_rests_because_it_is_full_or_empty_is_counted_on_for_the_
         let (mut rig, points) = Rig::with_states().await;
         let mut unit = rig.unit(BATTERY, 1);
         rig.set(points, &[7, 1, 0]);
-        unit.visit(Change::Mark(30)).await;
+        unit.visit(Change::Claim(Claim(30))).await;
         unit.visit(Change::Hold(Session(1), Power { p, q }.into(), None)).await;
         tokio::time::sleep(Duration::from_secs(5)).await;
         let able = unit.read().await.unwrap().resolution.capability;
@@ -1137,7 +1140,7 @@ async fn known_issue_a_battery_that_wakes_only_for_real_power_is_not_asked_to() 
     let (mut rig, points) = Rig::with_states().await;
     let mut unit = rig.unit(BATTERY, 1);
     rig.set(points, &[7, 1, 0]);
-    unit.visit(Change::Mark(30)).await;
+    unit.visit(Change::Claim(Claim(30))).await;
     unit.visit(Change::Hold(Session(1), Power { p: 0.0, q: 0.002 }.into(), None)).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     let able = unit.read().await.unwrap().resolution.capability;

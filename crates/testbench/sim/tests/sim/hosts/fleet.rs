@@ -11,7 +11,7 @@ use feederwide_model::{
     Session, UnixTime,
 };
 use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::{Cause, Change, Failure, Reading, Request, Writes};
+use feederwide_supervisor::{Cause, Change, Claim, Failure, Reading, Request, Writes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -245,17 +245,17 @@ impl Fleet {
     }
 
     /// The length of the timer in the device of a bus.
-    pub fn mark(&mut self, bus: usize) -> i32 {
+    pub fn mark(&mut self, bus: usize) -> u32 {
         let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
-        registers.serve(self.now, Request::Read).unwrap().unwrap().contents.timer_s
+        registers.serve(self.now, Request::Read).unwrap().unwrap().contents.holder.0
     }
 
     /// Restarts the device of a bus. It comes back without a setpoint, and with its timer one second shorter.
     pub fn restart_device(&mut self, bus: usize) {
         let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
-        let timer_s = registers.serve(self.now, Request::Read).unwrap().unwrap().contents.timer_s;
-        for change in [Change::Release, Change::Mark(timer_s - 1)] {
-            registers.serve(self.now, Request::Write { change, timer_s, until: Instant::NEVER });
+        let holder = registers.serve(self.now, Request::Read).unwrap().unwrap().contents.holder;
+        for change in [Change::Release, Change::Claim(Claim(holder.0 - 1))] {
+            registers.serve(self.now, Request::Write { change, holder, until: Instant::NEVER });
         }
     }
 
@@ -379,7 +379,7 @@ impl Fleet {
                         Request::Write { until, .. } if own.in_hand.is_some() && until <= self.now => {
                             Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }))
                         }
-                        Request::Write { change: Change::Mark(_), .. } if own.loses_marks => None,
+                        Request::Write { change: Change::Claim(_), .. } if own.loses_marks => None,
                         _ => is_in_reach.then(|| registers.serve(self.now, request)).flatten(),
                     };
                     let answer = answer.unwrap_or(Err(Failure::silence(request)));

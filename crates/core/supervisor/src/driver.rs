@@ -1,4 +1,7 @@
-//! What a driver is asked to do with a device's registers, and what it answers. A device has one request at a time.
+//! What a driver is asked to do with a device, and what it answers. A device has one request at a time.
+//!
+//! Nothing here belongs to one protocol. The supervisor asks to claim a device, and to hold, renew and release a setpoint.
+//! The driver answers whose [`Claim`] the device has, and how long a setpoint [lasts](Contents::lasts) in it.
 
 use feederwide_model::{Corner, Curve, Instant, Levels, Position, Resolution, Session, Setpoint, Terminals};
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,8 @@ pub enum Request {
     Write {
         /// What to achieve.
         change: Change,
-        /// Write no register unless the revert timer has just been found to have this length, and the rest as last read.
-        timer_s: i32,
+        /// Write nothing unless the device has just been found with this claim, and the rest as last read.
+        holder: Claim,
         /// Write none from this time on.
         until: Instant,
     },
@@ -35,16 +38,23 @@ pub enum Request {
     },
 }
 
+/// A number that a driver keeps in a device, so that a former holder sees that the device is no longer its own.
+///
+/// A supervisor chooses none above the seconds of [`DeviceTiming::revert`](feederwide_model::DeviceTiming::revert), or
+/// below two thirds of that. So a protocol with no other place for it may keep it as the length of a timer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim(pub u32);
+
 /// What a write is to achieve.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// Give the revert timer this length in seconds, which marks the device as this incarnation's.
-    Mark(i32),
-    /// Put this session's setpoint in force, under any cap that sheds, and start the timer.
+    /// Mark the device as this incarnation's. A setpoint that is in force stays so.
+    Claim(Claim),
+    /// Put this session's setpoint in force, under any cap that sheds, for as long as one [lasts](Contents::lasts).
     Hold(Session, Setpoint, Option<f64>),
-    /// Hold the real power of this setpoint, which is in force, under another cap or under none. The timer runs on.
+    /// Hold the real power of this setpoint, which is in force, under another cap or under none. It lasts no longer for that.
     Shed(Setpoint, Option<f64>),
-    /// Restart the timer of the setpoint that is in force.
+    /// Make the setpoint that is in force last from now.
     Renew,
     /// Go back to local control.
     Release,
@@ -62,8 +72,8 @@ pub type Answer = Result<Reading, Failure>;
 pub struct Reading {
     /// What its registers hold.
     pub contents: Contents,
-    /// The length of its other revert timers, if only that keeps it from being [whole](Contents::is_whole).
-    pub odd_timer_s: Option<i32>,
+    /// A claim that has reached only a part of it, if only that keeps it from being [whole](Contents::is_whole).
+    pub partial_claim: Option<Claim>,
     /// What they can express.
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.
@@ -93,8 +103,10 @@ pub struct Reading {
 /// What a device's registers hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contents {
-    /// The length of the revert timer.
-    pub timer_s: i32,
+    /// The last claim that it was given.
+    pub holder: Claim,
+    /// How long after a [`Change::Hold`] or a [`Change::Renew`] it drops the setpoint, by its own clock. `None` if it never does.
+    pub lasts: Option<Duration>,
     /// They stay in their registers when they are not in force.
     pub values: Values,
     /// Whether anything but its fallback overrides its local control.
@@ -133,7 +145,7 @@ pub struct Failure {
 /// What made a request fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
-    /// A write ran out of time or found another timer. Nothing is wrong with the device.
+    /// A write ran out of time or found another claim. Nothing is wrong with the device.
     Outdated,
     /// The driver was replaced. That says nothing of the device, however often it happens.
     Interrupted,
