@@ -2,8 +2,10 @@
 
 mod broker;
 mod failover;
+mod fleet;
 mod hosts;
 mod moves;
+mod occasion;
 mod partition;
 mod past;
 mod regroup;
@@ -17,7 +19,9 @@ mod update;
 pub use broker::{
     AccessList, BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
 };
+pub use fleet::Fleet;
 pub use hosts::Host;
+pub use occasion::Occasion;
 pub use partition::{failover_groups, partition};
 pub use past::Past;
 pub use roster::{Recipient, Roster, hosts_in};
@@ -79,6 +83,7 @@ pub struct Division<'a> {
     new_tokens: Vec<String>,
     /// That of the fleet that this one replaces, or the timers of the one that is being changed.
     past: Past,
+    occasion: Occasion,
 }
 
 impl<'a> Division<'a> {
@@ -103,12 +108,18 @@ impl<'a> Division<'a> {
             groups: Vec::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
             past: Past::default(),
+            occasion: Occasion::real(),
         })
     }
 
     /// The same in place of a fleet with this past.
     pub fn after(self, past: Past) -> Self {
         Self { past, ..self }
+    }
+
+    /// The same, with bundles that are made on this occasion.
+    pub fn at(self, occasion: Occasion) -> Self {
+        Self { occasion, ..self }
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
@@ -130,6 +141,12 @@ impl<'a> Division<'a> {
 
     /// Writes each host's bundle, without forecasts.
     pub fn write_bundles(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
+        let bundles = self.bundles(dir, settings);
+        bundles.par_iter().try_for_each(Bundle::write)?;
+        Ok(bundles)
+    }
+
+    fn bundles(&self, dir: &Path, settings: &Settings) -> Vec<Bundle> {
         assert!(!self.hosts.iter().any(Host::is_retired), "a new fleet has a bundle for every host");
         let mut bundles = Vec::new();
         for (number, share) in self.shares(&Shares::new()) {
@@ -139,8 +156,16 @@ impl<'a> Division<'a> {
                 &self.new_tokens[number.0 as usize],
             ));
         }
-        bundles.par_iter().try_for_each(Bundle::write)?;
-        Ok(bundles)
+        bundles
+    }
+
+    /// The hosts, each naming all its own buses.
+    fn hosts_with_buses(&self) -> Vec<Host> {
+        let named = |(host, own): (&Host, &Vec<usize>)| {
+            let own = own.iter().map(|&bus| self.case.sites()[bus].bus).chain(host.buses.iter().copied());
+            Host { buses: Vec::from_iter(BTreeSet::from_iter(own)), ..host.clone() }
+        };
+        self.hosts.iter().zip(&self.buses_of).map(named).collect()
     }
 
     /// The forecast of `session` for these buses.

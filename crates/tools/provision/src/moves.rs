@@ -5,7 +5,7 @@ use crate::share::{Share, Shares};
 use feederwide_model::{BusId, DeviceId, Site, UnixTime};
 use feederwide_node::Timers;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 /// A change that is older than this is taken to have reached its hosts.
 const INSTALLED_WITHIN: Duration = Duration::from_secs(24 * 3600);
@@ -47,7 +47,7 @@ impl Division<'_> {
             moves.moved_in.extend(&part.moved_in);
             moves.timers.extend(&part.earlier_timers);
         }
-        let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let now = self.occasion.now;
         self.note_losses(&mut moves, old, now);
         self.note_arrivals(&mut moves, old, now, this);
         moves

@@ -5,20 +5,23 @@
 
 use crate::moves::Moves;
 use crate::past::parent_of;
-use crate::{Division, Past, fresh_key};
+use crate::{Division, Past};
 use anyhow::Result;
-use feederwide_controller::LinkKeys;
+use feederwide_controller::{Key, LinkKeys};
 use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
-use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part};
+use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers};
+use rand::Rng;
+use rand::rngs::StdRng;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 /// What a change can alter in a bundle.
 pub(crate) struct Share {
     pub part: Part,
     pub keys: Keys,
+    /// Those that its host has driven devices with so far.
+    pub timers: Timers,
 }
 
 /// By the numbers of the hosts that are not retired.
@@ -27,12 +30,12 @@ pub(crate) type Shares = BTreeMap<HostId, Share>;
 impl Share {
     pub fn read(dir: &Path) -> Result<Self> {
         Bundle::check_version(dir)?;
-        Ok(Self { part: Part::read(dir)?, keys: Keys::read(dir)? })
+        Ok(Self { part: Part::read(dir)?, keys: Keys::read(dir)?, timers: Timers::read(dir)? })
     }
 
     /// A new bundle, in the folder of its name in `dir`.
     pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
-        let Self { part, keys } = self;
+        let Self { part, keys, .. } = self;
         Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
     }
 
@@ -61,18 +64,19 @@ impl Share {
 impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
-        let this = next_revision(old);
+        let this = next_revision(old, self.occasion.unix_ms());
+        let mut generator = self.occasion.generator();
         let Moves { shrunk_at, moved_in, timers } = self.moves(old, this);
         let revisions =
             Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
-        let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
+        let fleet = old.values().next().map_or_else(|| generator.random(), |share| share.part.fleet);
         let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
-        let mut fleet_keys = FleetKeys::kept_from(old);
+        let mut fleet_keys = FleetKeys::kept_from(old, generator);
         let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
@@ -134,7 +138,7 @@ impl Division<'_> {
                 let shared = plan.peers().into_iter().map(|peer| (peer, fleet_keys.of_hosts(host, peer)));
                 keys.hosts.insert(host, shared.collect());
             }
-            (host, Share { part, keys })
+            (host, Share { part, keys, timers: Timers::default() })
         };
         parts.into_iter().map(share).collect()
     }
@@ -285,12 +289,11 @@ impl Division<'_> {
 }
 
 /// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.
-fn next_revision(old: &Shares) -> u64 {
+fn next_revision(old: &Shares, now_ms: u64) -> u64 {
     let parts = || old.values().map(|share| &share.part);
     let of_shards = parts().flat_map(|part| &part.failover).flat_map(|plan| plan.revisions.values());
     let used = parts().flat_map(|part| part.revisions.values()).chain(of_shards);
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    used.map(|last| last.saturating_add(1)).fold(now, u64::max)
+    used.map(|last| last.saturating_add(1)).fold(now_ms, u64::max)
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
@@ -304,8 +307,8 @@ fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u6
 }
 
 /// The keys of a whole fleet. One that it lacks is made when it is first asked for.
-#[derive(Default)]
 struct FleetKeys {
+    generator: StdRng,
     /// By parent and child. A link whose ends disagree has none.
     links: HashMap<[BusId; 2], Option<LinkKeys>>,
     /// By the lower number and the higher.
@@ -313,9 +316,9 @@ struct FleetKeys {
 }
 
 impl FleetKeys {
-    fn kept_from(old: &Shares) -> Self {
-        let mut kept = Self::default();
-        for (&host, Share { part, keys }) in old {
+    fn kept_from(old: &Shares, generator: StdRng) -> Self {
+        let mut kept = Self { generator, links: HashMap::new(), hosts: HashMap::new() };
+        for (&host, Share { part, keys, .. }) in old {
             for site in &part.sites {
                 for (other, link) in links_of(site) {
                     let key = keys.links.get(&site.bus).and_then(|links| links.get(&other)).copied();
@@ -330,12 +333,14 @@ impl FleetKeys {
     }
 
     fn of_site(&mut self, site: &Site) -> BTreeMap<BusId, LinkKeys> {
-        let mut key = |link| *self.links.entry(link).or_default().get_or_insert_with(|| fresh_key().into());
+        let mut key = |link| {
+            *self.links.entry(link).or_default().get_or_insert_with(|| Key(self.generator.random()).into())
+        };
         links_of(site).map(|(other, link)| (other, key(link))).collect()
     }
 
     fn of_hosts(&mut self, a: HostId, b: HostId) -> LinkKeys {
-        *self.hosts.entry([a.min(b), a.max(b)]).or_insert_with(|| fresh_key().into())
+        *self.hosts.entry([a.min(b), a.max(b)]).or_insert_with(|| Key(self.generator.random()).into())
     }
 }
 

@@ -66,6 +66,24 @@ fn each_fleet_has_a_number_of_its_own() {
 }
 
 #[test]
+fn a_fleet_in_memory_is_changed_like_one_on_disk_and_repeats_itself() {
+    let chain = Chain::new();
+    let (before, occasion) = (chain.case(), Occasion::real());
+    chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+    let [first, second] = [(); 2].map(|()| {
+        let division = Division::new(&before, Host::parse_list("ash\nelm").unwrap()).unwrap().at(occasion);
+        let mut fleet = Fleet::new(&division, &Settings::default(), Default::default());
+        assert_eq!(fleet.change(&before, &BTreeMap::new(), false, occasion).unwrap(), []);
+        assert!(!fleet.change(&chain.case(), &BTreeMap::new(), false, occasion).unwrap().is_empty());
+        Vec::from_iter(fleet.bundles.into_values().map(|bundle| (bundle.part, bundle.keys)))
+    });
+    assert_eq!(first, second);
+    for (on_disk, (part, _)) in chain.change().iter().zip(&first) {
+        assert_eq!((&on_disk.sites, &on_disk.unsupplied), (&part.sites, &part.unsupplied));
+    }
+}
+
+#[test]
 fn each_link_has_a_key_of_its_own() {
     let dir = tempfile::tempdir().unwrap();
     let ends = ends(&provision(dir.path()));

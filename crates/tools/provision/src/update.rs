@@ -11,7 +11,7 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
 use feederwide_model::{BusId, HostId};
-use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, Timers};
+use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -60,14 +60,7 @@ impl<'a> Update<'a> {
             |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
         let old: Shares = present.map(read).collect::<Result<_>>()?;
-        let mut past = Past::default();
-        for (number, share) in &old {
-            let timers = Timers::read(&dir.join(&listed[number.0 as usize].name))?;
-            past.note_timers(share.sites().flat_map(|site| &site.devices).map(|device| device.id), timers);
-        }
-        let division = Division::new(case, place_buses(case, &listed, placed)?)?.after(past);
-        let groups = next_groups(&division, &old, are_retired_off)?;
-        let division = division.with_groups(groups);
+        let division = Division::following(case, &listed, &old, placed, are_retired_off)?;
         let like = listed.iter().find(|host| !host.is_retired()).context("the roster has no host")?;
         let like = dir.join(&like.name);
 
@@ -159,6 +152,28 @@ impl<'a> Update<'a> {
     }
 }
 
+impl<'a> Division<'a> {
+    /// The fleet that follows the one with the `listed` hosts and the `old` shares.
+    pub(crate) fn following(
+        case: &'a Case,
+        listed: &[Host],
+        old: &Shares,
+        placed: &BTreeMap<BusId, Host>,
+        are_retired_off: bool,
+    ) -> Result<Self> {
+        let mut past = Past::default();
+        for share in old.values() {
+            past.note_timers(
+                share.sites().flat_map(|site| &site.devices).map(|device| device.id),
+                share.timers,
+            );
+        }
+        let division = Self::new(case, place_buses(case, listed, placed)?)?.after(past);
+        let groups = next_groups(&division, old, are_retired_off)?;
+        Ok(division.with_groups(groups))
+    }
+}
+
 /// One that is free. A host of this name may have been retired before.
 fn retired_name(dir: &Path, host: &str) -> String {
     let mut names = (1_u64..).map(|count| format!(".retired-{count}-{host}"));
@@ -234,7 +249,7 @@ fn differing_buses(old: &Part, new: &Part) -> Vec<BusId> {
     BTreeSet::from_iter(differing).into_iter().copied().collect()
 }
 
-fn config_like(like: NodeConfig, host: &Host) -> NodeConfig {
+pub(crate) fn config_like(like: NodeConfig, host: &Host) -> NodeConfig {
     NodeConfig {
         name: host.name.clone(),
         links: LinksConfig { listen: host.links, ..like.links },

@@ -238,7 +238,8 @@ impl Timers {
         self.write_delay_s = self.write_delay_s.max(other.write_delay_s);
     }
 
-    pub(crate) fn timing(self) -> DeviceTiming {
+    /// As durations.
+    pub fn timing(self) -> DeviceTiming {
         let [revert, write_delay] =
             [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
         DeviceTiming { revert, write_delay }

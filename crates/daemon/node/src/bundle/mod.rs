@@ -264,7 +264,7 @@ impl Bundle {
     }
 
     /// Its former sites, with only the devices that still have units. Steppers need no release.
-    pub(crate) fn former_sites(&self) -> Vec<FormerSite> {
+    pub fn former_sites(&self) -> Vec<FormerSite> {
         let mut sites = self.part.former_sites.clone();
         for FormerSite { site, .. } in &mut sites {
             site.wiring.iter_mut().for_each(|wiring| wiring.steppers.clear());
@@ -276,10 +276,7 @@ impl Bundle {
     }
 
     /// What its host is told. `devices` are the timings of its driver, if it has one.
-    pub(crate) fn host_config(
-        &self,
-        devices: Option<DeviceTiming>,
-    ) -> Result<feederwide_host::Config, BundleError> {
+    pub fn host_config(&self, devices: Option<DeviceTiming>) -> Result<feederwide_host::Config, BundleError> {
         let NodeConfig { solver: method, policy, .. } = self.config;
         let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
         let settings = Settings { method, policy, link_rate_bit_s: rate_bit_s, clock, devices };
