@@ -1,0 +1,118 @@
+//! What a device that cannot be commanded may be doing.
+//!
+//! Such a device is out of reach, or cannot be told any setpoint that the forecast allows. It may be dead, derated, or
+//! replaced by one without a cap, so nothing that it once did is taken on trust. Its range starts as everything from 0 to
+//! its preferred power, and only a cap that was lately read back narrows that. The certificate proves the limits for the whole range, and the
+//! cost at its expected point.
+
+use crate::{Device, DeviceRange, Power, VOLT_VAR_SHARE, tolerance};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The injections with a real power `p` between `p_mw`, and a reactive power of `q_per_p * p` plus anything between `q_mvar`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InjectionRange {
+    /// The likeliest of them. A session is solved and costed for this one.
+    pub expected: Power,
+    /// The least and the greatest real power.
+    pub p_mw: [f64; 2],
+    /// How the reactive power follows the real power.
+    pub q_per_p: f64,
+    /// The least and the greatest reactive power beside that.
+    pub q_mvar: [f64; 2],
+}
+
+impl InjectionRange {
+    /// A cap that was read back longer ago than this narrows no range, since the device may have been replaced.
+    pub const CAP_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+    /// What `device` may do in a session with this `range`, while it has no setpoint. It is expected at its
+    /// [fallback](Device::fallback), under the cap that it was lately seen to keep, or else under none.
+    pub fn without_setpoint(device: &Device, range: DeviceRange, fresh_cap_mw: Option<f64>) -> Self {
+        let expected = Device { fallback_mw: fresh_cap_mw, ..*device }.fallback(range);
+        let p_mw = [expected.p.min(0.0), expected.p.max(0.0)];
+        Self { expected, p_mw, q_per_p: device.q_per_p.unwrap_or(0.0), q_mvar: [0.0; 2] }
+    }
+
+    /// The range of a device that surely injects `power`.
+    pub fn point(power: Power) -> Self {
+        Self { expected: power, p_mw: [power.p; 2], q_per_p: 0.0, q_mvar: [power.q; 2] }
+    }
+
+    /// The same range, if `device` may also follow any fallback curve.
+    pub fn with_any_curve(self, device: &Device) -> Self {
+        let most = VOLT_VAR_SHARE * device.s_max_mva;
+        Self { q_mvar: [self.q_mvar[0].min(-most), self.q_mvar[1].max(most)], ..self }
+    }
+
+    /// Whether it holds nothing but its expected point, within the tolerance.
+    pub fn is_point(&self) -> bool {
+        Self::point(self.expected).covers(self)
+    }
+
+    /// The least range that also holds `power`, such as a setpoint that the device may still keep.
+    pub fn including(self, power: Power) -> Self {
+        let widened = |[least, most]: [f64; 2], value: f64| [least.min(value), most.max(value)];
+        let (p_mw, q_mvar) = (widened(self.p_mw, power.p), widened(self.q_mvar, self.free_q(power)));
+        Self { p_mw, q_mvar, ..self }
+    }
+
+    /// Whether it holds `power`, within the tolerance.
+    pub fn contains(&self, power: Power) -> bool {
+        let holds =
+            |[least, most]: [f64; 2], value: f64| (least - value).max(value - most) <= tolerance::DEVICE_MW;
+        holds(self.p_mw, power.p) && holds(self.q_mvar, self.free_q(power))
+    }
+
+    /// Whether it holds all of `other`, within the tolerance.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.corners().into_iter().all(|corner| self.contains(corner))
+    }
+
+    /// The injection that lies these shares of the way from the least to the greatest `p_mw` and `q_mvar`.
+    pub fn at(&self, p_share: f64, q_share: f64) -> Power {
+        let between = |[least, most]: [f64; 2], share: f64| least + share * (most - least);
+        let p = between(self.p_mw, p_share);
+        Power { p, q: self.q_per_p * p + between(self.q_mvar, q_share) }
+    }
+
+    /// It is the convex hull of these.
+    pub fn corners(&self) -> [Power; 4] {
+        [self.at(0.0, 0.0), self.at(1.0, 0.0), self.at(1.0, 1.0), self.at(0.0, 1.0)]
+    }
+
+    fn free_q(&self, Power { p, q }: Power) -> f64 {
+        q - self.q_per_p * p
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DeviceId, DeviceKind};
+
+    const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.0, p_max: 0.03 };
+    const CAPPED: Device =
+        Device { fallback_mw: Some(0.008), ..Device::new(DeviceId(0), DeviceKind::Solar, 0.04) };
+
+    #[test]
+    fn only_a_fresh_cap_narrows_the_range_of_an_inverter() {
+        for (cap_mw, most) in [(None, 0.03), (Some(0.008), 0.008), (Some(0.04), 0.03)] {
+            let range = InjectionRange::without_setpoint(&CAPPED, SUN, cap_mw);
+            assert_eq!((range.expected.p, range.p_mw, range.q_mvar), (most, [0.0, most], [0.0; 2]));
+        }
+    }
+
+    #[test]
+    fn a_load_may_take_anything_up_to_what_it_prefers_at_its_power_factor() {
+        let load = Device { q_per_p: Some(0.5), ..Device::new(DeviceId(0), DeviceKind::Flex, 0.04) };
+        let wanted = DeviceRange { p_ref: -0.02, p_min: -0.03, p_max: -0.01 };
+        let range = InjectionRange::without_setpoint(&load, wanted, None);
+        let held = [(0.0, 0.0), (-0.01, -0.005), (-0.02, -0.01), (-0.01, 0.0), (-0.03, -0.015)];
+        assert_eq!(held.map(|(p, q)| range.contains(Power { p, q })), [true, true, true, false, false]);
+
+        let setpoint = Power { p: -0.03, q: 0.0 };
+        assert!(range.including(setpoint).contains(setpoint) && range.including(setpoint).covers(&range));
+        assert!(!range.covers(&range.including(setpoint)));
+    }
+}
