@@ -12,6 +12,9 @@ const SAME_LEVEL: f64 = 1e-6;
 /// A range that holds no level may still use one that lies this far outside it. It is within the published tolerance.
 const RANGE_SLACK_MW: f64 = 0.49 * tolerance::DEVICE_MW;
 
+/// An upper limit of less than this share of the rating says "off". It holds even if no more sun than that is forecast.
+const OFF_SHARE: f64 = 0.01;
+
 /// The values of one register, in MW or Mvar: the multiples of `step` from `least` to `most`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Levels {
@@ -145,7 +148,8 @@ impl Resolution {
     pub fn lifted_cap(self, device: &Device, range: DeviceRange) -> Option<f64> {
         let most = device.most_p().min(self.capability.p_max);
         let (_, highest) = self.p.map_or(Some((0.0, most)), |levels| levels.within(0.0, most))?;
-        (device.may_be_uncapped(range) && highest >= range.p_ref).then_some(highest)
+        let is_off = range.p_max < OFF_SHARE * device.s_max_mva;
+        (device.may_be_uncapped(range) && !is_off && highest >= range.p_ref).then_some(highest)
     }
 
     /// The setpoint nearest to `wanted` that the device can be told, within its circle and within a range that
@@ -217,6 +221,20 @@ mod tests {
     fn a_range_between_two_levels_holds_none_unless_it_is_within_tolerance_of_one() {
         assert_eq!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.1e-4, 1.9e-4)), None);
         assert!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.004e-4, 1.9e-4)).is_some());
+    }
+
+    #[test]
+    fn an_inverter_with_a_curve_keeps_an_upper_limit_that_says_off() {
+        let inverter = Device { control: crate::ControlMode::Curve, ..INVERTER };
+        for resolution in [Resolution::default(), Resolution::uniform(0.1)] {
+            let caps =
+                [-0.01, 0.0, 0.001, 2.0].map(|p_max| resolution.lifted_cap(&inverter, range(-0.01, p_max)));
+            assert_eq!(caps, [None, None, None, Some(5.0)]);
+            assert_eq!(
+                resolution.lifted_cap(&inverter, DeviceRange { p_ref: 2.001, ..range(0.0, 2.0) }),
+                None
+            );
+        }
     }
 
     #[test]
