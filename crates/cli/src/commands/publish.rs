@@ -127,6 +127,7 @@ impl Args {
             energy_price: Some(self.energy_price),
             loss_price: Some(self.loss_price),
             issued_unix_s: self.issued_unix_s.or(Some(0.0)),
+            edition: None,
             jump_factor: None,
             trees: None,
             buses: None,

@@ -46,7 +46,7 @@ fn bad_forecasts_are_named_and_change_nothing() {
         (csv_heading(&bench, -86_400.0), format!("{UNDATED_HEADING}&trees=1&issued_unix_s=1.8e12"));
     host.wait_until_ready();
     for (query, content_type, body, expected_status, expected_text) in [
-        (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 2: p_kw is NaN"),
+        (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 3: p_kw is NaN"),
         (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3", 422, "has no row"),
         (&format!("{UNDATED_HEADING}&trees=1"), "text/csv", &rows, 422, "issued_unix_s is missing"),
         (heading.split("&trees").next().unwrap(), "text/csv", &rows, 422, "trees is missing"),

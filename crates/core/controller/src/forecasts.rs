@@ -4,7 +4,7 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::voting::Record;
 use crate::{Event, EventKind, ForecastError, LONGEST_LEAD, Slot, forecast};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, Edition, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -53,6 +53,8 @@ pub struct ForecastRecord {
     pub devices: Vec<DeviceId>,
     /// The session, prices, loads and ranges.
     pub forecast: Forecast,
+    /// The table that it was cut from. Only buses with the same one commit together. That of a provisional one is ignored.
+    pub edition: Edition,
 }
 
 impl ForecastRecord {
@@ -64,7 +66,8 @@ impl ForecastRecord {
         trees: Vec<Fingerprint>,
         forecast: Forecast,
     ) -> Self {
-        Self { kind, issued, trees, devices: site.devices.iter().map(|device| device.id).collect(), forecast }
+        let devices = site.devices.iter().map(|device| device.id).collect();
+        Self { kind, issued, trees, devices, forecast, edition: Edition::default() }
     }
 
     /// The session that it starts, if it is a real one.
@@ -383,7 +386,7 @@ mod tests {
     fn real(session: u32, issued_s: i64, energy_price: f64) -> ForecastRecord {
         let forecast = Forecast { session: Session(session), energy_price, ..Forecast::default() };
         let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros((1000 + issued_s) * 1_000_000));
-        ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast }
+        ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast, edition: Edition(0) }
     }
 
     fn now() -> UnixTime {

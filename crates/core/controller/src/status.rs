@@ -127,6 +127,8 @@ pub enum Cause {
     DifferentPrices,
     /// Two buses were given forecasts with different times of issue.
     DifferentIssueTimes,
+    /// Neighbours were given rows of different tables.
+    DifferentTables,
     /// The devices could not keep a limit at any price.
     Limit,
     /// The iteration did not converge, or its cost was not proved.

@@ -33,6 +33,10 @@ identifier! {
     Session(u32)
 }
 identifier! {
+    /// Tells apart two tables that a client has sent under one session and time of issue. 0 stands for a client that names none.
+    Edition(u64)
+}
+identifier! {
     /// The rank of an incarnation, that is of one run of a bus's controller. Of two that are alive at once, the
     /// neighbours accept the one with the higher epoch.
     Epoch(u64)

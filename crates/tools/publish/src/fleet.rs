@@ -103,6 +103,8 @@ impl Fleet {
                 jump_factor,
                 jump_ratio,
                 rows,
+                edition: whole.edition.clone(),
+                row_numbers: Vec::new(),
             };
             let body = serde_json::to_vec(&own).expect("plain data always serialises");
             let most = Submission::bytes_max(host.buses.iter().filter_map(|bus| wanted.get(bus).copied()));

@@ -254,7 +254,7 @@ impl<'a> Delivery<'a> {
         let shared_with = |one: &Submission, other: &Submission| {
             let buses = BTreeSet::from_iter(other.buses.iter().flatten());
             let rows = one.rows.iter().filter(|row| buses.contains(&row.bus)).copied().collect();
-            Submission { rows, buses: None, trees: Vec::new(), ..*one }
+            Submission { rows, buses: None, trees: Vec::new(), ..one.clone() }
         };
         let is_repeat = (first.session, first.issued_unix_s) == (own.session, own.issued_unix_s);
         (is_repeat && shared_with(&first, &own) != shared_with(&own, &first))

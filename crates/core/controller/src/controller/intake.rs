@@ -240,8 +240,8 @@ impl Controller {
 
     fn take_up(&mut self, record: ForecastRecord, now: Instant) -> Result<(), ForecastError> {
         let session = record.session();
-        let ForecastRecord { forecast, issued, trees, .. } = record;
-        let header = SessionHeader::of(session, &forecast, issued);
+        let ForecastRecord { forecast, issued, trees, edition, .. } = record;
+        let header = SessionHeader::of(session, &forecast, issued, edition);
         let was_used_before_boot =
             session > self.session() && self.forecasts.has_superseded_namesake(session, self.session());
         if was_used_before_boot || self.voting.agreement.is_number_taken(session) {

@@ -2,7 +2,7 @@
 //!
 //! An older session's forecast must never stand in, since that would put stale values into a newer session. But a client
 //! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
-//! with the prices, the jump factor and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
+//! with the prices, the jump factor, the edition and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
 //!
 //! A bus that has refused the real forecast of that very session knows better, and does not use the provisional one.
 //!

@@ -127,7 +127,8 @@ impl Controller {
         let is_iterate_before_change = header.is_some_and(|saved| saved.session.issued_ms() < revision);
         let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
-            tree_wide.set_header(SessionHeader::of(saved.session, forecast, saved.issued), now);
+            tree_wide
+                .set_header(SessionHeader::of(saved.session, forecast, saved.issued, saved.edition), now);
         }
 
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);

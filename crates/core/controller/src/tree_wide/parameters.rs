@@ -6,7 +6,7 @@
 
 use crate::Method;
 use crate::store::encode;
-use feederwide_model::{Forecast, Policy, SessionId, UnixTime};
+use feederwide_model::{Edition, Forecast, Policy, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].
@@ -35,17 +35,19 @@ pub(crate) struct SessionHeader {
     pub loss_price: f64,
     /// This tells two versions of a forecast apart, even if their prices are equal.
     pub issued: UnixTime,
+    /// And this two tables with one time of issue.
+    pub edition: Edition,
     /// Few sessions have one, so it comes last in an announcement, and is saved only in the forecast.
     #[serde(skip)]
     pub jump_factor: Option<f64>,
 }
 
 impl SessionHeader {
-    pub fn of(session: SessionId, forecast: &Forecast, issued: UnixTime) -> Self {
+    pub fn of(session: SessionId, forecast: &Forecast, issued: UnixTime, edition: Edition) -> Self {
         // Adding zero turns -0 into 0, so that equal prices have equal bytes.
         let (energy_price, loss_price) = (forecast.energy_price + 0.0, forecast.loss_price + 0.0);
         let jump_factor = forecast.jump_factor.filter(|&factor| factor > 1.0);
-        Self { session, energy_price, loss_price, issued, jump_factor }
+        Self { session, energy_price, loss_price, issued, edition, jump_factor }
     }
 
     pub fn difference(&self, other: &Self) -> Option<Parameter> {
@@ -55,8 +57,10 @@ impl SessionHeader {
             Some(Parameter::Prices)
         } else if self.issued != other.issued {
             Some(Parameter::IssueTime)
+        } else if self.jump_factor != other.jump_factor {
+            Some(Parameter::JumpFactor)
         } else {
-            (self.jump_factor != other.jump_factor).then_some(Parameter::JumpFactor)
+            (self.edition != other.edition).then_some(Parameter::Edition)
         }
     }
 }
@@ -76,6 +80,8 @@ pub(crate) enum Parameter {
     IssueTime,
     #[strum(to_string = "another jump factor")]
     JumpFactor,
+    #[strum(to_string = "another edition of the table")]
+    Edition,
 }
 
 /// A hash of all the parameters. It guards against mistakes and not against lies, so four bytes are enough.

@@ -5,8 +5,8 @@ use feederwide_controller::{
     Forecasts, Key, Method, Order, Phase, Slot, Status, Ticket,
 };
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line,
-    Port, Power, Session, Site, UnixTime,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Edition, Epoch, Fingerprint, Forecast, HostId, Instant,
+    Line, Port, Power, Session, Site, UnixTime,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -242,6 +242,15 @@ impl Feeder {
     pub fn give(&mut self, bus: usize, forecast: Forecast) -> Result<(), ForecastError> {
         let issued = self.issue(forecast.session);
         self.give_issued(bus, ForecastKind::Real, forecast, issued)
+    }
+
+    /// Gives one bus its usual forecast, as a part of this table.
+    pub fn give_edition(&mut self, bus: usize, session: u32, edition: Edition) -> Result<(), ForecastError> {
+        let (issued, trees) = (self.issue(Session(session)), self.provisioned_trees());
+        let bus = &mut self.buses[bus];
+        let record =
+            ForecastRecord::new(&bus.config.site, ForecastKind::Real, issued, trees, forecast(session));
+        bus.give(ForecastRecord { edition, ..record }, None, self.now)
     }
 
     pub fn give_issued(

@@ -2,7 +2,7 @@
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
 use feederwide_controller::{Cause, DeviceCondition, EventKind, ForecastError, ForecastKind, Method};
-use feederwide_model::{Forecast, Policy, Resolution, Session};
+use feederwide_model::{Edition, Forecast, Policy, Resolution, Session};
 
 /// Runs session 2 to its deadline, and checks that every bus keeps its setpoints and says why.
 fn assert_fails(feeder: &mut Feeder, cause: Cause, words: &str) {
@@ -41,6 +41,22 @@ fn a_session_in_which_one_bus_alone_has_a_jump_factor_fails_by_name() {
     feeder.offer_to_all_but(3, 3);
     feeder.run(5.0);
     assert!(feeder.is_applying(3), "a factor of 1 is the same as none");
+}
+
+#[test]
+fn rows_of_two_tables_are_never_committed_together_even_after_a_restart() {
+    for (odd, own, others) in [(0, 7, 8), (3, 0, 8), (BUSES - 1, 7, 0)] {
+        let mut feeder = Feeder::after(1);
+        feeder.give_edition(odd, 2, Edition(own)).unwrap();
+        assert_eq!(feeder.give_edition(odd, 2, Edition(others)), Err(ForecastError::Conflicting(Session(2))));
+        for bus in (0..BUSES).filter(|&bus| bus != odd) {
+            feeder.give_edition(bus, 2, Edition(others)).unwrap();
+        }
+        feeder.run(1.0);
+        feeder.restart(odd);
+        assert_fails(&mut feeder, Cause::DifferentTables, "has another edition of the table");
+        assert!(feeder.commits(3));
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
 use feederwide_controller::{EventKind, ForecastError, ForecastKind};
-use feederwide_model::{DeviceId, DeviceRange, Forecast, Jumps, Session};
+use feederwide_model::{DeviceId, DeviceRange, Edition, Forecast, Jumps, Session};
 
 const BUS: usize = 4;
 
@@ -36,6 +36,18 @@ fn it_starts_no_session_outlives_a_restart_and_is_used_only_after_a_wait() {
     assert_eq!(provisional_setpoint(&feeder), Some(20.0));
     assert_eq!(feeder.status(BUS).forecast, Session(1), "a client must see that the real one is missing");
     assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_none());
+}
+
+#[test]
+fn it_takes_the_edition_from_the_neighbours() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    for bus in (0..BUSES).filter(|&bus| bus != BUS) {
+        feeder.give_edition(bus, 2, Edition(7)).unwrap();
+    }
+    feeder.run(5.0);
+    assert!(feeder.is_applying(2));
+    assert_eq!(provisional_setpoint(&feeder), Some(20.0));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! A forecast sent as rows of `forecast.csv`, with the session and its prices in the query string.
 
-use super::{BadForecast, Row, Submission, row_name};
+use super::{BadForecast, Row, Submission};
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
-use feederwide_table::{Cell, Table};
+use feederwide_table::{Cell, InputError, Table};
 use serde::Deserialize;
 use std::path::Path;
 use std::str::FromStr;
@@ -40,6 +40,8 @@ pub struct Heading {
     /// As in [`Submission`].
     pub issued_unix_s: Option<f64>,
     /// As in [`Submission`].
+    pub edition: Option<String>,
+    /// As in [`Submission`].
     pub jump_factor: Option<f64>,
     /// Separated by commas.
     pub trees: Option<String>,
@@ -50,7 +52,9 @@ pub struct Heading {
 impl Submission {
     /// Reads a CSV body.
     pub fn from_csv(heading: &Heading, body: &[u8]) -> Result<Self, BadForecast> {
+        let (row_numbers, rows) = rows(body, heading.session).map_err(BadForecast)?.into_iter().unzip();
         Ok(Self {
+            edition: heading.edition.clone(),
             session: heading.session,
             energy_price: heading.energy_price,
             loss_price: heading.loss_price,
@@ -59,19 +63,24 @@ impl Submission {
             buses: parse_list("buses", heading.buses.as_deref(), BusId)?,
             jump_factor: heading.jump_factor,
             jump_ratio: None,
-            rows: rows(body, heading.session).map_err(BadForecast)?,
+            rows,
+            row_numbers,
         })
     }
 }
 
-fn rows(body: &[u8], posted: Session) -> Result<Vec<Row>> {
+/// Each with its number.
+fn rows(body: &[u8], posted: Session) -> Result<Vec<(u64, Row)>> {
+    let located = |bad: InputError| match bad.row {
+        Some(row) => anyhow!("row {row}: {}", bad.problem),
+        None => anyhow!(bad.problem),
+    };
     let mut table = Table::from_reader(Path::new("body"), body, COLUMNS, &COLUMNS[REQUIRED_COLUMNS..])
         .map_err(|bad| anyhow!("header: {}", bad.problem))?;
     let mut rows = Vec::new();
-    while let Some(cells) =
-        table.next_row().map_err(|bad| anyhow!("{}: {}", row_name(rows.len()), bad.problem))?
-    {
-        rows.push(row(cells, posted).with_context(|| row_name(rows.len()))?);
+    while let Some(cells) = table.next_row().map_err(located)? {
+        let number = cells[0].row();
+        rows.push((number, row(cells, posted).with_context(|| format!("row {number}"))?));
     }
     Ok(rows)
 }

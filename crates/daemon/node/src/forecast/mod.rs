@@ -12,10 +12,10 @@ pub(crate) use intake::{Intake, NotTaken};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, Peaks, PhaseLoad,
-    Phases, Power, Session, Site, UnixTime,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Edition, Fingerprint, Forecast, KW_PER_MW, Peaks,
+    PhaseLoad, Phases, Power, Session, Site, UnixTime,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// In the year 5138. A later time was surely meant in milliseconds.
@@ -33,6 +33,9 @@ const BYTES_PER_ROW_MAX: usize = 512;
 
 /// And for this many more at each bus with phases. Rows are far shorter, so that holds a load for each connection and exponent.
 const ROWS_OF_PHASES: usize = 16;
+
+/// Enough for any digest in hexadecimal.
+const EDITION_BYTES_MAX: usize = 128;
 
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +59,10 @@ pub struct Submission {
     /// forecast that is yet to be sent, as in a bundle, has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
+    /// Names the table that it was cut from: a digest, or any token that changes whenever a row does. Buses commit together
+    /// only if they all have the same, or all have none.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "text_or_integer")]
+    pub edition: Option<String>,
     /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. A node
     /// requires one at least, unless the forecast is provisional.
     #[serde(default)]
@@ -71,6 +78,22 @@ pub struct Submission {
     pub jump_ratio: Option<f64>,
     /// The loads and devices. A bus without a load row consumes nothing; every device needs a row.
     pub rows: Vec<Row>,
+    /// If the rows were read from CSV, the number that an editor shows for each.
+    #[serde(skip)]
+    pub row_numbers: Vec<u64>,
+}
+
+fn text_or_integer<'de, D: Deserializer<'de>>(json: D) -> Result<Option<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "it is neither a string nor an integer")]
+    enum Token {
+        Text(String),
+        Integer(u64),
+    }
+    Ok(Option::deserialize(json)?.map(|token| match token {
+        Token::Text(text) => text,
+        Token::Integer(number) => number.to_string(),
+    }))
 }
 
 /// A row of `forecast.csv`: a bus's fixed load or, with `device`, a device's range.
@@ -274,11 +297,30 @@ impl Submission {
         }
         let wanted = Vec::from_iter(sites.iter().map(RowsWanted::of));
         let mut forecasts = self.forecasts(&wanted, &BTreeSet::new()).map_err(BadForecast)?;
+        let edition = self.edition().map_err(BadForecast)?;
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
-            Some((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
+            let record = ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast);
+            Some((site.bus, ForecastRecord { edition, ..record }))
         };
         Ok(sites.iter().filter_map(record).collect())
+    }
+
+    /// The token as the controllers compare it.
+    fn edition(&self) -> Result<Edition> {
+        let Some(token) = &self.edition else { return Ok(Edition::default()) };
+        let bytes = token.len();
+        ensure!(
+            (1..=EDITION_BYTES_MAX).contains(&bytes),
+            "edition has {bytes} bytes, not 1 to {EDITION_BYTES_MAX}"
+        );
+        let hash = blake3::hash(token.as_bytes());
+        Ok(Edition(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))))
+    }
+
+    /// The rows of a JSON body count from 1.
+    fn row_name(&self, index: usize) -> String {
+        format!("row {}", self.row_numbers.get(index).copied().unwrap_or(index as u64 + 1))
     }
 
     /// Refuses what a node with these buses would refuse, apart from missing `trees`, the `jump_factor` and the rows of `ignored` buses.
@@ -302,7 +344,7 @@ impl Submission {
             let draft = drafts.get_mut(&row.bus);
             let draft =
                 draft.with_context(|| format!("bus {} is not on this node, or not in `buses`", row.bus));
-            draft.and_then(|draft| draft.add(row, self.kind())).with_context(|| row_name(index))?;
+            draft.and_then(|draft| draft.add(row, self.kind())).with_context(|| self.row_name(index))?;
         }
         drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self)?))).collect()
     }
@@ -404,11 +446,6 @@ impl<'a> Draft<'a> {
             jump_factor: submission.jump_factor,
         })
     }
-}
-
-/// Rows count from 1, after any header.
-fn row_name(index: usize) -> String {
-    format!("row {}", index + 1)
 }
 
 fn megawatts(column: &str, kw: Option<f64>) -> Result<f64> {

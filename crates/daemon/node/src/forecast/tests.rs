@@ -18,6 +18,7 @@ fn heading(buses: Option<&str>) -> Heading {
         energy_price: Some(80.0),
         loss_price: Some(5.0),
         issued_unix_s: Some(1.8e9),
+        edition: None,
         jump_factor: None,
         trees: Some("12,34".to_owned()),
         buses: buses.map(Into::into),
@@ -71,17 +72,17 @@ fn a_forecast_may_be_for_some_buses_only() {
 #[test]
 fn a_bad_row_is_named_with_its_value() {
     for (row, expected) in [
-        ("3,6,,NaN,0,,", "row 2: p_kw is NaN, not a finite number"),
-        ("3,6,,9.97e36,0,,", "row 2: p_kw is 9.97e36, not within ±1e12"),
-        ("3,6,,1,lots,,", "row 2: q_kvar cannot be `lots`"),
-        ("3,6,,1.5.0,0,,", "row 2: p_kw cannot be `1.5.0`"),
-        ("3,6,,1,,,", "row 2: q_kvar is missing"),
-        ("4,6,,1,0,,", "row 2: session is 4 in a forecast for session 3"),
-        ("3,9,,1,0,,", "row 2: bus 9 is not on this node, or not in `buses`"),
-        ("3,6,70,1,,0,1", "row 2: device 70 is not at bus 6"),
-        ("3,5,70,1,,0,1", "row 2: device 70 has a row already"),
-        ("3,5,70,1,,2,1", "row 2: p_min_kw 2 is above p_max_kw 1"),
-        ("3,6,,1,0,,\n3,6,,1,0,,", "row 3: bus 6 has a load row already"),
+        ("3,6,,NaN,0,,", "row 3: p_kw is NaN, not a finite number"),
+        ("3,6,,9.97e36,0,,", "row 3: p_kw is 9.97e36, not within ±1e12"),
+        ("3,6,,1,lots,,", "row 3: q_kvar cannot be `lots`"),
+        ("3,6,,1.5.0,0,,", "row 3: p_kw cannot be `1.5.0`"),
+        ("3,6,,1,,,", "row 3: q_kvar is missing"),
+        ("4,6,,1,0,,", "row 3: session is 4 in a forecast for session 3"),
+        ("3,9,,1,0,,", "row 3: bus 9 is not on this node, or not in `buses`"),
+        ("3,6,70,1,,0,1", "row 3: device 70 is not at bus 6"),
+        ("3,5,70,1,,0,1", "row 3: device 70 has a row already"),
+        ("3,5,70,1,,2,1", "row 3: p_min_kw 2 is above p_max_kw 1"),
+        ("3,6,,1,0,,\n3,6,,1,0,,", "row 4: bus 6 has a load row already"),
     ] {
         assert_eq!(from_csv(None, &format!("{HEADER}{SOLAR_ROW}{row}\n")).unwrap_err().to_string(), expected);
     }
@@ -102,9 +103,9 @@ fn a_reading_narrows_the_range_or_is_refused() {
         from_csv(None, &body).map(|all| all[0].1.ranges[0]).map_err(|bad| bad.to_string())
     };
     assert_eq!(range("20,1"), Ok(DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.008 }));
-    assert_eq!(range("20,80"), Err("row 1: soc is 80, not from 0 to 1".into()));
-    assert_eq!(range("0,1"), Err("row 1: capacity_kwh is 0, not above 0".into()));
-    assert_eq!(range("20,"), Err("row 1: capacity_kwh and soc must be given together".into()));
+    assert_eq!(range("20,80"), Err("row 2: soc is 80, not from 0 to 1".into()));
+    assert_eq!(range("0,1"), Err("row 2: capacity_kwh is 0, not above 0".into()));
+    assert_eq!(range("20,"), Err("row 2: capacity_kwh and soc must be given together".into()));
 }
 
 #[test]
@@ -181,9 +182,44 @@ fn an_unbalanced_bus_takes_a_row_for_each_connection() {
     assert_eq!(Vec::from_iter(rows), [(Some(0.8), Some(3.0)), (None, None)]);
 
     let refusal = |rows| read(rows).unwrap_err().to_string();
-    assert_eq!(refusal("6,,2,1,,,,\n"), "row 1: connection is missing, and bus 6 has phases");
-    assert_eq!(refusal("6,13,2,1,,,,\n"), "row 1: bus 6 has the phases 12, and so no connection 13");
-    assert_eq!(refusal("6,1,2,1,,1.05,,\n"), "row 1: bus 6 is a source, and so has no tap_pu");
-    assert!(refusal("6,1,2,1,,,,NaN\n").starts_with("row 1: bus 6 has a load with the exponent NaN"));
+    assert_eq!(refusal("6,,2,1,,,,\n"), "row 2: connection is missing, and bus 6 has phases");
+    assert_eq!(refusal("6,13,2,1,,,,\n"), "row 2: bus 6 has the phases 12, and so no connection 13");
+    assert_eq!(refusal("6,1,2,1,,1.05,,\n"), "row 2: bus 6 is a source, and so has no tap_pu");
+    assert!(refusal("6,1,2,1,,,,NaN\n").starts_with("row 2: bus 6 has a load with the exponent NaN"));
     assert!(from_csv(Some("6"), "bus,connection,p_kw,q_kvar\n6,1,2,1\n").is_err(), "this bus has no phases");
+}
+
+#[test]
+fn an_edition_is_any_short_token_and_the_same_in_json_and_in_a_query() {
+    let edition_of = |submission: Submission| {
+        let records = submission.records(ForecastKind::Real, &sites()).map_err(|bad| bad.to_string())?;
+        Ok::<_, String>(records[0].1.edition)
+    };
+    let in_query = |token: Option<&str>| {
+        let heading = Heading { edition: token.map(Into::into), ..heading(Some("6")) };
+        edition_of(Submission::from_csv(&heading, HEADER.as_bytes()).unwrap())
+    };
+    let in_json = |token: &str| {
+        let heading =
+            r#""session":3,"energy_price":1,"loss_price":1,"issued_unix_s":1,"trees":[1],"buses":[6]"#;
+        let body = format!(r#"{{{heading},"edition":{token},"rows":[]}}"#);
+        edition_of(Submission::from_json(body.as_bytes()).map_err(|bad| bad.to_string())?)
+    };
+    assert_eq!([in_query(None), in_json("null")], [Ok(Edition(0)), Ok(Edition(0))]);
+    assert_eq!([in_json("7"), in_json(r#""7""#)], [in_query(Some("7")), in_query(Some("7"))]);
+    assert_ne!(in_query(Some("7")), in_query(Some("8")));
+    assert_ne!(in_query(Some("0")), in_query(None));
+    assert_eq!(in_query(Some("")), Err("edition has 0 bytes, not 1 to 128".into()));
+    assert!(in_json("[]").unwrap_err().starts_with("edition: it is neither a string nor an integer"));
+}
+
+#[test]
+fn a_row_has_the_number_that_an_editor_shows_even_after_a_cell_of_two_lines() {
+    let refusal = |cell: &str| {
+        let body = format!("bus,p_kw,q_kvar,note\n5,1,0,\"a\nb\"\n6,{cell},0,\n");
+        let read = Submission::from_csv(&heading(None), body.as_bytes());
+        read.and_then(|submission| forecasts_of(&submission, &sites())).unwrap_err().to_string()
+    };
+    assert_eq!(refusal("n/a"), "row 4: p_kw cannot be `n/a`");
+    assert_eq!(refusal("inf"), "row 4: p_kw is inf, not a finite number");
 }

@@ -15,7 +15,7 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but edition, buses and jump_factor are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -23,6 +23,7 @@ paths:
         - { in: query, name: loss_price, schema: { type: number } }
         - { in: query, name: issued_unix_s, schema: { type: number } }
         - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
+        - { in: query, name: edition, schema: { type: string, minLength: 1, maxLength: 128 } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: jump_factor, schema: { type: number } }
       requestBody:
@@ -141,6 +142,7 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
         trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 17592186044415 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
+        edition: { type: [string, integer], minLength: 1, maxLength: 128, minimum: 0, description: "Names the table that the rows were cut from: a digest, or any token that changes whenever a row does. A session commits only if every node of its tree has the same, or none has one." }
         jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
         jump_ratio: { type: number, description: "Only from publish and provision: that greatest ratio, where the case's lines show that a smaller jump_factor is enough." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
@@ -354,6 +356,6 @@ components:
             malformed: { type: integer }
             unauthentic: { type: integer }
     Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
-    Cause: { type: string, enum: [silent, no_forecast, no_lease, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
+    Cause: { type: string, enum: [silent, no_forecast, no_lease, different_settings, different_prices, different_issue_times, different_tables, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
     EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt] }

@@ -47,7 +47,7 @@ pub enum Arrival {
     /// The connection has ended or could not be made, for this reason. It will be tried again.
     Failure(String),
     /// A forecast. A provisional one has no prices.
-    Forecast(MessageId, Submission),
+    Forecast(MessageId, Box<Submission>),
     /// A message that is no forecast.
     Unreadable(BadForecast),
 }
@@ -120,7 +120,7 @@ impl Subscription {
         let topic = if is_provisional { Topic::Provisional } else { Topic::Forecast };
         let submission = Submission::from_json(payload)?;
         let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
-        Ok(Arrival::Forecast(id, submission))
+        Ok(Arrival::Forecast(id, Box::new(submission)))
     }
 }
 
@@ -151,7 +151,7 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 let (error, earlier_copy, is_early, saved) = if let Some((.., error)) = refusal {
                     (Some(error.clone()), None, true, None)
                 } else {
-                    let (error, saved) = match intake.give(submission, id.topic.kind()).await {
+                    let (error, saved) = match intake.give(*submission, id.topic.kind()).await {
                         // Without a receipt, the publisher asks again.
                         Ok((Err(NotTaken::Undecided(..)), _)) => continue,
                         Ok((taken, saved)) => (taken.err(), Some(saved)),
