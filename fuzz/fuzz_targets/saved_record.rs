@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, Vec<Edit>)| {
     let record = if checksummed {
         let key = blake3::derive_key("feederwide 1 saved record", &config.site.bus.0.to_le_bytes());
         let summed = edited(&genuine[..genuine.len() - 8], &edits);
-        let checksum = blake3::keyed_hash(&key, &[&slot.0.to_le_bytes(), &summed[..]].concat());
+        let checksum = blake3::keyed_hash(&key, &[&slot.number().to_le_bytes(), &summed[..]].concat());
         [&summed, &checksum.as_bytes()[..8]].concat()
     } else {
         edited(genuine, &edits)

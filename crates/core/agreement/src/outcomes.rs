@@ -23,7 +23,7 @@ pub struct Commit {
 
 /// An upper bound on the distance from the optimum, in millionths of the cost scale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CostGap(u32);
+pub struct CostGap(pub u32);
 
 impl CostGap {
     /// The least that is no less than `share`.

@@ -1,6 +1,7 @@
 //! What a controller asks of its host.
 
 use crate::OtherCap;
+use crate::Slot;
 use feederwide_model::{HostId, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -60,10 +61,6 @@ pub enum Action {
 /// Names one save or command. Tickets from before a restart must not be handed back after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
-
-/// The key of one durable record. A controller uses a bounded set of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Slot(pub u32);
 
 /// An order to all of a bus's devices.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

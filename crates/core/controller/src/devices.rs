@@ -93,14 +93,14 @@ pub struct OtherCap {
 }
 
 /// What the limits were proved for, of a device that is left out.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct ProvedFallback {
     /// Its place among its bus's devices.
     pub device: usize,
     /// What it would inject without a cap or a published limit.
-    unhindered_mw: f64,
+    pub unhindered_mw: f64,
     /// The least and the most that it injects with those.
-    ends_mw: [f64; 2],
+    pub ends_mw: [f64; 2],
 }
 
 /// Whether the devices of some buses get their setpoints.

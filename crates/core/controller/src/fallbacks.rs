@@ -3,12 +3,11 @@
 //! Each bundle tells of those before it. But one that stems from a backup knows nothing of the changes after that.
 
 use crate::Slot;
-use crate::store::{ITERATE_SLOT, Records};
+use crate::store::Records;
 use feederwide_model::{BusId, DeviceId};
-use serde::{Deserialize, Serialize};
 
 /// What one device may have been left with.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Fallbacks {
     /// Each of its caps, in order.
     pub caps_mw: Vec<f64>,
@@ -17,9 +16,6 @@ pub struct Fallbacks {
 }
 
 impl Fallbacks {
-    /// Where a host keeps them.
-    pub const SLOT: Slot = Slot(ITERATE_SLOT.0 + 6);
-
     /// Adds these.
     pub fn note(
         &mut self,
@@ -32,13 +28,13 @@ impl Fallbacks {
         self.band = bands.into_iter().chain(self.band).reduce(|a, b| [a[0].max(b[0]), a[1].min(b[1])]);
     }
 
-    /// What to save for `bus` in [`SLOT`](Self::SLOT).
+    /// What to save for `bus` in [`Slot::Fallbacks`].
     pub fn seal(all: &[(DeviceId, Self)], bus: BusId) -> Vec<u8> {
-        Records::of_bus(bus).seal(Self::SLOT, &all)
+        Records::of_bus(bus).seal(Slot::Fallbacks, &all.to_vec())
     }
 
     /// Reads what [`seal`](Self::seal) gave, unless it is damaged.
     pub fn open(bus: BusId, record: &[u8]) -> Option<Vec<(DeviceId, Self)>> {
-        Records::of_bus(bus).open(Self::SLOT, record)
+        Records::of_bus(bus).open(Slot::Fallbacks, record)
     }
 }

@@ -1,6 +1,6 @@
 //! The record in which a forecast reaches a bus, and the one rule for keeping such records.
 
-use crate::store::{ITERATE_SLOT, Records};
+use crate::store::Records;
 use crate::voting::Record;
 use crate::{Event, EventKind, ForecastError, LONGEST_LEAD, Slot, forecast};
 use feederwide_model::tolerance::DEADLINE;
@@ -148,7 +148,7 @@ impl ForecastRecord {
 
 /// By a bus's record in slot 0: the newest session that it has applied, and the revision that its site had then.
 pub fn last_applied(bus: BusId, commit: Option<&[u8]>) -> (SessionId, u64) {
-    match commit.and_then(|record| Records::of_bus(bus).open(Slot(0), record)) {
+    match commit.and_then(|record| Records::of_bus(bus).open(Slot::Commit, record)) {
         Some(Record::Commit(commit)) => (commit.applied, commit.revision),
         _ => (SessionId(0), 0),
     }
@@ -156,7 +156,7 @@ pub fn last_applied(bus: BusId, commit: Option<&[u8]>) -> (SessionId, u64) {
 
 /// By the same record: the revision of the newest commit.
 pub fn commit_revision(bus: BusId, commit: Option<&[u8]>) -> Option<u64> {
-    let Record::Commit(record) = Records::of_bus(bus).open(Slot(0), commit?)? else { return None };
+    let Record::Commit(record) = Records::of_bus(bus).open(Slot::Commit, commit?)? else { return None };
     Some(record.commit?.revision)
 }
 
@@ -170,22 +170,19 @@ const SUPERSEDED_MAX: usize = 128;
 /// A host saves these for every bus that it can run, and gives them to each controller that it starts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forecasts {
-    records: Vec<ForecastRecord>,
+    pub(crate) records: Vec<ForecastRecord>,
     /// The sessions that were taken and are not on record yet. A controller may not be running, or may have no true answer
     /// while it is catching up or is cut off by an old bundle. Its successor may, so these are kept even when newer ones come.
-    unrecorded: Vec<SessionId>,
+    pub(crate) unrecorded: Vec<SessionId>,
     /// The session of the last real one that lacked a device of the one before.
-    shrunk_in: SessionId,
+    pub(crate) shrunk_in: SessionId,
     /// The sessions of the last few real ones that were refused, and that a provisional one could stand in for.
-    refused: Vec<SessionId>,
+    pub(crate) refused: Vec<SessionId>,
     /// The last sessions, oldest first, that had a real one or were released, but for that of the newest real one.
-    superseded: Vec<SessionId>,
+    pub(crate) superseded: Vec<SessionId>,
 }
 
 impl Forecasts {
-    /// Where a host saves them among the bus's records. No controller uses this slot.
-    pub const SLOT: Slot = Slot(ITERATE_SLOT.0 + 1);
-
     /// Keeps `record` unless later ones leave no room for it. Returns whether anything has changed.
     ///
     /// A real one that is current at this `time` disproves those from the future, which would keep it out. One that is kept
@@ -367,14 +364,14 @@ impl Forecasts {
         self.iter().find(|kept| kept.kind == kind).map_or(SessionId(0), ForecastRecord::session)
     }
 
-    /// What to save for `bus` in [`SLOT`](Self::SLOT).
+    /// What to save for `bus` in [`Slot::Forecasts`].
     pub fn seal(&self, bus: BusId) -> Vec<u8> {
-        Records::of_bus(bus).seal(Self::SLOT, self)
+        Records::of_bus(bus).seal(Slot::Forecasts, self)
     }
 
     /// What was saved for `bus`, unless it is damaged.
     pub fn open(bus: BusId, record: &[u8]) -> Option<Self> {
-        Records::of_bus(bus).open(Self::SLOT, record)
+        Records::of_bus(bus).open(Slot::Forecasts, record)
     }
 }
 

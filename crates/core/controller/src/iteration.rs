@@ -31,7 +31,6 @@ use feederwide_model::{
 };
 use feederwide_solver::{Estimate, Message, Method, Solver};
 use peer::IteratePeer;
-use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::time::Duration;
 
@@ -45,32 +44,31 @@ const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
 const STEP_PATIENCE: Duration = Duration::from_secs(35);
 
 /// What is saved, so that a restarted bus can resume.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint<'a> {
-    method: Method,
+    pub method: Method,
     /// Neither the solver nor the forecast is of any use once the site has changed.
-    site: Fingerprint,
-    session: SessionId,
-    forecast: Cow<'a, Forecast>,
-    solver: Cow<'a, Solver>,
+    pub site: Fingerprint,
+    pub session: SessionId,
+    pub forecast: Cow<'a, Forecast>,
+    /// None if another release has saved it in a form of its own.
+    pub solver: Option<Cow<'a, Solver>>,
     /// For each device, whether the session leaves it out.
-    left_out: Vec<bool>,
+    pub left_out: Vec<bool>,
     /// And whether it has answered since the site changed, without another fallback curve.
-    answered: Vec<bool>,
+    pub answered: Vec<bool>,
     /// And its cap, as it was last read back.
-    caps_mw: Vec<Option<f64>>,
+    pub caps_mw: Vec<Option<f64>>,
     /// And the limits that it last published.
-    published: Vec<Published>,
-    steppers: Vec<Course>,
+    pub published: Vec<Published>,
+    pub steppers: Vec<Course>,
 }
 
 /// A device's limits, with enough to know it again after its site has changed.
-#[derive(Serialize, Deserialize)]
-struct Published {
-    id: DeviceId,
+pub(crate) struct Published {
+    pub id: DeviceId,
     /// One of another kind or rating has replaced it.
-    make: (DeviceKind, f64),
-    capability: Capability,
+    pub make: (DeviceKind, f64),
+    pub capability: Capability,
 }
 
 impl Checkpoint<'_> {
@@ -89,7 +87,7 @@ impl Checkpoint<'_> {
 
     pub fn is_for(&self, site: &Site, session: SessionId) -> bool {
         (self.session, self.forecast.session) == (session, session.number())
-            && self.solver.fits(site)
+            && self.solver.as_ref().is_none_or(|solver| solver.fits(site))
             && forecast::validate(site, &self.forecast).is_ok()
     }
 }
@@ -178,8 +176,8 @@ impl Iteration {
             iteration.devices.recall_capability(device, capability);
         }
         if let Some(saved) = saved {
-            if saved.method == method {
-                (iteration.solver, iteration.resumed) = (saved.solver.into_owned(), Some(saved.session));
+            if let Some(solver) = saved.solver.filter(|_| saved.method == method) {
+                (iteration.solver, iteration.resumed) = (solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
             iteration.devices.recall_answered(&saved.answered);
@@ -201,7 +199,7 @@ impl Iteration {
             site: self.site,
             session: self.session,
             forecast,
-            solver: Cow::Borrowed(&self.solver),
+            solver: Some(Cow::Borrowed(&self.solver)),
             left_out: self.devices.left_out(),
             answered: self.devices.answered(),
             caps_mw: self.caps(),

@@ -40,7 +40,7 @@ mod time_scale;
 mod tree_wide;
 mod voting;
 
-pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
+pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::{DeviceCondition, OtherCap};
 pub use fallbacks::Fallbacks;
@@ -57,6 +57,6 @@ pub use meter::MeterState;
 pub use serials::{Serials, ShownStates};
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
-pub use store::{ERASED_RECORD, ITERATE_SLOT, RECORD_VERSION};
+pub use store::{ERASED_RECORD, RECORD_VERSION, Records, Slot, tagged};
 pub use tree_wide::ClockId;
 pub use voting::Hindrance;

@@ -19,7 +19,6 @@
 
 use crate::DeviceCondition;
 use feederwide_model::{Position, Site, Stepper, StepperKind};
-use serde::{Deserialize, Serialize};
 
 /// The time from one session to the next.
 const PERIOD_H: f64 = 5.0 / 60.0;
@@ -45,15 +44,15 @@ pub(crate) fn is_time_to_search(fruitless: u32) -> bool {
 const LEANING_SHARE: f64 = 0.1;
 
 /// What is saved of a stepper with the iterate.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Course {
     /// Where it was last found.
-    found: Position,
-    aim: Position,
+    pub found: Position,
+    pub aim: Position,
     /// The sum of the derivatives since the aim last changed, each times a period.
-    regret: f64,
+    pub regret: f64,
     /// Whether a step from there has not shown, so that it may stand elsewhere. It is left alone until a move shows.
-    is_doubted: bool,
+    pub is_doubted: bool,
 }
 
 impl Course {

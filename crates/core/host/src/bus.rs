@@ -65,9 +65,9 @@ impl Bus {
     pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
         let inbox = Inbox::open(config.site.bus, &mut records);
         let followed =
-            records.remove(&Followed::SLOT).and_then(|record| Followed::open(config.site.bus, &record));
+            records.remove(&Slot::Followed).and_then(|record| Followed::open(config.site.bus, &record));
         let serials =
-            records.remove(&Serials::SLOT).and_then(|record| Serials::open(config.site.bus, &record));
+            records.remove(&Slot::Serials).and_then(|record| Serials::open(config.site.bus, &record));
         let (serials, mut shown) = serials.unwrap_or_default();
         shown.retain(|id, _| config.site.devices.iter().any(|device| device.id == *id));
         Self {
@@ -113,7 +113,7 @@ impl Bus {
     /// Starts a supervisor, if it needs one and has none.
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
         let site = &self.config.site;
-        let commit = self.records.durable().get(&Slot(0)).map(|record| &record[..]);
+        let commit = self.records.durable().get(&Slot::Commit).map(|record| &record[..]);
         let has_lost_device =
             self.inbox.held.tell_of_removed_device(site, self.config.shrunk_at, commit, wall);
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
@@ -144,7 +144,7 @@ impl Bus {
     /// The positions of the moved devices that the newest commit shows their former hosts to have left.
     pub fn arrived_devices(&self) -> Vec<usize> {
         let (site, moved_in) = (&self.config.site, &self.config.moved_in);
-        let commit = self.records.durable().get(&Slot(0)).filter(|_| !moved_in.is_empty());
+        let commit = self.records.durable().get(&Slot::Commit).filter(|_| !moved_in.is_empty());
         let revision = commit_revision(site.bus, commit.map(|record| &record[..]));
         let has_arrived =
             |&at: &usize| moved_in.get(&site.devices[at].id).is_some_and(|&it| Some(it) <= revision);

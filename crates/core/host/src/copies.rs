@@ -6,7 +6,7 @@
 
 use crate::bus::Bus;
 use crate::{Host, Output, Record, Tap};
-use feederwide_controller::{ITERATE_SLOT, Serials, Slot};
+use feederwide_controller::Slot;
 use feederwide_failover::RecordKey;
 use feederwide_model::{HostId, Instant, Site};
 use std::collections::BTreeMap;
@@ -36,7 +36,8 @@ impl Strays {
     ) -> bool {
         if let Ok(place) = buses.binary_search_by_key(&bus, |bus| bus.config.site.bus) {
             let config = &buses[place].config;
-            return config.home == shard && Some(bytes) <= room_for(&config.site, Slot(slot));
+            return config.home == shard
+                && Some(bytes) <= Slot::numbered(slot).and_then(|slot| room_for(&config.site, slot));
         }
         let room = self.0.entry(shard).or_default();
         let more = bytes.saturating_sub(room.records.get(&key).map_or(0, |&(set_aside, _)| set_aside));
@@ -53,8 +54,9 @@ impl Strays {
 fn room_for(site: &Site, slot: Slot) -> Option<usize> {
     let parts = site.neighbours.len() + site.equipment().count();
     match slot {
-        Slot(0) | ITERATE_SLOT => Some(16_384 + 4096 * parts),
-        _ => (slot < ITERATE_SLOT || slot == Serials::SLOT).then_some(1536 + 256 * parts),
+        Slot::Commit | Slot::Iterate => Some(16_384 + 4096 * parts),
+        Slot::Vote(_) | Slot::Serials => Some(1536 + 256 * parts),
+        _ => None,
     }
 }
 
@@ -75,10 +77,10 @@ impl<T: Tap> Host<T> {
             }
             return;
         };
-        let (config, slot) = (&self.buses[place].config, Slot(key.1));
+        let (config, Some(slot)) = (&self.buses[place].config, Slot::numbered(key.1)) else { return };
         if config.home == shard && Some(record.len()) <= room_for(&config.site, slot) {
             match slot {
-                Serials::SLOT => self.store_serials(place, &record, now, out),
+                Slot::Serials => self.store_serials(place, &record, now, out),
                 _ => self.write(place, slot, record, None, now, out),
             }
         }

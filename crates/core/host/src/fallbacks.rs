@@ -3,7 +3,7 @@
 //! Only changed buses are saved, since any bundle of the fleet knows what the others have.
 
 use crate::{BusConfig, Host, Output, Record, Tap};
-use feederwide_controller::Fallbacks;
+use feederwide_controller::{Fallbacks, Slot};
 use feederwide_model::{BusId, DeviceId, Instant};
 use std::collections::BTreeMap;
 
@@ -50,7 +50,7 @@ impl<T: Tap> Host<T> {
         saved.extend(site.devices.iter().map(|device| (device.id, self.given.all[&device.id].clone())));
         saved.retain(|(_, known)| *known != Fallbacks::default());
         if *revision > 0 && self.given.saved.insert(site.bus, saved.clone()).unwrap_or_default() != saved {
-            self.disk.write(site.bus, Fallbacks::SLOT, Fallbacks::seal(&saved, site.bus).into(), now, out);
+            self.disk.write(site.bus, Slot::Fallbacks, Fallbacks::seal(&saved, site.bus).into(), now, out);
         }
     }
 }

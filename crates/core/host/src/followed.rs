@@ -2,7 +2,7 @@
 
 use crate::shard::Guard;
 use crate::{Host, Output, Tap};
-use feederwide_controller::Followed;
+use feederwide_controller::Slot;
 use feederwide_model::{Instant, Port};
 
 impl<T: Tap> Host<T> {
@@ -23,7 +23,7 @@ impl<T: Tap> Host<T> {
         for bus in std::mem::take(&mut self.newly_followed) {
             let Some(place) = self.place_of(bus) else { continue };
             let followed = &self.buses[place].followed;
-            self.disk.write(bus, Followed::SLOT, followed.seal(bus).into(), now, out);
+            self.disk.write(bus, Slot::Followed, followed.seal(bus).into(), now, out);
         }
     }
 }

@@ -4,13 +4,13 @@ use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
 use crate::fallbacks::Given;
+use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
-use crate::{refills, timers};
 use feederwide_controller::{
-    Action, Address, Controller, Fallbacks, Serials, ShownStates, Slot, WIRE_VERSION, addressee, version_of,
+    Action, Address, Controller, Serials, ShownStates, Slot, WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
@@ -44,10 +44,8 @@ pub struct Host<T = ()> {
     /// And the states that those have shown.
     pub(crate) former_shown: BTreeMap<DeviceId, ShownStates>,
     pub(crate) given: Given,
-    /// The last record of refills that this process has written, and the bus that has it.
-    pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
-    /// Likewise of other hosts' timers.
-    pub(crate) saved_timers: Option<(BusId, Vec<u8>)>,
+    /// What this process has last saved of other hosts, and the bus that has it.
+    pub(crate) other_hosts: Option<(BusId, OtherHosts)>,
     pub(crate) schedule: Schedule,
     /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
@@ -91,14 +89,15 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let [refills, timers] = [refills::SLOT, timers::SLOT]
-            .map(|slot| Vec::from_iter(saved.values_mut().filter_map(|records| records.remove(&slot))));
+        let other_hosts = Vec::from_iter(
+            saved.iter_mut().filter_map(|(&bus, records)| Some((bus, records.remove(&Slot::Host)?))),
+        );
         let mut given = Given::default();
         for (&bus, records) in &mut saved {
-            records.remove(&Fallbacks::SLOT).iter().for_each(|record| given.recall(bus, record));
+            records.remove(&Slot::Fallbacks).iter().for_each(|record| given.recall(bus, record));
         }
         let serials =
-            saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Serials::SLOT)?));
+            saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Slot::Serials)?));
         let (serials, shown): (Vec<_>, Vec<_>) = serials.unzip();
         let former_serials = Serials(serials.into_iter().flat_map(|serials| serials.0).collect());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
@@ -118,8 +117,7 @@ impl<T: Tap> Host<T> {
             former_serials,
             former_shown: shown.into_iter().flatten().collect(),
             given,
-            saved_refills: None,
-            saved_timers: None,
+            other_hosts: None,
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
@@ -133,8 +131,7 @@ impl<T: Tap> Host<T> {
             actions: Vec::new(),
         };
         host.reload(config, now, out);
-        host.recall_refills(&refills);
-        host.recall_timers(&timers, now.instant);
+        other_hosts.iter().for_each(|(bus, record)| host.recall_other_hosts(*bus, record, now.instant));
         host
     }
 

@@ -28,7 +28,7 @@ pub(crate) struct Inbox {
 impl Inbox {
     /// Takes its record out of those that were saved for `bus`.
     pub fn open(bus: BusId, records: &mut BTreeMap<Slot, Record>) -> Self {
-        let held = records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(bus, &record));
+        let held = records.remove(&Slot::Forecasts).and_then(|record| Forecasts::open(bus, &record));
         Self { held: held.unwrap_or_default(), ..Self::default() }
     }
 }
@@ -110,7 +110,7 @@ impl Bus {
 
     pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
         let bus = self.config.site.bus;
-        disk.write(bus, Forecasts::SLOT, self.inbox.held.seal(bus).into(), now, out);
+        disk.write(bus, Slot::Forecasts, self.inbox.held.seal(bus).into(), now, out);
     }
 
     /// Gives a forecast to the controller. One that is given again `arrived` earlier.

@@ -37,17 +37,16 @@ mod holdover;
 mod host;
 mod inbox;
 mod interface;
+mod other_hosts;
 mod parting;
 mod piece;
 mod poll;
 mod records;
-mod refills;
 mod review;
 mod schedule;
 mod serials;
 mod shard;
 mod status;
-mod timers;
 
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use host::Host;

@@ -83,7 +83,7 @@ impl<T: Tap> Host<T> {
         bus.write_held(&mut self.disk, now, out);
         // A boot waits for the agreement's records only, so one of those goes last.
         let mut slots = self.buses[place].records.slots();
-        slots.insert(Slot(0));
+        slots.insert(Slot::Commit);
         for slot in slots.into_iter().rev() {
             self.copy(place, slot, ERASED_RECORD, now);
             self.write(place, slot, ERASED_RECORD.into(), None, now, out);
@@ -164,7 +164,7 @@ impl<T: Tap> Host<T> {
         let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
         let is_urgent = is_border || running.controller.is_centre();
         let copy = running.controller.standby_copy(slot, record);
-        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_urgent, now);
+        self.failover.copy(config.home, (config.site.bus, slot.number()), &copy, is_urgent, now);
         if is_urgent {
             self.review_due = now;
         }

@@ -1,7 +1,7 @@
 //! What a host's disk holds for one bus's controller. It is kept in memory too, so a start never has to read the disk.
 
 use crate::Record;
-use feederwide_controller::{ITERATE_SLOT, Slot, Ticket};
+use feederwide_controller::{Slot, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Beyond this many pending writes, one that nobody waits for is forgotten as soon as a newer one replaces it.
@@ -42,7 +42,7 @@ impl Records {
 
     /// Whether a vote or an outcome is among them. An iterate can be computed again.
     pub fn has_pending_agreement(&self) -> bool {
-        self.pending.iter().any(|write| write.slot < ITERATE_SLOT)
+        self.pending.iter().any(|write| write.slot.is_of_agreement())
     }
 
     pub fn push(&mut self, write: PendingWrite) {

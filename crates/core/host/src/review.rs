@@ -17,8 +17,7 @@ impl<T: Tap> Host<T> {
         out.append(&mut self.forwards);
         self.save_followed(now.instant, out);
         self.save_serials(now.instant, out);
-        self.save_refills(now.instant, out);
-        self.save_timers(now.instant, out);
+        self.save_other_hosts(now.instant, out);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);

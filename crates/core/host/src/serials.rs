@@ -5,7 +5,7 @@
 
 use crate::bus::Bus;
 use crate::{Asker, BusConfig, FormerSite, Host, Output, Tap};
-use feederwide_controller::{Serials, ShownStates};
+use feederwide_controller::{Serials, ShownStates, Slot};
 use feederwide_model::{DeviceId, Instant};
 use feederwide_supervisor::Reading;
 use std::collections::BTreeSet;
@@ -72,7 +72,7 @@ impl<T: Tap> Host<T> {
         for bus in std::mem::take(&mut self.unsaved_serials) {
             let Some(place) = self.place_of(bus) else { continue };
             let Bus { serials, shown, .. } = &self.buses[place];
-            self.disk.write(bus, Serials::SLOT, serials.seal(shown, bus).into(), now, out);
+            self.disk.write(bus, Slot::Serials, serials.seal(shown, bus).into(), now, out);
             self.copy_serials(place, now);
         }
     }
@@ -80,7 +80,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn copy_serials(&mut self, place: usize, now: Instant) {
         let Bus { config, serials, shown, .. } = &self.buses[place];
         if !serials.0.is_empty() || shown.values().any(|&states| states != ShownStates::default()) {
-            self.copy(place, Serials::SLOT, &serials.seal(shown, config.site.bus), now);
+            self.copy(place, Slot::Serials, &serials.seal(shown, config.site.bus), now);
         }
     }
 
@@ -89,7 +89,7 @@ impl<T: Tap> Host<T> {
         let bus = self.bus_numbers[place];
         if let Some((serials, shown)) = Serials::open(bus, record) {
             (self.buses[place].serials, self.buses[place].shown) = (serials, shown);
-            self.disk.write(bus, Serials::SLOT, record.into(), now, out);
+            self.disk.write(bus, Slot::Serials, record.into(), now, out);
         }
     }
 }

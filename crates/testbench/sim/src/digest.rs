@@ -42,7 +42,7 @@ impl Digests {
             Output::ToHost { host, datagram, train } => {
                 add(&mut self.wire, sent(Some(*host), train), datagram)
             }
-            Output::Write { bus, slot, record } => add(&mut self.disk, [bus.0, slot.0.into()], record),
+            Output::Write { bus, slot, record } => add(&mut self.disk, [bus.0, slot.number().into()], record),
             Output::Request { asker, .. } => {
                 add(&mut self.devices, [asker.bus.0, asker.position as u64], &[])
             }

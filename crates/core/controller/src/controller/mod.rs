@@ -9,7 +9,7 @@ use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::overloads::{OVERLOAD_LANE, Overloads};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
-use crate::store::{ITERATE_SLOT, Records};
+use crate::store::Records;
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
@@ -23,7 +23,8 @@ use feederwide_model::{
     SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
-use saved::{Saved, SavedIterate};
+use saved::Saved;
+pub(crate) use saved::SavedIterate;
 use std::time::Duration;
 
 /// While the iterate moves, it is saved this often.
@@ -335,7 +336,7 @@ impl Controller {
 
     /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
     pub fn standby_copy(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
-        let agreed = (slot < ITERATE_SLOT).then(|| self.records.open::<Record>(slot, record));
+        let agreed = slot.is_of_agreement().then(|| self.records.open::<Record>(slot, record));
         let Some(mut agreed) = agreed.flatten() else { return record.to_vec() };
         agreed.drop_summary();
         self.records.seal(slot, &agreed)
@@ -457,7 +458,7 @@ impl Controller {
         self.checkpoint_due = None;
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint(&self.site)?);
         let record = self.records.seal(
-            ITERATE_SLOT,
+            Slot::Iterate,
             &SavedIterate {
                 header,
                 newest_real: self.newest_real,
@@ -466,7 +467,7 @@ impl Controller {
             },
         );
         let ticket = self.pending_io.issue(IoRequest::Checkpoint);
-        out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
+        out.push(Action::Save { ticket, slot: Slot::Iterate, record });
         None
     }
 

@@ -86,7 +86,7 @@ pub(crate) enum Parameter {
 
 /// A hash of all the parameters. It guards against mistakes and not against lies, so four bytes are enough.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Digest([u8; 4]);
+pub(crate) struct Digest(pub [u8; 4]);
 
 impl Digest {
     pub fn of(settings: &Settings, header: &SessionHeader) -> Self {

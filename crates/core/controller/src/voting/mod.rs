@@ -4,7 +4,6 @@ mod assessment;
 mod certificate;
 mod objection;
 mod report;
-mod saved_setpoints;
 
 pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
@@ -32,29 +31,27 @@ use std::time::Duration;
 pub(crate) const AGREEMENT_LANE: Lane = 0;
 
 /// What one bus votes for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
-    #[serde(with = "saved_setpoints")]
-    setpoints: Vec<Option<Setpoint>>,
-    other_caps: Vec<OtherCap>,
-    fallbacks: Vec<ProvedFallback>,
+    pub setpoints: Vec<Option<Setpoint>>,
+    pub other_caps: Vec<OtherCap>,
+    pub fallbacks: Vec<ProvedFallback>,
     /// One for each stepper.
-    positions: Vec<Position>,
-    is_provisional: bool,
+    pub positions: Vec<Position>,
+    pub is_provisional: bool,
     /// The limits that it declares to be exceeded.
-    exceeded: Vec<Violation>,
+    pub exceeded: Vec<Violation>,
     /// Whether its line has a margin, and stays out of it. After a restart the line sheds only above its rating.
-    #[serde(skip)]
-    keeps_current_margin: bool,
+    pub keeps_current_margin: bool,
 }
 
 /// What must be the same in all the votes of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Premises {
-    digest: Digest,
+    pub digest: Digest,
     /// Of all the devices behind the vote.
-    driving: Driving,
+    pub driving: Driving,
 }
 
 /// What the buses vote on.
@@ -236,7 +233,7 @@ impl Voting {
             match output {
                 Output::Tell(port) => self.peers[port].needs_telling = true,
                 Output::Save { receipt, slot, record } => {
-                    let slot = Slot(slot.into());
+                    let slot = Slot::numbered(slot.into()).expect("the agreement's slots come first");
                     let record = records.seal(slot, &record);
                     out.push(Action::Save {
                         ticket: pending_io.issue(IoRequest::Record(receipt)),

@@ -106,7 +106,7 @@ pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Inst
 
 fn boot_with(config: &Config, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
     let config = Config { epoch: Epoch(entropy as u64), ..config.clone() };
-    let saved = disk.clone().into_iter().filter(|(slot, _)| *slot != Forecasts::SLOT).collect();
+    let saved = disk.clone().into_iter().filter(|(slot, _)| *slot != Slot::Forecasts).collect();
     Controller::boot(config, saved, entropy.to_le_bytes(), now)
 }
 
@@ -119,7 +119,7 @@ impl Bus {
     /// What its host keeps for it.
     pub fn forecasts(&self) -> Forecasts {
         self.disk
-            .get(&Forecasts::SLOT)
+            .get(&Slot::Forecasts)
             .and_then(|record| Forecasts::open(self.config.site.bus, record))
             .unwrap_or_default()
     }
@@ -151,7 +151,7 @@ impl Bus {
         if matches!(taken, Ok(()) | Err(ForecastError::Undated)) {
             let mut kept = self.forecasts();
             kept.keep(record, wall_clock(now, 0.0));
-            self.disk.insert(Forecasts::SLOT, kept.seal(self.config.site.bus));
+            self.disk.insert(Slot::Forecasts, kept.seal(self.config.site.bus));
             return Ok(());
         }
         taken
@@ -388,7 +388,7 @@ impl Feeder {
             Action::Report(event) => {
                 let mut held = bus.forecasts();
                 if held.note_report(&event) {
-                    bus.disk.insert(Forecasts::SLOT, held.seal(bus.config.site.bus));
+                    bus.disk.insert(Slot::Forecasts, held.seal(bus.config.site.bus));
                 }
                 bus.events.push(event);
             }

@@ -1,7 +1,7 @@
 //! The fourth promise: a restarted bus resumes from what it saved, and injects nothing stale or reset.
 
 use crate::feeder::{BUSES, Feeder, boot, port};
-use feederwide_controller::{Estimate, EventKind, ITERATE_SLOT, Phase};
+use feederwide_controller::{Estimate, EventKind, Phase, Slot};
 use feederwide_model::Session;
 
 #[test]
@@ -161,7 +161,7 @@ fn a_bus_with_an_old_disk_is_not_heard_until_it_has_the_current_forecast() {
 #[test]
 fn a_damaged_or_misplaced_record_is_counted_and_left_out() {
     let mut feeder = Feeder::after(1);
-    feeder.buses[3].disk.remove(&feederwide_controller::Forecasts::SLOT);
+    feeder.buses[3].disk.remove(&feederwide_controller::Slot::Forecasts);
     let disk = &feeder.buses[3].disk;
     let status = |bus, disk| boot(bus, &disk, 1, feeder.now).status(feeder.now);
     assert_eq!((status(3, disk.clone()).corrupt_records, status(3, disk.clone()).forecast), (0, Session(1)));
@@ -175,7 +175,7 @@ fn a_damaged_or_misplaced_record_is_counted_and_left_out() {
             assert_eq!((status.corrupt_records, status.session), (1, Session(0)));
         }
     }
-    assert!(disk.contains_key(&ITERATE_SLOT) && disk.len() > 2);
+    assert!(disk.contains_key(&Slot::Iterate) && disk.len() > 2);
 }
 
 #[test]

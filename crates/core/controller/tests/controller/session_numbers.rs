@@ -1,7 +1,7 @@
 //! Session numbers that jump, up or down.
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
-use feederwide_controller::{EventKind, ForecastError, ForecastKind, Forecasts, Phase};
+use feederwide_controller::{EventKind, ForecastError, ForecastKind, Phase, Slot};
 use feederwide_model::{Forecast, Session};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -261,7 +261,7 @@ fn a_mistake_that_comes_back_on_an_old_disk_does_not_have_a_session_committed_tw
 
     feeder.buses[5].disk = old_disk;
     feeder.restart(5);
-    feeder.buses[0].disk.retain(|slot, _| *slot == Forecasts::SLOT);
+    feeder.buses[0].disk.retain(|slot, _| *slot == Slot::Forecasts);
     feeder.restart(0);
     feeder.run(1.0);
     feeder.restart_with_empty_disk(3);

@@ -1,7 +1,7 @@
 //! The network changes, and only the controllers whose sites change are restarted.
 
 use crate::feeder::{BUSES, Feeder, forecast};
-use feederwide_controller::{EventKind, Forecasts, Key, Phase, Slot};
+use feederwide_controller::{EventKind, Key, Phase, Slot};
 use feederwide_model::{BusId, Fingerprint, Session};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -537,7 +537,7 @@ fn old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_di
 fn a_neighbours_old_bundle_costs_a_bus_no_setpoints() {
     let mut feeder = Feeder::after(1);
     feeder.buses[4].events.clear();
-    feeder.buses[4].disk.remove(&Slot(0));
+    feeder.buses[4].disk.remove(&Slot::Commit);
     feeder.buses[5].config.site.devices[0].s_max_mva *= 2.0;
     [4, 5].into_iter().for_each(|bus| feeder.restart(bus));
     feeder.run(70.0);
@@ -751,7 +751,7 @@ fn a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure(
         feeder.offer_to_all_but(2, 3);
         feeder.run(moved_after_s);
         assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2]);
-        feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+        feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Slot::Forecasts);
         switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
         feeder.watch(70.0, |feeder| assert_ne!(feeder.status(2).phase, Phase::Failed));
         assert!(feeder.reported(2, EventKind::Failed, 2).is_none());
@@ -1111,7 +1111,7 @@ fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
             feeder.run(if is_late { 70.0 } else { until_issue_s + 2.0 });
             assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
             feeder.buses[1].muted = has_follower;
-            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Slot::Forecasts);
             if has_follower {
                 switch(&mut feeder, &[(0, &[]), (1, &[2]), (2, &[5, 1]), (5, &[4, 2])]);
             } else {
@@ -1149,7 +1149,7 @@ fn a_moved_bus_without_a_disk_fails_no_commit_although_its_new_trees_clocks_are_
             feeder.run(if is_late { 70.0 } else { 2.0 });
             assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
             feeder.buses[if is_own_behind { 2 } else { 3 }..].iter_mut().for_each(|bus| bus.clock.1 = -100.0);
-            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Slot::Forecasts);
             switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
             (3..5).filter(|_| all_restart).for_each(|bus| feeder.restart(bus));
             feeder.run(if is_put_right { 5.0 } else { 200.0 });
@@ -1174,7 +1174,7 @@ fn a_moved_bus_without_a_disk_fails_no_commit_although_the_clocks_are_a_few_seco
             feeder.run(1.0);
             assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
             feeder.buses[2..].iter_mut().for_each(|bus| bus.clock.1 = -behind_s);
-            feeder.buses[2].disk.retain(|&slot, _| repeated_s.is_none() && slot == Forecasts::SLOT);
+            feeder.buses[2].disk.retain(|&slot, _| repeated_s.is_none() && slot == Slot::Forecasts);
             switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
             if let Some(after_s) = repeated_s {
                 feeder.run(after_s);
@@ -1249,7 +1249,7 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
             // A bus that restarts still knows which tree the forecast is for.
             feeder.run(1.0);
             for bus in [1, 2] {
-                feeder.buses[bus].disk.remove(&Forecasts::SLOT);
+                feeder.buses[bus].disk.remove(&Slot::Forecasts);
                 feeder.restart(bus);
             }
             feeder.watch(70.0, assert_neighbours_agree);

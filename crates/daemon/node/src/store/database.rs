@@ -18,8 +18,8 @@ use std::path::Path;
 use std::{fs, io};
 
 /// The version of the store's format that this build reads and writes.
-pub const STORE_VERSION: u32 = 5;
-const _: () = assert!(RECORD_VERSION == 5, "raise both, or records of another version would pass for damage");
+pub const STORE_VERSION: u32 = 6;
+const _: () = assert!(RECORD_VERSION == 6, "raise both, or records of another version would pass for damage");
 /// SQLite's header has no checksum, so the version is written a second time, inverted. Otherwise a flipped bit would
 /// pass for another version, and keep the node and with it its whole tree down.
 const VERSION_ECHO: i32 = !STORE_VERSION.cast_signed();
@@ -169,7 +169,10 @@ impl Database {
         let mut query = self.connection.prepare("SELECT bus, slot, content FROM records ORDER BY rowid")?;
         let mut rows = query.query([])?;
         while let Some(row) = rows.next()? {
-            newest.insert((BusId(row.get::<_, i64>(0)?.cast_unsigned()), Slot(row.get(1)?)), row.get(2)?);
+            // A slot that only another release has stays in the file for that.
+            if let Some(slot) = Slot::numbered(row.get(1)?) {
+                newest.insert((BusId(row.get::<_, i64>(0)?.cast_unsigned()), slot), row.get(2)?);
+            }
             self.rows += 1;
         }
         let mut saved = Saved::new();
@@ -185,7 +188,7 @@ impl Database {
         let transaction = self.connection.transaction()?;
         let mut append = transaction.prepare_cached("INSERT INTO records VALUES (?, ?, ?)")?;
         for ((bus, slot), content) in changes {
-            append.execute((bus.0.cast_signed(), slot.0, content))?;
+            append.execute((bus.0.cast_signed(), slot.number(), content))?;
         }
         drop(append);
         transaction.commit()?;
@@ -258,7 +261,7 @@ mod tests {
     use super::*;
 
     fn put(bus: u64, slot: u32, content: &[u8]) -> Changes {
-        Changes::from([((BusId(bus), Slot(slot)), content.to_vec())])
+        Changes::from([((BusId(bus), Slot::numbered(slot).unwrap()), content.to_vec())])
     }
 
     fn refusal(dir: &Path) -> StoreError {
@@ -274,8 +277,8 @@ mod tests {
         }
         drop(database);
         let expected = Saved::from([
-            (BusId(3), vec![(Slot(2), b"other".to_vec())]),
-            (BusId(u64::MAX), vec![(Slot(1), b"new".to_vec())]),
+            (BusId(3), vec![(Slot::Vote(2), b"other".to_vec())]),
+            (BusId(u64::MAX), vec![(Slot::Vote(1), b"new".to_vec())]),
         ]);
         assert_eq!(Database::open(dir.path(), 0).unwrap().1, expected);
     }
@@ -285,18 +288,16 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (mut database, _) = Database::open(dir.path(), 0).unwrap();
         let all = |content: &[u8]| -> Changes {
-            (0..600).map(|slot| ((BusId(1), Slot(slot)), content.to_vec())).collect()
+            (1..=600).map(|bus| ((BusId(bus), Slot::Iterate), content.to_vec())).collect()
         };
-        for changes in [put(2, 0, b"untouched"), all(b"old"), all(b"new")] {
+        for changes in [put(0, 0, b"untouched"), all(b"old"), all(b"new")] {
             database.commit(&changes).unwrap();
         }
         database.sweep_if_due().unwrap();
         assert_eq!(database.ask::<u32>("SELECT count(*) FROM records").unwrap(), 601);
-        let expected = [
-            (BusId(1), (0..600).map(|slot| (Slot(slot), b"new".to_vec())).collect()),
-            (BusId(2), vec![(Slot(0), b"untouched".to_vec())]),
-        ];
-        assert_eq!(database.read_all().unwrap(), Saved::from(expected));
+        let mut expected = Saved::from([(BusId(0), vec![(Slot::Commit, b"untouched".to_vec())])]);
+        expected.extend((1..=600).map(|bus| (BusId(bus), vec![(Slot::Iterate, b"new".to_vec())])));
+        assert_eq!(database.read_all().unwrap(), expected);
     }
 
     #[test]

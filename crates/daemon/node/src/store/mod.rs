@@ -176,7 +176,7 @@ mod tests {
         let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (mut store, _) = Store::open(dir.path(), 0).unwrap();
         for number in 0..100_u8 {
-            store.write(BusId(1), Slot(0), vec![number]);
+            store.write(BusId(1), Slot::Commit, vec![number]);
             store.submit();
         }
         store.all_synced().await;
@@ -185,7 +185,7 @@ mod tests {
         for file in std::fs::read_dir(&dir).unwrap().map(Result::unwrap) {
             std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
         }
-        assert_eq!(Database::open(copy.path(), 0).unwrap().1[&BusId(1)], [(Slot(0), vec![99])]);
+        assert_eq!(Database::open(copy.path(), 0).unwrap().1[&BusId(1)], [(Slot::Commit, vec![99])]);
     }
 
     #[test]
@@ -194,11 +194,11 @@ mod tests {
             (mpsc::sync_channel(1), watch::channel(Progress::default()));
         let mut store = Store { open: Batch::default(), waiting: Arc::default(), wake, progress };
         for number in 0..1000_u32 {
-            store.write(BusId(1), Slot(number % 2), number.to_le_bytes().into());
+            store.write(BusId(1), Slot::numbered(number % 2).unwrap(), number.to_le_bytes().into());
             store.submit();
         }
         let waiting = store.waiting.lock().unwrap();
         assert_eq!((waiting.changes.len(), waiting.written), (2, 1000));
-        assert_eq!(waiting.changes[&(BusId(1), Slot(1))], 999_u32.to_le_bytes());
+        assert_eq!(waiting.changes[&(BusId(1), Slot::Vote(1))], 999_u32.to_le_bytes());
     }
 }

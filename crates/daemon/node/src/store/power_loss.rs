@@ -78,7 +78,8 @@ async fn a_power_loss_keeps_every_confirmed_record_and_tears_no_batch() {
     vfs::watch(&dir.path().canonicalize().unwrap());
     let (mut store, mut confirmed) = Store::open(dir.path(), 0).unwrap();
     for batch in 0..60_u8 {
-        let records: Vec<_> = (0..SLOTS).map(|slot| (Slot(slot), vec![batch; 200])).collect();
+        let records: Vec<_> =
+            (0..SLOTS).map(|slot| (Slot::numbered(slot).unwrap(), vec![batch; 200])).collect();
         records.iter().for_each(|(slot, record)| store.write(BusId(1), *slot, record.clone()));
         store.submit();
         store.attempted().await;

@@ -108,10 +108,10 @@ mod tests {
                 if version > 1 {
                     disk.sync_next(&mut random);
                 }
-                disk.write(Slot(0), vec![version; 2].into());
+                disk.write(Slot::Commit, vec![version; 2].into());
             }
             disk.crash(damage, &mut random);
-            disk.contents().get(&Slot(0)).map(|content| content.to_vec())
+            disk.contents().get(&Slot::Commit).map(|content| content.to_vec())
         };
         (0..200).map(outcome).collect()
     }

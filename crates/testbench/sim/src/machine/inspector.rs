@@ -2,7 +2,7 @@
 
 use super::faults::meant;
 use crate::log::Observation;
-use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Solver};
+use feederwide_controller::{Action, Controller, EventKind, Message, Slot, Solver};
 use feederwide_host::Record;
 use feederwide_model::{Fingerprint, Port, Session, Site};
 use parking_lot::Mutex;
@@ -85,7 +85,7 @@ impl Inspector {
         }
         for action in actions {
             match action {
-                Action::Save { slot: ITERATE_SLOT, record, .. } => {
+                Action::Save { slot: Slot::Iterate, record, .. } => {
                     self.saved.lock().insert((self.site, digest(record)), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }

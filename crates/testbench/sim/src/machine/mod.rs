@@ -115,8 +115,8 @@ impl Bus {
     /// What a host that starts finds on the disk, which must hold the forecasts that were confirmed.
     fn read_disk(&self, id: BusId, bug: Option<Bug>, queue: &mut EventQueue) -> BTreeMap<Slot, Record> {
         let mut saved = self.disk.contents().clone();
-        saved.retain(|&slot, _| slot != Forecasts::SLOT || !matches!(bug, Some(Bug::LostForecasts)));
-        let held = saved.get(&Forecasts::SLOT).and_then(|record| Forecasts::open(id, record));
+        saved.retain(|&slot, _| slot != Slot::Forecasts || !matches!(bug, Some(Bug::LostForecasts)));
+        let held = saved.get(&Slot::Forecasts).and_then(|record| Forecasts::open(id, record));
         if let Some(lost) = self.client.lost(&held.unwrap_or_default()) {
             let what = "lost a forecast that it had confirmed".to_owned();
             queue.log(

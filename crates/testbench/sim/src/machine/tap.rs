@@ -5,7 +5,7 @@ use super::inspector::Inspector;
 use super::{Bus, Disk};
 use crate::Bug;
 use crate::log::HostEvent;
-use feederwide_controller::{Action, Controller, ForecastError, ForecastKind, ITERATE_SLOT, Slot};
+use feederwide_controller::{Action, Controller, ForecastError, ForecastKind, Slot};
 use feederwide_host::Tap;
 use feederwide_model::{BusId, Port, Session, Site};
 
@@ -43,7 +43,7 @@ impl Probe {
 
     pub fn look_at_disk(&mut self, place: usize, disk: &Disk) {
         if let Some(inspector) = &mut self.buses[place].inspector {
-            inspector.on_disk = disk.contents().get(&ITERATE_SLOT).cloned();
+            inspector.on_disk = disk.contents().get(&Slot::Iterate).cloned();
         }
     }
 

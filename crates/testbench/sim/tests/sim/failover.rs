@@ -71,7 +71,7 @@ fn a_machine_that_dies_just_after_voting_leaves_its_votes_with_its_standby() {
     fn garble_votes(_: &feederwide_model::Site, actions: &mut Vec<Action>) {
         for action in actions {
             if let Action::Save { record, slot, .. } = action
-                && *slot < feederwide_controller::ITERATE_SLOT
+                && slot.is_of_agreement()
             {
                 record.clear();
             }

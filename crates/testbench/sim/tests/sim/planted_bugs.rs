@@ -1,7 +1,7 @@
 //! One bug against each promise, to show that the checks can fail.
 
 use crate::{at_bus, checked, sunny, with_script};
-use feederwide_controller::{Action, Event, EventKind, ITERATE_SLOT, Order, Ticket};
+use feederwide_controller::{Action, Event, EventKind, Order, Slot, Ticket};
 use feederwide_model::Session;
 use feederwide_record::Promise;
 use feederwide_sim::{Bug, Finding, Options, trial};
@@ -77,13 +77,13 @@ fn saying_nothing_at_all_of_a_session_breaks_the_third() {
 
 #[test]
 fn ignoring_the_saved_iterate_breaks_the_fourth() {
-    assert_caught(Promise::Recovery, Bug::Boot(|saved| saved.retain(|(slot, _)| *slot != ITERATE_SLOT)));
+    assert_caught(Promise::Recovery, Bug::Boot(|saved| saved.retain(|(slot, _)| *slot != Slot::Iterate)));
 }
 
 #[test]
 fn voting_without_a_saved_iterate_breaks_the_fourth() {
     let bug = Bug::Actions(|_, actions| {
-        actions.retain(|action| !matches!(action, Action::Save { slot: ITERATE_SLOT, .. }))
+        actions.retain(|action| !matches!(action, Action::Save { slot: Slot::Iterate, .. }))
     });
     assert_caught(Promise::Recovery, bug);
 }

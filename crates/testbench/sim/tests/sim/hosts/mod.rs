@@ -1082,13 +1082,13 @@ fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
         }
     }
     let saved = fleet.machines[1].disk[&BusId(0)].iter().filter(|(_, record)| record.starts_with(&[0xAB; 9]));
-    assert_eq!(Vec::from_iter(saved.map(|(&slot, _)| slot)), [Slot(7)]);
+    assert_eq!(Vec::from_iter(saved.map(|(&slot, _)| slot)), [Slot::Vote(7)]);
 }
 
 #[test]
 fn a_record_of_any_length_on_the_disk_does_not_stop_its_host() {
     let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], true);
-    fleet.machines[0].disk.entry(BusId(0)).or_default().insert(Slot(5), vec![0; 51 << 20].into());
+    fleet.machines[0].disk.entry(BusId(0)).or_default().insert(Slot::Vote(5), vec![0; 51 << 20].into());
     fleet.start(0);
     fleet.run_for(40);
     fleet.run_session(1);
@@ -1650,7 +1650,7 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
         fleet.run_session(1);
         let (own, serials) = (&mut fleet.machines[1], Serials([(DeviceId(1), serial.into())].into()));
         let record = serials.seal(&Default::default(), BusId(1));
-        own.disk.entry(BusId(1)).or_default().insert(Serials::SLOT, record.into());
+        own.disk.entry(BusId(1)).or_default().insert(Slot::Serials, record.into());
         own.config.buses[0].serials = serials;
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }
