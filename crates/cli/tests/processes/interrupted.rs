@@ -71,6 +71,7 @@ fn outline(files: &Files, before: &Files, began_s: f64) -> Files {
             |map: &Value| Vec::from_iter(map.as_object().into_iter().flatten().map(|(_, at)| at.clone()));
         let shrunk_at = values(&part["shrunk_at"]).into_iter().map(|at| (at["micros"].clone(), 1e6));
         let revisions = [&part["revisions"], &part["failover"]["revisions"]].into_iter().flat_map(values);
+        let revisions = revisions.chain(part.get("revision").cloned());
         for (at, per_s) in shrunk_at.chain(revisions.map(|at| (at, 1e3))) {
             let at = at.as_i64().unwrap();
             if run_s.contains(&(at as f64 / per_s)) {

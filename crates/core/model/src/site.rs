@@ -28,13 +28,28 @@ pub struct Site {
     /// In a case from OpenDSS, how heavy loads narrow its limits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jumps: Option<Box<Jumps>>,
+    /// The revision in which the fleet's register last changed what it says of this bus, if it ever has. That makes it
+    /// another site, so hosts that disagree about a serial number, an address or a timer commit nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registered_at: Option<u64>,
 }
 
 impl Site {
     /// A source at 1 pu, with no lines and no devices.
     pub fn new(bus: BusId) -> Self {
-        let (neighbours, softness, devices, wiring, jumps) = Default::default();
-        Self { bus, line: None, neighbours, v_min_pu: 1.0, v_max_pu: 1.0, softness, devices, wiring, jumps }
+        let (neighbours, softness, devices, wiring, jumps, registered_at) = Default::default();
+        Self {
+            bus,
+            line: None,
+            neighbours,
+            v_min_pu: 1.0,
+            v_max_pu: 1.0,
+            softness,
+            devices,
+            wiring,
+            jumps,
+            registered_at,
+        }
     }
 
     /// The link towards the source, unless this is the source.

@@ -6,11 +6,12 @@ use crate::forecast::Intake;
 use crate::history::History;
 use crate::mqtt::{self, Subscription};
 use crate::wire::Wire;
-use crate::{Bundle, BundleError, Part, http};
+use crate::{Bundle, BundleError, http};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
 };
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use tokio::signal::unix::{self, SignalKind, signal};
@@ -78,6 +79,7 @@ async fn serve_each_bundle(
 ) -> Result<()> {
     let (bundle, extensions) = load()?;
     validate(&bundle)?;
+    let mut certificates = certificates_of(&bundle);
     let (mut engine, handle) = Engine::boot(bundle, extensions, commit)?;
     let mut clients = start_clients(engine.bundle(), &handle)?;
     loop {
@@ -85,26 +87,57 @@ async fn serve_each_bundle(
             outcome = engine.run() => return outcome.context("failed to wait for input"),
             _ = hangups.recv() => {}
         }
-        let has_same_sites = Part::read(&engine.bundle().dir).is_ok_and(|part| part == engine.bundle().part);
-        let outcome = if has_same_sites {
-            engine.reload_keys()
-        } else {
-            load().and_then(|(bundle, extensions)| {
-                validate(&bundle).and_then(|()| engine.reload(bundle, extensions))
-            })
-        };
-        match outcome {
+        match load().and_then(|(bundle, extensions)| reload(&mut engine, bundle, extensions, &certificates)) {
             Err(error) => {
                 tracing::error!(error = %format_args!("{error:#}"), "cannot reload; carrying on as before")
             }
-            Ok(()) if has_same_sites => tracing::info!("reloaded"),
-            Ok(()) => {
-                tracing::info!("sites.json has changed; starting the controllers of the changed buses anew");
+            Ok(Reloaded::Keys) => tracing::info!("reloaded"),
+            Ok(Reloaded::Everything) => {
+                certificates = certificates_of(engine.bundle());
                 clients.shutdown().await;
                 clients = start_clients(engine.bundle(), &handle)?;
+                tracing::info!("reloaded");
             }
         }
     }
+}
+
+enum Reloaded {
+    /// Nothing else has changed, so clients and devices keep their connections.
+    Keys,
+    Everything,
+}
+
+/// Takes all of a bundle or none of it. The running one had these `certificates`.
+fn reload(
+    engine: &mut Engine,
+    bundle: Bundle,
+    extensions: Extensions,
+    certificates: &[Option<Vec<u8>>],
+) -> Result<Reloaded> {
+    let running = engine.bundle();
+    let has_same_sites = bundle.part == running.part;
+    let has_same_settings = (&bundle.config, &bundle.token) == (&running.config, &running.token);
+    if has_same_sites && has_same_settings && certificates_of(&bundle) == certificates {
+        return engine.reload_keys().map(|()| Reloaded::Keys);
+    }
+    validate(&bundle)?;
+    let (address, held) = (bundle.config.http.listen, running.config.http.listen);
+    // Its own listener may be in the way on the same port, so there it only tries whether it has the address.
+    let trial = SocketAddr::new(address.ip(), if address.port() == held.port() { 0 } else { address.port() });
+    http::listen(trial).with_context(|| format!("failed to bind HTTP {address}"))?;
+    engine.reload(bundle, extensions)?;
+    if !has_same_sites {
+        tracing::info!("sites.json has changed; starting the controllers of the changed buses anew");
+    }
+    Ok(Reloaded::Everything)
+}
+
+/// What the PEM files hold that the settings name.
+fn certificates_of(bundle: &Bundle) -> Vec<Option<Vec<u8>>> {
+    let own = bundle.config.http.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
+    let paths = own.chain(bundle.config.broker.iter().map(|broker| &broker.certificate));
+    paths.map(|path| std::fs::read(bundle.resolve(path)).ok()).collect()
 }
 
 /// Starts the tasks through which clients reach the engine.

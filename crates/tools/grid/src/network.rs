@@ -159,6 +159,7 @@ impl Network {
             devices,
             wiring: wiring.map(Box::new),
             jumps: spec.jumps.clone(),
+            registered_at: None,
         });
         Ok(())
     }

@@ -105,7 +105,9 @@ mod tests {
 
     #[test]
     fn a_bad_line_is_named() {
-        for bad in ["ash:7400", "elm:x", "../etc", "a b"] {
+        for bad in
+            ["ash:7400", "elm:x", "../etc", "a b", "10.0.0.010", "10.1", "0x7f.0.0.1", "10.0.0.256", "17"]
+        {
             let error = format!("{:#}", Host::parse_list(&format!("ash\n{bad}\n")).unwrap_err());
             assert!(error.starts_with(&format!("line 2: `{bad}`")), "{error}");
         }

@@ -53,6 +53,7 @@ impl Share {
     /// The order of a bundle's buses follows the tree, so it can change where nothing else does.
     pub fn is_same(&self, other: &Self) -> bool {
         let sorted = |mut part: Part| {
+            part.revision = 0;
             part.sites.sort_by_key(|site| site.bus);
             part.failover.iter_mut().flat_map(|plan| plan.shards.values_mut()).for_each(|buses| buses.sort());
             part
@@ -79,6 +80,7 @@ impl Division<'_> {
         let mut fleet_keys = FleetKeys::kept_from(old, generator);
         let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
+            part.revision = if old.is_empty() { 0 } else { this };
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
             let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
@@ -212,6 +214,8 @@ impl Division<'_> {
         });
         Part {
             fleet,
+            revision: 0,
+            registered: None,
             earlier_caps: earlier_caps.collect(),
             earlier_bands: earlier_bands.collect(),
             sites: own.collect(),
@@ -290,10 +294,7 @@ impl Division<'_> {
 
 /// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.
 fn next_revision(old: &Shares, now_ms: u64) -> u64 {
-    let parts = || old.values().map(|share| &share.part);
-    let of_shards = parts().flat_map(|part| &part.failover).flat_map(|plan| plan.revisions.values());
-    let used = parts().flat_map(|part| part.revisions.values()).chain(of_shards);
-    used.map(|last| last.saturating_add(1)).fold(now_ms, u64::max)
+    old.values().map(|share| share.part.newest_revision().saturating_add(1)).fold(now_ms, u64::max)
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.

@@ -3,7 +3,7 @@
 use super::DEFAULT_PORT;
 use anyhow::{Context, Result, ensure};
 use std::fmt;
-use std::net::Ipv6Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 
 /// A `host` or `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
@@ -49,6 +49,16 @@ impl Endpoint {
             }
         };
         ensure!(is_host, "expected a name, an IPv4 address or an IPv6 address in brackets");
+        // A resolver would take it for an address, and read `010` as 8, `0x10` as 16, and `10.1` as 10.0.0.1.
+        let is_number = |label: &str| {
+            label.starts_with("0x")
+                || label.starts_with("0X")
+                || label.bytes().all(|byte| byte.is_ascii_digit())
+        };
+        ensure!(
+            !host.split('.').all(is_number) || host.parse::<Ipv4Addr>().is_ok(),
+            "an IPv4 address has four numbers from 0 to 255, without leading zeros"
+        );
         Ok(Self { host: host.to_owned(), port })
     }
 }

@@ -8,14 +8,16 @@
 //! | `host-keys.json` | the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for its HTTP API (secret) |
 //!
-//! A running node reads its keys again on SIGHUP, and the whole bundle if `sites.json` has changed.
+//! A running node reads it again on SIGHUP.
 
 mod config;
+mod devices;
 mod endpoint;
 mod failover;
 pub mod files;
 
 pub use config::*;
+pub use devices::*;
 pub use endpoint::Endpoint;
 pub use failover::FailoverPlan;
 pub use files::BundleError;
@@ -65,6 +67,12 @@ pub struct Part {
     /// Drawn when the fleet was provisioned, and the same on all its hosts. A node believes no store of another fleet.
     #[serde(default)]
     pub fleet: u32,
+    /// The change that wrote it, or 0.
+    #[serde(default)]
+    pub revision: u64,
+    /// In a fleet with a register, the `[devices]` that follows from that. The node accepts no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registered: Option<DevicesConfig>,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// For those of them that have been altered since the fleet was provisioned, the time of the last such change in Unix milliseconds.
@@ -345,6 +353,15 @@ impl Bundle {
         if self.config.links.rate_bit_s == Some(0) {
             return Err(refuse(CONFIG_FILE, "links.rate_bit_s is 0".to_owned()));
         }
+        if let Some(what) =
+            self.part.registered.as_ref().and_then(|it| self.config.devices.departure_from(it))
+        {
+            let problem = format!(
+                "[devices] differs from the fleet's register in {what}. Install node.toml together with sites.json. \
+                 To change [devices], edit the register and run `feederwide change`"
+            );
+            return Err(refuse(CONFIG_FILE, problem));
+        }
         if let DevicesConfig::Sunspec(config) = &self.config.devices {
             config.check(&self.part.sites).map_err(|problem| refuse(CONFIG_FILE, problem.to_string()))?;
         }
@@ -362,6 +379,12 @@ impl Part {
     /// Replaces that of the bundle in `dir`, atomically.
     pub fn write(&self, dir: &Path) -> Result<(), BundleError> {
         files::write_json(&dir.join(SITES_FILE), self, files::PUBLIC)
+    }
+
+    /// The last change that it tells of.
+    pub fn newest_revision(&self) -> u64 {
+        let of_shards = self.failover.iter().flat_map(|plan| plan.revisions.values());
+        self.revisions.values().chain(of_shards).copied().fold(self.revision, u64::max)
     }
 
     /// The buses that were provisioned on this node, without those that it only stands by for.

@@ -229,7 +229,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes a bundle with other sites. Of the `extensions`, only the driver is replaced.
+    /// Takes a bundle with other sites or settings. Of the `extensions`, only the driver is replaced.
     pub fn reload(&mut self, bundle: Bundle, extensions: Extensions) -> Result<()> {
         let fixed = |bundle: &Bundle| (bundle.config.links.listen, bundle.config.data_dir.clone());
         let is_possible = fixed(&bundle) == fixed(&self.bundle);

@@ -192,6 +192,7 @@ components:
         commit: { type: string, description: "What the program was built from, or `unknown`." }
         wire_version: { type: integer, description: Only nodes with the same one hear each other. }
         store_version: { type: integer }
+        bundle_revision: { type: integer, description: "The change of the fleet that its bundle is from, or 0." }
         uptime_s: { type: number }
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
