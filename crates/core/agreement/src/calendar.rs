@@ -7,16 +7,10 @@
 //! If the clocks are set forward later, they may have been behind when the boots were stamped. The stamps then move with them.
 
 use crate::timing::Start;
-use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, LONGEST_LEAD};
 use feederwide_model::{Instant, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-
-/// A client's clock may be this far ahead of the tree's. A forecast from the future would look new after any restart.
-pub const LONGEST_LEAD: Duration = Duration::from_secs(10);
-
-/// The tree's time can be wrong by this much.
-pub(crate) const CLOCK_ERROR: Duration = Duration::from_secs(3);
 
 /// When some bus has booted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ mod timing;
 mod topology;
 mod votes;
 
-pub use calendar::{BootStamp, Clocks, LONGEST_LEAD};
+pub use calendar::{BootStamp, Clocks};
 pub use interface::{
     Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };

@@ -7,13 +7,13 @@
 //! are taken to be independent, so means and variances add along a path. The centre commits only while
 //!
 //! ```text
-//! age + max(mean path delay + DEVIATIONS * deviation of path delay + ALLOWANCE, LEAST_LEAD) <= DEADLINE
+//! age + max(mean path delay + DEVIATIONS * deviation of path delay + ALLOWANCE, LEAST_COMMIT_LEAD) <= DEADLINE
 //! ```
 //!
 //! `journal/votes.md` has the measurements behind the constants.
 
 use feederwide_model::Instant;
-use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::timings::LEAST_COMMIT_LEAD;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -22,11 +22,6 @@ const DEVIATIONS: u64 = 4;
 
 /// The margin for what links do not measure: the last disk syncs, the devices, and errors in the age.
 const ALLOWANCE: Duration = Duration::from_secs(1);
-
-/// A short path has seen too few stalls for its deviation to show them. It also has time to spare.
-const LEAST_LEAD: Duration = Duration::from_secs(10);
-const _: () =
-    assert!(LEAST_LEAD.as_secs() <= DEADLINE.as_secs() / 2, "the centre waits for half the deadline");
 
 /// A commit of unproved setpoints is begun this long before the last moment. That leaves time to save the decision,
 /// and for the estimate of the path delay to rise.
@@ -97,7 +92,7 @@ impl PathDelay {
 
     /// The time to allow for a decision.
     pub fn lead(self) -> Duration {
-        (self.bound() + ALLOWANCE).max(LEAST_LEAD)
+        (self.bound() + ALLOWANCE).max(LEAST_COMMIT_LEAD)
     }
 
     /// A time that the path is most unlikely to exceed.

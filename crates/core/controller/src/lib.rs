@@ -45,10 +45,11 @@ pub use controller::{Config, Controller};
 pub use devices::{DeviceCondition, OtherCap};
 pub use fallbacks::Fallbacks;
 pub use farewell::Farewell;
-pub use feederwide_agreement::{LONGEST_LEAD, OUT_OF_TOUCH, Phase};
+pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{
     Address, Counters, Identity, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
 };
+pub use feederwide_model::timings::LONGEST_LEAD;
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
 pub use followed::Followed;
 pub use forecast::ForecastError;

@@ -5,12 +5,10 @@ use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
 use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encoded_len};
 use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES};
+use feederwide_model::timings::HOST_HEARTBEAT;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train, sending_time};
 use std::collections::BTreeSet;
 use std::time::Duration;
-
-/// The time between two messages when nothing is urgent. Each renews the sender's leases.
-const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// A round trip that takes longer than this leaves a lease too little time for a heartbeat that is lost...
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(3250);
@@ -277,7 +275,11 @@ impl Peer {
     }
 
     fn heartbeat(&self, now: Instant) -> Duration {
-        if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) { SLOW_PATH_HEARTBEAT } else { HEARTBEAT }
+        if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) {
+            SLOW_PATH_HEARTBEAT
+        } else {
+            HOST_HEARTBEAT
+        }
     }
 }
 

@@ -7,14 +7,12 @@
 //! One other clock alone corrects nothing, or a wrong one would come to count twice in the tree. It is only a *second
 //! opinion*, for a tree that has no other host.
 
+use feederwide_model::timings::{CLOCK_ERROR, CLOCK_STEP};
 use feederwide_model::{Instant, UnixTime};
 use std::time::Duration;
 
-/// A difference of less than this is not corrected. It is more than the 2 s that a datagram can take.
-const TOLERANCE_US: u64 = 3_000_000;
-
-/// A wall clock that moves by this much against the monotonic clock has been set, or one of the two has stood still.
-const STEP_US: u64 = 1_000_000;
+const TOLERANCE_US: u64 = CLOCK_ERROR.as_micros() as u64;
+const STEP_US: u64 = CLOCK_STEP.as_micros() as u64;
 
 /// One reading of another host's wall clock.
 #[derive(Clone, Copy, Debug)]

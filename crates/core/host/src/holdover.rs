@@ -10,19 +10,10 @@ use crate::shard::{Guard, Shard};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_failover::Failover;
-use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER, LONGEST_HOLDOVER};
 use feederwide_model::{Instant, SessionId};
 use feederwide_supervisor::Terms;
 use std::time::Duration;
-
-/// From the last renewal of the lease. Whenever a split begins, the next session's deadline is within this.
-const HOLDOVER: Duration = Duration::from_secs(360);
-
-/// What pauses that no clock shows can make of it, on a successor's clock, which may run faster.
-const LONGEST_HOLDOVER: Duration = Terms::LAST_RENEWAL.saturating_add(Duration::from_secs(5));
-
-/// A session is shown as in doubt this long before its deadline, since wall clocks may differ by as much.
-const REPORT_LEAD: Duration = Duration::from_secs(3);
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
@@ -111,7 +102,7 @@ impl Bus {
     /// A forecast has been taken.
     pub fn expect_report(&mut self, record: &ForecastRecord, now: Now) {
         let (session, left) =
-            (record.session(), (DEADLINE - REPORT_LEAD).saturating_sub(now.wall - record.issued));
+            (record.session(), (DEADLINE - CLOCK_ERROR).saturating_sub(now.wall - record.issued));
         let is_new =
             record.kind == ForecastKind::Real && self.unreported.is_none_or(|known| known.session < session);
         // One whose time is over is most likely a repeat, of a session that others have concluded.

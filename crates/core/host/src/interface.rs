@@ -1,6 +1,7 @@
 //! What passes between a host and the program that drives it.
 
 use feederwide_controller::{Action, Address, Controller, Event, ForecastError, ForecastKind, Order, Slot};
+use feederwide_model::timings::LEAST_PAUSE;
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Port, Session, Site, Train, UnixTime};
 use feederwide_supervisor::Request;
 use std::sync::Arc;
@@ -20,8 +21,6 @@ pub struct Now {
 impl Now {
     /// Whether the wall clock has leapt ahead of the monotonic one, as it does when a virtual machine has been paused.
     pub fn shows_pause_since(self, before: Self) -> bool {
-        /// A lease outlasts a shorter standstill of its holder's clock.
-        const LEAST_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
         self.wall - before.wall > self.instant - before.instant + LEAST_PAUSE
     }
 }

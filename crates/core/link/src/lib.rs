@@ -26,10 +26,11 @@ mod status;
 mod wire;
 
 pub use delays::OneWayDelay;
+pub use feederwide_model::timings::SILENCE;
 pub use handshake::Identity;
 pub use keys::{Key, LinkKeys, TAG_BYTES};
 pub use lane::{LANES, Lane};
-pub use link::{Link, Received, SILENCE, Transmission, Update};
+pub use link::{Link, Received, Transmission, Update};
 pub use noise::{KeyExchange, KeyReply, KeyRequest};
 pub use status::{Counters, LinkStatus};
 pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};

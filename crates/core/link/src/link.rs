@@ -7,24 +7,18 @@ use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::Pairing;
 use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
+use feederwide_model::timings::{LINK_HEARTBEAT, SILENCE};
 use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
 use std::time::Duration;
 
-/// A link with nothing to say sends a datagram this often.
-pub(crate) const HEARTBEAT: Duration = Duration::from_secs(8);
-
 /// With single copies, some link of a large network would seem down every half a minute at 2% loss.
 const HEARTBEAT_COPIES: u16 = 3;
-
-/// A neighbour that has not been heard for this long counts as down.
-pub const SILENCE: Duration = Duration::from_secs(20);
-const _: () = assert!(SILENCE.as_secs() > 2 * HEARTBEAT.as_secs(), "one lost heartbeat is not an outage");
 
 /// An end that has waited this long for any reply sends hellos as well as data, to find out why.
 const INQUIRE_AFTER: Duration = Duration::from_secs(3);
 
 /// An end that waits for nothing does so when two heartbeats are missing, which is before the neighbour counts as down.
-const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * HEARTBEAT.as_secs() + 1);
+const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * LINK_HEARTBEAT.as_secs() + 1);
 
 /// After an inquiry both ends suspect the path for this long. Neither can tell by which way a datagram came, so the only
 /// test of the path is to rely on it again. If it is still cut, that holds up a running session for [`INQUIRE_AFTER`].

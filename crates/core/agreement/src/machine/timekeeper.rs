@@ -23,12 +23,8 @@ use crate::peer::Peer;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
-use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::timings::{CLOCK_ERROR, DEADLINE};
 use feederwide_model::{Fingerprint, Instant, Port, SessionId};
-use std::time::Duration;
-
-/// A timekeeper's own idea of the session's age can be too low by this much.
-const CLOCK_SLACK: Duration = Duration::from_secs(3);
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -97,7 +93,7 @@ impl<P: Payload> Agreement<P> {
         let issued = self.open_sessions.issued(session).unwrap_or(session.issued());
         let is_old = (has_restarted || !self.calendar.is_agreed())
             && self.calendar.by_own_clock(issued).age(now) >= DEADLINE;
-        self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old && !is_old
+        self.open_sessions.is_in_time(session, now + CLOCK_ERROR) && !may_be_old && !is_old
     }
 
     /// Lets go of a decision whose fate is known.

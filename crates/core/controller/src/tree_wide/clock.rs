@@ -15,17 +15,17 @@
 //! stood still, only its links can tell. Either way it does without the tree's time until its neighbours have reported again.
 
 use feederwide_agreement::{Clocks, MachineId};
+use feederwide_model::timings::{CLOCK_ERROR, CLOCK_STEP};
 use feederwide_model::{Instant, Port, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const SAMPLE_SIZE: usize = 5;
 
-/// More than the 2 s by which a link's delay can be misjudged.
-const TOLERANCE: Offset = Offset(3_000_000);
+const TOLERANCE: Offset = Offset(CLOCK_ERROR.as_micros() as i64);
 
 /// A difference that has moved by this much has jumped, or is at least worth a message.
-const NOTICEABLE: Offset = Offset(1_000_000);
+const NOTICEABLE: Offset = Offset(CLOCK_STEP.as_micros() as i64);
 
 /// Names one wall clock. Controllers on the same host must be given the same, and those on other hosts another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -14,7 +14,6 @@ use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::tree_wide::Digest;
-use crate::tree_wide::LONGEST_SURE_DELAY;
 use crate::{Action, Cause, Order, Slot};
 use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
@@ -23,6 +22,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
+use feederwide_model::timings::LONGEST_SURE_DELAY;
 use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

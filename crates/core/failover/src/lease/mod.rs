@@ -38,6 +38,7 @@ pub use joint::Joint;
 pub use member::Member;
 pub use seating::RefillNews;
 
+use feederwide_model::timings::{GRANT, LEASE};
 use feederwide_model::{Epoch, HostId, Instant};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -72,11 +73,7 @@ pub struct LeaseTiming {
 
 impl LeaseTiming {
     /// The lease outlasts the slowest round trip that links are specified for, 4 s, and the wait for the next renewal.
-    pub const STANDARD: Self = Self {
-        lease: Duration::from_millis(5000),
-        grant: Duration::from_millis(5750),
-        stagger: Duration::from_millis(2000),
-    };
+    pub const STANDARD: Self = Self { lease: LEASE, grant: GRANT, stagger: Duration::from_millis(2000) };
 }
 
 /// One run of one host's process, from its start until it dies.
