@@ -109,10 +109,6 @@ pub enum Assessment<P: Payload> {
 
 /// Something the controller must do.
 #[derive(Clone, Debug, PartialEq)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "outputs are few and short-lived, and a box would cost each vote an allocation"
-)]
 pub enum Output<P: Payload> {
     /// [`Agreement::message`](crate::Agreement::message) has changed for this port.
     Tell(Port),

@@ -15,8 +15,6 @@ pub struct Commit {
     pub candidate: VoteId,
     /// If the setpoints are proved safe but their cost is not proved, how far from the optimum it can be.
     pub unproved: Option<CostGap>,
-    /// For how many seconds from the session's time of issue no bus votes in a newer one.
-    pub lull_s: Option<u8>,
     /// The highest [revision](crate::Boot::revision) in the tree. It tells a bus without its vote whether it has been rewired since.
     pub revision: u64,
 }

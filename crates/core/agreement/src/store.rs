@@ -47,8 +47,6 @@ pub struct CommitRecord<S, V, O> {
     pub applied: SessionId,
     /// The [revision](crate::Boot::revision) of its site at the time.
     pub revision: u64,
-    /// The newest that it has applied, and whose lull it has seen the end of.
-    pub past_lull: SessionId,
     /// The newest commit since which it has seen its tree with other buses.
     pub parted: SessionId,
     /// The newest failure that this bus has reported.
@@ -71,7 +69,6 @@ impl<S, V, O> Default for CommitRecord<S, V, O> {
             chosen: None,
             applied: SessionId(0),
             revision: 0,
-            past_lull: SessionId(0),
             parted: SessionId(0),
             failure: None,
         }

@@ -13,7 +13,6 @@ use feederwide_failover::Failover;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER, LONGEST_HOLDOVER};
 use feederwide_model::{Instant, SessionId};
 use feederwide_supervisor::Terms;
-use std::time::Duration;
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]

@@ -35,7 +35,6 @@ impl<P: Payload> Agreement<P> {
             self.home.get_or_insert(self.view);
         }
         self.change_over(out);
-        self.note_end_of_lull(now);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
             self.save(Record::Commit(self.commit_record.clone()), out);
         }
@@ -57,7 +56,6 @@ impl<P: Payload> Agreement<P> {
             self.give_up_at(),
             self.open_sessions.next_deadline(now),
             self.report_blocker_at(),
-            self.lull_to_note_at(now),
         ];
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
@@ -208,8 +206,7 @@ impl<P: Payload> Agreement<P> {
         let spare = |port: usize| self.votes.rate.spare_time(self.slack(port), self.peers[port].link.mean);
         let is_leaf = self.topology.tallest_outer().is_none();
         let due = self.votes.due(self.session, start, is_leaf, self.inward().map(spare).unwrap_or_default());
-        let waits = [self.lull_ends_at(now), self.calendar.lies_ahead(self.issued(), now)];
-        due.map(|due| waits.into_iter().flatten().fold(due, Instant::max))
+        due.map(|due| self.calendar.lies_ahead(self.issued(), now).map_or(due, |issued| issued.max(due)))
     }
 
     /// Of the current session, as exactly as that is known.
@@ -270,7 +267,6 @@ impl<P: Payload> Agreement<P> {
             session: vote.session,
             candidate: vote.id,
             unproved: self.unproved,
-            lull_s: self.lull_s(now),
             revision: self.highest_revision(None),
         };
         self.votes.add(vote.clone());

@@ -129,8 +129,7 @@ impl<P: Payload> Agreement<P> {
         // this one can say that it made no other.
         let known =
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
-        let is_newest = watermark.hides_no_commit(&known)
-            || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
+        let is_newest = watermark.hides_no_commit(&known);
         // Another version of the tree may have made one, though, before this version came back. It may have lacked the
         // survivor, so that its not having voted proves nothing.
         let is_overtaken = self.is_past_commit() && watermark.may_have_voted_in(known.committed());

@@ -4,7 +4,6 @@ mod advance;
 mod changeover;
 mod hear;
 mod invariants;
-mod lull;
 mod namesakes;
 mod refuted;
 mod status;

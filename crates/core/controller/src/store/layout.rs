@@ -27,10 +27,10 @@ tagged! {
     enum Record { 0 Commit(record), 1 Vote(vote) };
 
     struct CommitRecord<(Premises, Summary), Plan, Objection> {
-        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 5 past_lull, 6 parted, 7 failure,
+        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 6 parted, 7 failure,
     };
 
-    struct Commit { 0 session, 1 candidate, 2 unproved, 3 lull_s, 4 revision };
+    struct Commit { 0 session, 1 candidate, 2 unproved, 4 revision };
 
     struct Failure<Objection> { 0 session, 1 reason };
 

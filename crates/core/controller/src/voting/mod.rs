@@ -385,7 +385,7 @@ mod tests {
     #[test]
     fn a_message_that_speaks_of_a_much_later_session_than_its_own_is_malformed() {
         fn commit(session: SessionId) -> Commit {
-            Commit { session, candidate: VoteId(1), unproved: None, lull_s: None, revision: 0 }
+            Commit { session, candidate: VoteId(1), unproved: None, revision: 0 }
         }
         fn reply(message: &mut Message) -> &mut RecoveryReply {
             message.recovery_reply.insert(RecoveryReply { border: SessionId::MAX, ..Default::default() })

@@ -60,22 +60,20 @@ fn a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed(
         assert!(feeder.is_applying(2));
         let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
         feeder.run_session(3, seconds);
-        let had_moved_on = feeder.is_applying(3);
-        assert!(had_moved_on || seconds < 20.0);
+        assert!(feeder.is_applying(3), "no session is held up by the one before");
         for (bus, disk) in disks.into_iter().enumerate() {
             feeder.buses[bus].disk = disk;
             feeder.restart(bus);
         }
         feeder.run(5.0);
-        assert!(!(had_moved_on && feeder.is_applying(2)), "after {seconds} s");
-        assert!(feeder.commits(4) || seconds < 15.0);
+        assert!(feeder.buses.iter().all(|bus| bus.following == Some(Session(3))), "after {seconds} s");
+        assert!(feeder.commits(4));
     }
 }
 
-/// The tree that commits session 3 has forgotten session 2, and so its lull.
+/// The tree that commits session 3 has forgotten session 2.
 #[test]
-#[should_panic(expected = "it has gone back")]
-fn known_issue_a_tree_that_loses_its_disks_twice_in_a_lull_goes_back_a_session() {
+fn a_tree_that_loses_its_disks_twice_goes_back_to_no_session() {
     let mut feeder = Feeder::after(1);
     feeder.run(230.0);
     feeder.run_session(2, 1.0);
@@ -84,13 +82,13 @@ fn known_issue_a_tree_that_loses_its_disks_twice_in_a_lull_goes_back_a_session()
     (0..disks.len()).for_each(|bus| feeder.restart_with_empty_disk(bus));
     feeder.run(2.0);
     feeder.run_session(3, 8.0);
-    let had_moved_on = feeder.is_applying(3);
+    assert!(feeder.is_applying(3));
     for (bus, disk) in disks.into_iter().enumerate() {
         feeder.buses[bus].disk = disk;
         feeder.restart(bus);
     }
     feeder.run(5.0);
-    assert!(!(had_moved_on && feeder.is_applying(2)), "it has gone back");
+    assert!(feeder.buses.iter().all(|bus| bus.following == Some(Session(3))), "it has gone back");
 }
 
 /// Hosts without a clock of their own start at some time in the past, and are put right later.

@@ -349,7 +349,7 @@ fn clocks_that_are_all_behind_make_no_bus_give_up_its_session() {
 }
 
 /// The backups hold session 2, which is dated an hour ahead, and were made this long `after_s` its commit. These `buses` are
-/// restored from them in what they take for its lull.
+/// restored from them just after that false time.
 fn restore_from_the_future(after_s: f64, buses: Range<usize>) -> Feeder {
     restore_from_the_future_after(after_s, buses, |_| {})
 }
@@ -408,10 +408,9 @@ fn survivors_refute_a_backup_from_when_all_clocks_were_ahead_after_a_failed_sess
     assert!(feeder.buses[0].controller.misled_since().is_some());
 }
 
-/// Disks and clocks are then those of a short restart in a lull.
+/// Disks and clocks are then those of a short restart just after a commit.
 #[test]
-#[should_panic(expected = "it has gone back")]
-fn known_issue_backups_from_the_lull_of_a_session_from_the_future_come_back_at_its_time() {
+fn backups_from_just_after_a_session_from_the_future_apply_nothing_at_its_time() {
     restore_from_the_future(5.0, 0..BUSES);
 }
 

@@ -115,25 +115,20 @@ fn a_bus_that_is_killed_as_it_applies_leaves_its_setpoints_in_force() {
 }
 
 /// The second session's commit has got half way to the ends of the chain, and then every controller is down for `for_s`.
-fn appliers_after_whole_tree_restart(for_s: f64) -> usize {
+/// Nobody can tell the disks from old ones, so no bus goes on with that changeover.
+#[test]
+fn a_tree_that_restarts_in_a_changeover_changes_nothing_until_the_next_commit() {
     let case = chain(12, 3);
     let calm = passed(&case, &Options::default()).record;
     let after_s = in_second_session(&calm, Kind::Release).nth(6).unwrap().time_s - 300.0;
-    let kill = script(&format!("session = 2; who = 'all'; after_s = {after_s}; for_s = {for_s}"), "'kill'");
-    let record = passed(&case, &with_script(&kill)).record;
-    let in_time = in_second_session(&record, Kind::Apply).filter(|row| row.time_s < 400.0);
-    BTreeSet::from_iter(in_time.map(|row| row.bus)).len()
-}
-
-#[test]
-fn a_tree_that_restarts_in_a_changeover_finishes_it() {
-    assert_eq!([3.0, 12.0].map(appliers_after_whole_tree_restart), [12; 2]);
-}
-
-#[test]
-#[should_panic(expected = "left under local control")]
-fn known_issue_a_tree_that_is_down_for_long_in_a_changeover_does_not_finish_it() {
-    assert_eq!(appliers_after_whole_tree_restart(25.0), 12, "some buses are left under local control");
+    for for_s in [3.0, 12.0, 25.0] {
+        let kill =
+            script(&format!("session = 2; who = 'all'; after_s = {after_s}; for_s = {for_s}"), "'kill'");
+        let trial = passed(&case, &with_script(&kill));
+        let changes = [Kind::Release, Kind::Apply].map(|kind| in_second_session(&trial.record, kind));
+        assert!(changes.into_iter().flatten().all(|row| row.time_s < 300.0 + after_s + for_s));
+        assert_eq!(trial.summary.sessions[2].outcome, feederwide_sim::Verdict::Applied);
+    }
 }
 
 /// Every bus restarts, and then hears nobody until long after the deadline.
