@@ -3,6 +3,7 @@
 use super::{BundleError, CONFIG_FILE, files};
 use anyhow::{Context, Result, ensure};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Site};
+pub use feederwide_sunspec::{Point, Table as PointTable};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -265,32 +266,6 @@ pub struct StepperUnit {
     pub raise: Point,
     /// Likewise down, or open.
     pub lower: Point,
-}
-
-/// One Modbus bit or register, and a value of it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Point {
-    /// Which table it is in.
-    pub table: PointTable,
-    /// Its address there, from 0.
-    pub address: u16,
-    /// A bit has 0 or 1.
-    pub value: i16,
-}
-
-/// The four tables of a Modbus unit.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PointTable {
-    /// Bits that can be written.
-    Coil,
-    /// Bits that can only be read.
-    Discrete,
-    /// Registers that can only be read.
-    Input,
-    /// Registers that can be written.
-    Holding,
 }
 
 impl SunSpecConfig {

@@ -7,13 +7,12 @@ mod sunspec;
 
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
 
-use crate::{Bundle, DevicesConfig, Part, SunSpecConfig, clock};
+use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};
 use feederwide_controller::ShownStates;
-use feederwide_failover::Lease;
-use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, Instant, Measurement, Site};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
+use feederwide_sunspec::Permission;
 use feederwide_supervisor::{Answer, Request};
-use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 /// A way to reach devices.
@@ -50,52 +49,29 @@ pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
 /// What goes with a request.
 #[derive(Clone, Default)]
 pub struct Extension {
-    /// What has taken the place of its `until`, because the lease has been renewed or put in doubt since.
-    until: watch::Sender<Option<Instant>>,
+    permission: Permission,
     /// The serial number that its device has given before.
     serial: Option<String>,
     /// And the points of state that it has shown.
     shown: ShownStates,
-    /// Without standbys the lease may hang on one neighbour, whose death must not keep a commit from every device here.
-    /// So it is enough to listen for as long as a live one would take to tell of a second copy.
-    is_content_with_silence: bool,
 }
 
 impl Extension {
-    /// Two heartbeats between hosts.
-    const SILENCE: Duration = Duration::from_secs(1);
-
     pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
-        Self { is_content_with_silence: !has_standbys, serial: serial.map(Into::into), ..Self::default() }
+        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), ..Self::default() }
     }
 
     pub(crate) fn with_shown(self, shown: ShownStates) -> Self {
         Self { shown, ..self }
     }
 
-    /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
-    /// time that a connection may be idle. Returns whether it has, unless the lease has ended.
-    pub(crate) async fn await_confirmation(&self, since: Instant, until: Instant) -> Option<bool> {
-        const LONGEST_IDLE: Duration = Duration::from_secs(1);
-        const POLL_INTERVAL: Duration = Duration::from_millis(10);
-        let began = clock::now();
-        loop {
-            let (now, lease) = (clock::now(), Lease { epoch: Epoch(0), expires: self.or(until) });
-            let is_confirmed = lease.confirmed_at() > since
-                || (self.is_content_with_silence && now >= since + Self::SILENCE);
-            if is_confirmed || now >= lease.expires.min(began + LONGEST_IDLE) {
-                return (now < lease.expires).then_some(is_confirmed);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
+    #[cfg(test)]
     pub(crate) fn or(&self, until: Instant) -> Instant {
-        self.until.borrow().unwrap_or(until)
+        self.permission.or(until)
     }
 
     pub(crate) fn set(&self, until: Instant) {
-        self.until.send_replace(Some(until));
+        self.permission.set(until);
     }
 }
 

@@ -7,10 +7,10 @@
 //! A machine whose clocks stand still between a check and a write can be stopped only by the other end, if that closes a
 //! connection which has been idle for less than the write delay. So each gateway is tested for that, once.
 
-use super::Fault;
 use super::modbus::{Connection, Witness};
 use crate::clock;
 use feederwide_model::{DeviceTiming, Instant};
+use feederwide_sunspec::Fault;
 use rustix::process::{Resource, getrlimit};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -391,7 +391,7 @@ impl Drop for Route {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Point, PointTable};
+    use feederwide_sunspec::{Call, Line, Table};
     use std::cell::Cell;
     use tokio::net::TcpListener;
 
@@ -428,7 +428,10 @@ mod tests {
                 drop(listener.accept().await);
                 attempts.set(attempts.get() + 1);
                 state.send_modify(|state| state.open += usize::from(attempts.get() == ATTEMPTS - 1));
-                connection.read_point("any", Point { table: PointTable::Input, address: 0, value: 0 }).await
+                connection
+                    .call(Call::Read { table: Table::Input, address: 0, count: 1 })
+                    .await
+                    .map_err(|_| Fault::Silent)
             };
             let other = async {
                 drop(state.subscribe().wait_for(|state| state.is_awaited && state.open > 0).await);

@@ -1,42 +1,27 @@
-//! The driver for inverters, batteries and loads that speak SunSpec over Modbus TCP. See `docs/operate/devices.md`.
+//! The sockets of the driver for SunSpec over Modbus TCP. What goes over them is decided by [`feederwide_sunspec`].
 //!
 //! | module | concern |
 //! | --- | --- |
 //! | `gateway` | the connections to one address |
-//! | `modbus` | one connection, and writes that are guarded and read back |
+//! | `modbus` | one connection |
 //! | `fuse` | stopping a write that a pause has made late |
-//! | `discovery` | which registers control a device, from its own list of models |
-//! | `control` | setting, reading and releasing one quantity |
-//! | `controls` | all the quantities of one device, and its fallback cap |
-//! | `measuring` | what devices and meters measure |
-//! | `service` | whether a device has tripped, or is asleep |
-//! | `stepper` | regulators and capacitors, over plain Modbus |
-//! | `volt_var` | reactive power that follows a curve |
+//! | `meter`, `stepper` | the tasks of meters, and of regulators and capacitors |
 
-mod control;
-mod controls;
-mod discovery;
 mod fuse;
 mod gateway;
-mod measuring;
+mod meter;
 mod modbus;
-mod ratings;
-mod service;
 mod stepper;
 #[cfg(test)]
 mod tests;
-mod volt_var;
 
 use super::{Answers, Driver, Extension, Requests};
 use crate::{SunSpecConfig, clock};
-use controls::Controls;
-use feederwide_host::Now;
-use feederwide_model::{Curve, Device, DeviceTiming, Site};
-use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
+use feederwide_model::{Curve, DeviceId, DeviceTiming, Site};
+use feederwide_sunspec::{Fault, Opened, Target, Unit};
+use feederwide_supervisor::{Answer, Failure, Reading, Request, Writes};
 use gateway::{Gateways, REQUEST_TIME, Route};
-use measuring::Sensors;
-use modbus::{Connection, Snapshot, Writer};
-use service::Service;
+use modbus::Connection;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -88,7 +73,7 @@ impl Driver for SunSpec {
             }
             if let Some(&meter) = config.meters.iter().find(|meter| meter.bus == site.bus) {
                 let route = gateways.route(meter.address, meter.unit);
-                tasks.spawn(measuring::watch(meter, route, site.wiring.is_none(), answers.clone()));
+                tasks.spawn(meter::watch(meter, route, site.wiring.is_none(), answers.clone()));
             }
         }
         tasks.spawn(async move {
@@ -99,32 +84,19 @@ impl Driver for SunSpec {
     }
 }
 
-/// One device to drive.
-#[derive(Clone, Copy)]
-struct Target {
-    device: Device,
-    fallback_curve: Curve,
-}
-
 /// The visits to one device.
 struct Visits {
-    target: Target,
+    device: DeviceId,
+    unit: Unit,
     route: Route,
     /// The one in the bundle, which counts before any that it has given.
     serial: Option<String>,
-    open: Option<Opened>,
-    /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
-    began: Now,
-    expected: Snapshot,
-    takes_spans: Option<bool>,
-    service: Service,
+    open: Option<Open>,
 }
 
-struct Opened {
+struct Open {
     connection: Connection,
-    controls: Controls,
-    sensors: Sensors,
-    serial: Option<String>,
+    opened: Opened,
     /// What its discovery would take if all the units of its gateway were visited at once.
     reading_time: Duration,
 }
@@ -132,14 +104,11 @@ struct Opened {
 impl Visits {
     fn new(target: Target, route: Route) -> Self {
         Self {
-            target,
+            device: target.device.id,
+            unit: Unit::new(target, clock::read()),
             route,
             serial: None,
             open: None,
-            began: clock::read(),
-            expected: Snapshot::new(),
-            takes_spans: None,
-            service: Service::default(),
         }
     }
 
@@ -147,133 +116,59 @@ impl Visits {
         while let Some((request, extension)) =
             self.route.next(&mut requests, &mut self.open, |open| &open.connection).await
         {
-            answers.send(self.target.device.id, self.answer(request, &extension).await);
+            answers.send(self.device, self.answer(request, &extension).await);
         }
     }
 
     async fn answer(&mut self, request: Request, extension: &Extension) -> Answer {
         if request == Request::Read {
-            // Each visit discovers afresh: scale factors can change, and so can the device behind an address.
-            (self.began, self.open) = (clock::read(), None);
+            self.open = None;
+            self.unit.begin_visit(clock::read());
         }
-        let mut writes = Writes::None;
-        let work = async {
-            let opened = match self.open.take() {
-                Some(opened) => opened,
-                None => self.connect(extension.serial.as_deref()).await?,
-            };
-            // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
-            let outcome =
-                timeout(REQUEST_TIME, self.carry_out(&opened, request, extension, &mut writes)).await;
-            if writes == Writes::None && request != Request::Read && opened.connection.is_cut().await {
-                return Err(Fault::Outdated);
-            }
-            let reading = outcome.unwrap_or(Err(Fault::Silent))?;
-            self.open = Some(opened);
-            Ok(reading)
-        };
-        work.await.map_err(|fault| Failure { cause: fault.cause(), writes })
+        let (mut writes, was_out) = (Writes::None, self.unit.is_out());
+        let outcome = self.carry_out(request, extension, &mut writes).await;
+        if self.unit.is_out() && !was_out {
+            tracing::warn!(
+                device = self.device.0,
+                "a device has a fault, or is off or disconnected, and no new session counts on it until it is back"
+            );
+        }
+        outcome.map_err(|fault| Failure { cause: fault.cause(), writes })
     }
 
-    async fn connect(&mut self, given: Option<&str>) -> Result<Opened, Fault> {
-        let (target, expected) = (&self.target, self.serial.as_deref().or(given));
-        let discover = |connection: Connection| async move {
-            let found = discovery::list_models(&connection).await?;
-            let serial = discovery::identify(&found, expected).await?;
-            let controls = discovery::discover(&found, target).await?;
-            let (sensors, reading_time) = (Sensors::of(&found.models), connection.busy().await);
-            Ok(Opened { connection, controls, sensors, serial, reading_time })
-        };
-        let opened = self.route.open(discover).await?;
-        Ok(Opened { reading_time: opened.reading_time.mul_f64(self.route.crowd()), ..opened })
-    }
-
+    /// After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
     async fn carry_out(
         &mut self,
-        Opened { connection, controls, sensors, serial, reading_time }: &Opened,
         request: Request,
         extension: &Extension,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
-        if *serial == extension.serial {
-            self.service.recall(extension.shown);
+        let mut open = match self.open.take() {
+            Some(open) => open,
+            None => self.connect(extension.serial.as_deref()).await?,
+        };
+        if open.opened.serial() == extension.serial.as_deref() {
+            self.unit.recall(extension.shown);
         }
-        let mut terminals = None;
-        if let Request::Write { change, holder, until } = request {
-            connection.forget().await;
-            let (mark, expected, visited_at) =
-                ((controls.real.timer, holder.0.cast_signed()), &mut self.expected, self.began);
-            let writer = &mut Writer {
-                device: connection,
-                mark,
-                expected,
-                visited_at,
-                until,
-                extension,
-                unpaused_since: self.route.unpaused_since(visited_at.instant),
-                writes,
-                takes_spans: &mut self.takes_spans,
-            };
-            controls.write(writer, change).await?;
-        } else if let Some((measured, state)) = sensors.read(connection).await {
-            terminals = measured;
-            self.service.note(&self.target.device, state, terminals);
+        let since = self.route.unpaused_since(self.unit.visited_at().instant);
+        let work = self.unit.carry_out(&mut open.opened, request, &extension.permission, since, writes);
+        let outcome = timeout(REQUEST_TIME, work).await.unwrap_or(Err(Fault::Silent));
+        if *writes == Writes::None && request != Request::Read && open.connection.is_cut().await {
+            return Err(Fault::Outdated);
         }
-        self.expected = connection.snapshot(&controls.watched()).await?;
-        let mut reading = controls.read(connection).await?;
-        self.service.confine(&self.target.device, &mut reading, self.began.instant);
-        let (serial, drops_idle) = (serial.clone(), self.route.drops_idle());
-        Ok(Reading {
-            terminals,
-            reading_time: *reading_time,
-            drops_idle,
-            serial,
-            shown: self.service.shown,
-            ..reading
-        })
-    }
-}
-
-/// Why a device did not do as it was told.
-#[derive(Debug, thiserror::Error)]
-enum Fault {
-    #[error("cannot connect: {0}")]
-    Unreachable(#[from] std::io::Error),
-    #[error("no answer in time")]
-    Silent,
-    #[error("its gateway has had no connection free for it")]
-    Busy,
-    #[error("the write is no longer permitted")]
-    Outdated,
-    #[error("cannot read its SunSpec models: {0}")]
-    Discovery(String),
-    #[error(
-        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, give its unit `serial = {serial:?}` in node.toml, and restart the node"
-    )]
-    Stranger { serial: String, expected: String },
-    #[error("cannot be driven safely: it lacks {0}")]
-    Lacks(&'static str),
-    #[error("cannot {verb} {point}: {error}")]
-    Modbus { verb: &'static str, point: &'static str, error: sunspec::client::ModbusError },
-    #[error("{point} was set to {written} and reads back as {read}")]
-    ReadBack { point: &'static str, written: i32, read: i32 },
-    #[error("it has not adopted its stored volt-var curve {0}")]
-    NotAdopted(u16),
-    #[error("{point} cannot express {wanted:.3} W or var, so its scale has changed since the vote")]
-    Inexpressible { point: &'static str, wanted: f64 },
-}
-
-impl Fault {
-    fn inexpressible(point: &'static str, megawatts: f64) -> Self {
-        Self::Inexpressible { point, wanted: megawatts * control::WATTS_PER_MEGAWATT }
+        let reading =
+            Reading { reading_time: open.reading_time, drops_idle: self.route.drops_idle(), ..outcome? };
+        self.open = Some(open);
+        Ok(reading)
     }
 
-    fn cause(self) -> Cause {
-        match self {
-            Self::Outdated => Cause::Outdated,
-            Self::Inexpressible { .. } => Cause::Inexpressible(self.to_string()),
-            Self::Stranger { .. } => Cause::Stranger(self.to_string()),
-            _ => Cause::Faulty(self.to_string()),
-        }
+    async fn connect(&mut self, given: Option<&str>) -> Result<Open, Fault> {
+        let (unit, expected) = (&self.unit, self.serial.as_deref().or(given));
+        let discover = |connection: Connection| async move {
+            let opened = unit.discover(Box::new(connection.clone()), expected).await?;
+            Ok(Open { reading_time: connection.busy().await, connection, opened })
+        };
+        let open = self.route.open(discover).await?;
+        Ok(Open { reading_time: open.reading_time.mul_f64(self.route.crowd()), ..open })
     }
 }

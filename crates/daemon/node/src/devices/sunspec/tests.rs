@@ -2,9 +2,10 @@
 
 use super::*;
 use feederwide_model::{
-    Capability, ControlMode, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime,
+    Capability, ControlMode, Device, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime,
 };
-use feederwide_supervisor::{Change, Claim};
+use feederwide_sunspec::Permission;
+use feederwide_supervisor::{Cause, Change, Claim};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -88,13 +89,13 @@ impl Served {
     fn respond(&mut self, unit: u8, request: &[u8]) -> Option<Vec<u8>> {
         self.requests += 1;
         let word = |index: usize| u16::from_be_bytes([request[index], request[index + 1]]);
-        let span = usize::from(word(1))..usize::from(word(1) + word(3));
+        let span = usize::from(word(1))..usize::from(word(1) + if request[0] == 6 { 1 } else { word(3) });
         if self.silent_units.contains(&unit) {
             return None;
         } else if request[0] == 3 {
             let bytes = self.words[span.clone()].iter().flat_map(|word| word.to_be_bytes());
             return Some([3, 2 * span.len() as u8].into_iter().chain(bytes).collect());
-        } else if !(self.rule)(span.clone()) {
+        } else if request[0] != 16 || !(self.rule)(span.clone()) {
             return Some(vec![request[0] | 0x80, 2]);
         }
         if span.start == at(VOLT_VAR, Model705::ADPT_CRV_REQ) {
@@ -255,7 +256,9 @@ async fn hold_overtaken(
     rig.served().overwrite = Some((writes_before, overwritten));
     let mut unit = rig.unit(device, 1);
     unit.read().await.unwrap();
-    unit.began.wall = UnixTime::from_micros(unit.began.wall.as_micros() - pause.as_micros() as i64);
+    let began = unit.unit.visited_at();
+    let wall = UnixTime::from_micros(began.wall.as_micros() - pause.as_micros() as i64);
+    unit.unit.begin_visit(feederwide_host::Now { wall, ..began });
     (unit.write(hold()).await, rig.served().history.len() - writes_before)
 }
 
@@ -602,7 +605,7 @@ async fn but_it_waits_for_news_of_a_second_copy() {
     let (answer, revoked_at) = tokio::join!(unit.answer(request, &extension), revoke);
     let is_in_force = rig.served().words[at(CONTROLS, Model704::W_SET_ENA)] != 0;
     // A loaded machine may be too late with the news.
-    assert!((answer.is_err() && !is_in_force) || revoked_at >= began + Extension::SILENCE);
+    assert!((answer.is_err() && !is_in_force) || revoked_at >= began + Permission::SILENCE);
 }
 
 #[tokio::test]
@@ -827,7 +830,7 @@ async fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_r
 impl Rig {
     /// With models 701 and 103. Returns where `InvSt`, `ConnSt`, `W` and the older `St` are.
     async fn with_states() -> (Self, [usize; 4]) {
-        use sunspec::models::{model103::Model103, model701::Model701};
+        use sunspec::models::{model101::Model101 as Model103, model701::Model701};
         let rig = Rig::new().await;
         let end = rig.served().words.len() - 2;
         rig.served().words.splice(end..end, [&[701, 153][..], &[0; 153], &[103, 50], &[0; 50]].concat());
@@ -954,7 +957,7 @@ async fn the_older_state_counts_if_model_701_lacks_its_own() {
 
 #[tokio::test]
 async fn an_inverter_that_has_been_disconnected_by_model_123_is_counted_on_for_nothing() {
-    use sunspec::models::{model103::Model103, model123::Model123};
+    use sunspec::models::{model101::Model101 as Model103, model123::Model123};
     let (off, sleeping, running, standby) = (1, 2, 4, 8);
     for (was_connected, state, is_connected, expected) in [
         (1, off, 0, [false; 2]),
@@ -984,7 +987,7 @@ async fn an_inverter_that_has_been_disconnected_by_model_123_is_counted_on_for_n
 
 /// Whether its sun is counted on, once it has slept with this `Conn` of model 123 and been told 5 kW for so long.
 async fn is_sleeper_counted_on(is_connected: u16, told_for: Duration) -> bool {
-    use sunspec::models::{model103::Model103, model123::Model123};
+    use sunspec::models::{model101::Model101 as Model103, model123::Model123};
     let (sleeping, running) = (2, 4);
     let mut rig = Rig::new().await;
     let end = rig.served().words.len() - 2;
@@ -1377,7 +1380,7 @@ async fn a_meter_has_no_more_phases_than_its_model() {
         let meter =
             crate::SunSpecMeter { bus, parent: None, address, unit: 1, base_v: 250.0, is_reversed: false };
         let (answers, mut news) = mpsc::unbounded_channel();
-        tokio::spawn(measuring::watch(meter, rig.gateways.route(address, 1), true, Answers(answers)));
+        tokio::spawn(meter::watch(meter, rig.gateways.route(address, 1), true, Answers(answers)));
         let Some(crate::devices::News::Measured(.., read)) = news.recv().await else { panic!("it reads") };
         assert!((read.i_pu - phases * 0.025).abs() < 1e-9, "model {model}: {}", read.i_pu);
     }

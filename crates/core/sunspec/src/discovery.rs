@@ -8,68 +8,48 @@
 //! A limit stands for a setpoint only on a solar inverter. A function without a revert timer is not used at all.
 //! A fallback cap is kept by `WMaxLimPct` of model 704, the only limit that can revert to a value.
 
-use super::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
-use super::controls::{CapProblem, Controls, FREE_RAMP};
-use super::modbus::{Connection, Register, Snapshot};
-use super::ratings::{self, PowerLimit};
-use super::volt_var::VoltVar;
-use super::{Fault, Target};
+use crate::connection::{Connection, Register, Snapshot};
+use crate::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
+use crate::controls::{CapProblem, Controls, FREE_RAMP};
+use crate::models::Models;
+use crate::ratings::{self, PowerLimit};
+use crate::volt_var::VoltVar;
+use crate::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
-use sunspec::client::{AsyncClient, AsyncDevice, Config, ReadPointError};
-use sunspec::models::model1::Model1;
 use sunspec::models::model123::{Model123, VArPctMod};
 use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
 use sunspec::models::{model121::Model121, model702::Model702, model705::Model705};
-use sunspec::{EnumValue, Model, ModelAddr};
+use sunspec::{EnumValue, ModelAddr};
 
-pub(super) async fn list_models(connection: &Connection) -> Result<AsyncDevice<Connection>, Fault> {
-    let client = AsyncClient::new(connection.clone(), Config { read_timeout: None, ..Config::default() });
-    // The connection knows its unit.
-    client.device(0).await.map_err(|error| Fault::Discovery(error.to_string()))
-}
-
-/// The device's serial number, unless it gives none and none is expected. One that is not text counts as none.
-pub(super) async fn identify(
-    found: &AsyncDevice<Connection>,
-    expected: Option<&str>,
-) -> Result<Option<String>, Fault> {
-    let has_serial = Model1::SN.offset + Model1::SN.length <= found.models.m1.len;
-    let serial = match if has_serial { found.read_point(Model1::SN).await } else { Ok(String::new()) } {
-        Err(error @ ReadPointError::Modbus(_)) if expected.is_some() => {
-            return Err(Fault::Discovery(format!("model 1: {error}")));
-        }
-        serial => serial.unwrap_or_default().trim().to_owned(),
-    };
-    match expected {
-        Some(expected) if expected != serial => Err(Fault::Stranger { serial, expected: expected.into() }),
-        _ => Ok(Some(serial).filter(|serial| expected.is_some() || !serial.is_empty())),
-    }
-}
-
-pub(super) async fn discover(found: &AsyncDevice<Connection>, target: &Target) -> Result<Controls, Fault> {
-    match read::<Model704>(found).await? {
-        Some(model) => controls_704(found, &model, target).await,
-        None => controls_123(found, &target.device).await,
+pub(crate) async fn discover(
+    unit: &mut Connection,
+    models: &Models,
+    target: &Target,
+) -> Result<Controls, Fault> {
+    match models.read::<Model704>(unit).await? {
+        Some(model) => controls_704(unit, models, &model, target).await,
+        None => controls_123(unit, models, &target.device).await,
     }
 }
 
 async fn controls_704(
-    found: &AsyncDevice<Connection>,
+    unit: &mut Connection,
+    models: &Models,
     model: &Model704,
     Target { device, fallback_curve, .. }: &Target,
 ) -> Result<Controls, Fault> {
-    let at = found.models.m704;
+    let at = models.at::<Model704>();
     let watts = watts_704(model, at);
     let needs_limit = watts.is_none() || device.fallback_mw.is_some();
-    let ratings = read::<Model702>(found).await?;
+    let ratings = models.read::<Model702>(unit).await?;
     let capability = ratings.as_ref().map(|model| ratings::of_702(model, device)).unwrap_or_default();
     let power_limit = ratings.as_ref().and_then(|ratings| PowerLimit::of(model, at, ratings));
     let mut limit =
         ratings.as_ref().filter(|_| needs_limit).and_then(|ratings| limit_704(model, at, ratings));
-    let curves = if device.has_curve() { read::<Model705>(found).await? } else { None };
+    let curves = if device.has_curve() { models.read::<Model705>(unit).await? } else { None };
     let volt_var = curves.zip(ratings.as_ref()).and_then(|(curves, ratings)| {
         let va_max = scaled(ratings.va_max.or(ratings.va_max_rtg)?, ratings.va_sf?);
-        VoltVar::new(curves, found.models.m705, va_max, *fallback_curve)
+        VoltVar::new(curves, models.at::<Model705>(), va_max, *fallback_curve)
     });
     let has_ramp = device.control == ControlMode::Curve && model.w_rmp.is_some();
     let cap_problem = device.fallback_mw.and_then(|cap_mw| add_cap(limit.as_mut(), model, at, cap_mw).err());
@@ -77,7 +57,7 @@ async fn controls_704(
     let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
     let had_free_q = device.q_per_p.is_some() && model.var_set_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
     let separate_cap = limit.filter(|limit| limit.cap.is_some());
-    let mut leftovers = if volt_var.is_none() { former_curve(found, model).await } else { Vec::new() };
+    let mut leftovers = if volt_var.is_none() { former_curve(unit, models, model).await } else { Vec::new() };
     let is_limit_idle = separate_cap.is_none() && watts_704(model, at).is_some();
     if is_limit_idle {
         leftovers.extend(former_cap(model, at));
@@ -98,13 +78,13 @@ async fn controls_704(
     })
 }
 
-async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Result<Controls, Fault> {
+async fn controls_123(unit: &mut Connection, models: &Models, device: &Device) -> Result<Controls, Fault> {
     if device.kind != DeviceKind::Solar {
         return Err(Fault::Lacks("model 704, which all but solar inverters need"));
     }
-    let model = read::<Model123>(found).await?.ok_or(Fault::Lacks("both model 704 and model 123"))?;
-    let ratings = read::<Model121>(found).await?.ok_or(Fault::Lacks("model 121"))?;
-    let at = found.models.m123;
+    let model = models.read::<Model123>(unit).await?.ok_or(Fault::Lacks("both model 704 and model 123"))?;
+    let ratings = models.read::<Model121>(unit).await?.ok_or(Fault::Lacks("model 121"))?;
+    let at = models.at::<Model123>();
     let reactive =
         || vars_123(&model, at, &ratings).ok_or(Fault::Lacks("VArPct with a revert timer in model 123"));
     let had_free_q = device.q_per_p.is_some() && model.v_ar_pct_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
@@ -136,12 +116,13 @@ fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
 }
 
 /// Likewise a fallback curve, and the slow ramp that goes with it. A device without a curve does not depend on model 705.
-async fn former_curve(found: &AsyncDevice<Connection>, model: &Model704) -> Snapshot {
-    let curves = read::<Model705>(found).await.ok().flatten();
-    let Some(switch) = curves.and_then(|curves| VoltVar::left_on(&curves, found.models.m705)) else {
+async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) -> Snapshot {
+    let curves = models.read::<Model705>(unit).await.ok().flatten();
+    let Some(switch) = curves.and_then(|curves| VoltVar::left_on(&curves, models.at::<Model705>())) else {
         return Vec::new();
     };
-    let ramp = model.w_rmp.map(|_| (Register::of("WRmp", found.models.m704, Model704::W_RMP), FREE_RAMP));
+    let ramp =
+        model.w_rmp.map(|_| (Register::of("WRmp", models.at::<Model704>(), Model704::W_RMP), FREE_RAMP));
     ramp.into_iter().chain([(switch, DISABLED)]).collect()
 }
 
@@ -169,13 +150,6 @@ fn add_cap(
     } else {
         Err(CapProblem::Inexact { kept_kw: kept_mw * KW_PER_MW })
     }
-}
-
-async fn read<M: Model>(device: &AsyncDevice<Connection>) -> Result<Option<M>, Fault> {
-    if M::addr(&device.models).addr == 0 {
-        return Ok(None);
-    }
-    device.read_model().await.map(Some).map_err(|error| Fault::Discovery(format!("model {}: {error}", M::ID)))
 }
 
 fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {

@@ -1,8 +1,8 @@
 //! What a device says that it can do. It stores a setpoint beyond that without complaint, and gives what it can.
 
-use super::Fault;
-use super::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
-use super::modbus::{Connection, Register};
+use crate::Fault;
+use crate::connection::{Connection, Register};
+use crate::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
 use feederwide_model::{Capability, Device, DeviceKind, tolerance};
 use std::f64::consts::FRAC_1_SQRT_2;
 use sunspec::ModelAddr;
@@ -16,7 +16,7 @@ fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
     })
 }
 
-pub(super) fn of_702(model: &Model702, device: &Device) -> Capability {
+pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
     let kind = device.kind;
     let mut p_max = least([model.w_max, model.w_max_rtg], model.w_sf);
     let mut most_taken = f64::MAX;
@@ -85,7 +85,7 @@ fn usable_mvar(device: &Device) -> f64 {
 }
 
 /// Only a solar inverter is driven by this, and that works in the first and the fourth quadrant.
-pub(super) fn of_121(model: &Model121) -> Capability {
+pub(crate) fn of_121(model: &Model121) -> Capability {
     let vars = |most: Option<i16>| least([most.map(i16::unsigned_abs), None], model.v_ar_max_sf);
     Capability {
         p_min: f64::MIN,
@@ -98,7 +98,7 @@ pub(super) fn of_121(model: &Model121) -> Capability {
 
 /// The most that a device injects by itself. An inverter's or a battery's settings may show a derating that will pass, so
 /// only its nameplate counts, unless its case caps it just where they do. A lower cap counts once it is read back.
-pub(super) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
+pub(crate) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
     let set_mw = able.p_max.min(able.s_max);
     let is_meant = device.fallback_mw.is_some_and(|cap_mw| (cap_mw - set_mw).abs() <= tolerance::DEVICE_MW);
     if is_meant || device.kind == DeviceKind::Flex {
@@ -111,7 +111,7 @@ pub(super) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model
 }
 
 /// `WMaxLimPct` of model 704, whoever has set it.
-pub(super) struct PowerLimit {
+pub(crate) struct PowerLimit {
     enable: Register,
     value: Register,
     step_mw: f64,
@@ -140,12 +140,12 @@ impl PowerLimit {
     }
 
     /// The limit that is in force now, in MW.
-    pub async fn now(&self, device: &Connection) -> Result<Option<f64>, Fault> {
+    pub async fn now(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
         self.if_enabled([self.enable, self.value], device).await
     }
 
     /// The one that is in force once nobody renews it.
-    pub async fn at_rest(&self, device: &Connection) -> Result<Option<f64>, Fault> {
+    pub async fn at_rest(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
         let Some(now) = self.now(device).await? else { return Ok(None) };
         match (self.timer, self.reversion) {
             (None, _) => Ok(Some(now)),
@@ -158,7 +158,7 @@ impl PowerLimit {
     async fn if_enabled(
         &self,
         [enable, value]: [Register; 2],
-        device: &Connection,
+        device: &mut Connection,
     ) -> Result<Option<f64>, Fault> {
         let is_enabled = device.read(enable).await? == ENABLED;
         Ok(is_enabled.then_some(f64::from(device.read(value).await?) * self.step_mw))

@@ -1,20 +1,21 @@
 //! One controlled quantity of one device, real or reactive power, whichever model it comes from.
 
-use super::Fault;
-use super::modbus::{Connection, Register, Writer};
+use crate::Fault;
+use crate::connection::{Connection, Register};
+use crate::writer::Writer;
 use feederwide_model::Levels;
 
-pub(super) const WATTS_PER_MEGAWATT: f64 = 1e6;
+pub(crate) const WATTS_PER_MEGAWATT: f64 = 1e6;
 
 /// A rating outside these comes from a scale factor that is garbage.
 const LEAST_RATING_W: f64 = 1e-3;
 const MOST_RATING_W: f64 = 1e10;
 
-pub(super) const DISABLED: i32 = 0;
-pub(super) const ENABLED: i32 = 1;
+pub(crate) const DISABLED: i32 = 0;
+pub(crate) const ENABLED: i32 = 1;
 
 /// The registers of a control function with a revert timer.
-pub(super) struct Control {
+pub(crate) struct Control {
     /// Its mode, and what it does when the timer runs out. With a `cap`, the value and the switch that it then reverts to.
     pub settings: Vec<(Register, i32)>,
     /// The timer's length in seconds.
@@ -31,7 +32,7 @@ pub(super) struct Control {
 }
 
 /// How one control was found.
-pub(super) struct Found<T> {
+pub(crate) struct Found<T> {
     pub timer_s: i32,
     /// In MW or Mvar, or a curve.
     pub value: T,
@@ -44,12 +45,12 @@ pub(super) struct Found<T> {
 }
 
 /// The levels of a 32-bit register of W or var, times ten to the `factor`. SunSpec allows factors from -10 to 10.
-pub(super) fn absolute(factor: i16) -> Option<Levels> {
+pub(crate) fn absolute(factor: i16) -> Option<Levels> {
     (-10..=10).contains(&factor).then(|| symmetric(10_f64.powi(factor.into()), i32::MAX.into()))
 }
 
 /// The levels of a 16-bit register of per cent of `full` W or var, times ten to the `factor`.
-pub(super) fn per_cent(factor: i16, full: f64) -> Option<Levels> {
+pub(crate) fn per_cent(factor: i16, full: f64) -> Option<Levels> {
     let step = 10_f64.powi(factor.into());
     let most_counts = (100.0 / step).round().min(i16::MAX.into());
     Some(symmetric(full * step / 100.0, most_counts))
@@ -57,7 +58,7 @@ pub(super) fn per_cent(factor: i16, full: f64) -> Option<Levels> {
 }
 
 /// The same for an upper limit, which cannot be negative.
-pub(super) fn limit(factor: i16, full: f64) -> Option<Levels> {
+pub(crate) fn limit(factor: i16, full: f64) -> Option<Levels> {
     per_cent(factor, full).map(|levels| Levels { least: 0.0, ..levels })
 }
 
@@ -112,14 +113,14 @@ impl Control {
     }
 
     /// Whether it is to keep no cap, as under a `WMax` below that, and stands at one to which it would revert.
-    async fn rests_at_former_cap(&self, device: &Connection) -> Result<bool, Fault> {
+    async fn rests_at_former_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
         let Some([value, enable]) = self.reversion.filter(|_| self.cap.is_none()) else { return Ok(false) };
         Ok(device.read(enable).await? == ENABLED
             && device.read(self.enable).await? != DISABLED
             && device.read(value).await? == device.read(self.value).await?)
     }
 
-    pub async fn read(&self, device: &Connection) -> Result<Found<f64>, Fault> {
+    pub async fn read(&self, device: &mut Connection) -> Result<Found<f64>, Fault> {
         let mut found = Vec::new();
         for &(register, _) in &self.settings {
             found.push(device.read(register).await?);

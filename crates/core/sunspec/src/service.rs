@@ -18,7 +18,7 @@ const WAKING_TIME: Duration = Duration::from_secs(5);
 
 /// Each point is absent unless the device implements it.
 #[derive(Clone, Copy)]
-pub(super) struct State {
+pub(crate) struct State {
     /// `InvSt` of model 701.
     pub inverter: Option<u16>,
     /// Its `ConnSt`.
@@ -52,7 +52,7 @@ enum Side {
 }
 
 #[derive(Default)]
-pub(super) struct Service {
+pub(crate) struct Service {
     mode: Mode,
     /// Zeros mean "off" and "disconnected". But some makes give them for any point that they lack, and would never be used.
     pub shown: ShownStates,
@@ -102,12 +102,11 @@ impl Service {
             (Some(_), _) if may_be_disconnected && !is_solar && terminals.is_some() => Mode::Resting,
             _ => Mode::Working,
         };
-        if std::mem::replace(&mut self.mode, mode) != mode && mode == Mode::Out {
-            tracing::warn!(
-                device = device.id.0,
-                "a device has a fault, or is off or disconnected, and no new session counts on it until it is back"
-            );
-        }
+        self.mode = mode;
+    }
+
+    pub fn is_out(&self) -> bool {
+        self.mode == Mode::Out
     }
 
     /// Narrows the limits that the device publishes to what is left of them.

@@ -4,9 +4,10 @@
 //! curve 1, and when its revert timer runs out it adopts the one that `RvrtCrv` names. So a session's curve goes through
 //! curve 2, and the fallback is kept in curve 3. The function stays on for as long as the case gives the device a curve.
 
-use super::Fault;
-use super::control::{DISABLED, ENABLED, Found, per_cent};
-use super::modbus::{Connection, Register, Snapshot, Writer};
+use crate::Fault;
+use crate::connection::{Connection, Register, Snapshot};
+use crate::control::{DISABLED, ENABLED, Found, per_cent};
+use crate::writer::Writer;
 use feederwide_model::{CURVE_RESPONSE_S, Corner, Curve, DeviceTiming, FALLBACK_RESPONSE_S, Levels};
 use std::time::Duration;
 use sunspec::models::model705::{Crv, CrvDeptRef, CrvPri, Model705, Pt};
@@ -19,7 +20,7 @@ const FALLBACK: u16 = 3;
 /// How often a device is asked whether it has adopted a curve.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(super) struct VoltVar {
+pub(crate) struct VoltVar {
     pub timer: Register,
     pub levels: Levels,
     at: ModelAddr<Model705>,
@@ -44,7 +45,7 @@ impl VoltVar {
     }
 
     /// Also tells whether the fallback is stored, and would be adopted when the timer runs out.
-    pub async fn read(&self, device: &Connection) -> Result<(Found<Curve>, bool), Fault> {
+    pub async fn read(&self, device: &mut Connection) -> Result<(Found<Curve>, bool), Fault> {
         let corners = device.snapshot(&self.corners(ACTIVE)).await?;
         let corner = |index: usize| Corner {
             v_pu: f64::from(corners[2 * index].1) * self.voltage_step_pu(),
@@ -133,13 +134,13 @@ impl VoltVar {
         }
         let request = Register::of("AdptCrvReq", self.at, Model705::ADPT_CRV_REQ);
         let before = writer.send(&[(request, slot.into())]).await?;
-        let until = tokio::time::Instant::now() + DeviceTiming::ANSWER_TIME;
+        let until = writer.device.line.now().instant + DeviceTiming::ANSWER_TIME;
         while !writer.device.holds(active).await? {
-            if tokio::time::Instant::now() >= until {
+            if writer.device.line.now().instant >= until {
                 return Err(Fault::NotAdopted(slot));
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
-            writer.device.forget().await;
+            writer.device.line.sleep(POLL_INTERVAL).await;
+            writer.device.forget();
         }
         writer.settle(active, before);
         Ok(())

@@ -1,19 +1,20 @@
 //! All the controls of one device.
 
-use super::Fault;
-use super::control::{Control, DISABLED, ENABLED};
-use super::modbus::{Connection, Register, Snapshot, Writer};
-use super::ratings::PowerLimit;
-use super::volt_var::VoltVar;
+use crate::Fault;
+use crate::connection::{Connection, Register, Snapshot};
+use crate::control::{Control, DISABLED, ENABLED};
+use crate::ratings::PowerLimit;
+use crate::volt_var::VoltVar;
+use crate::writer::Writer;
 use feederwide_model::{Capability, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
 use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
-pub(super) const FREE_RAMP: i32 = 100;
+pub(crate) const FREE_RAMP: i32 = 100;
 const RELEASED_RAMP: i32 = (100.0 * RELEASED_RAMP_SHARE) as i32;
 
 /// How to drive one device.
-pub(super) struct Controls {
+pub(crate) struct Controls {
     pub real: Control,
     /// A device with a fixed power factor has none, nor has one with a `volt_var`.
     pub reactive: Option<Control>,
@@ -37,7 +38,7 @@ pub(super) struct Controls {
 
 /// Why a device would not keep the cap that the case gives it.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(super) enum CapProblem {
+pub(crate) enum CapProblem {
     #[error("it cannot keep a cap, which takes WMaxLimPct with revert values in model 704, and model 702")]
     Unsupported,
     #[error("its steps cannot express its fallback_kw, so it keeps {kept_kw:.3} kW instead")]
@@ -45,7 +46,7 @@ pub(super) enum CapProblem {
 }
 
 impl Controls {
-    pub async fn read(&self, device: &Connection) -> Result<Reading, Fault> {
+    pub async fn read(&self, device: &mut Connection) -> Result<Reading, Fault> {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
         let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;

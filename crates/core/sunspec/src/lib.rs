@@ -1,0 +1,49 @@
+//! The SunSpec driver, without its sockets. See `docs/operate/sunspec.md`.
+//!
+//! A [`Unit`] turns each of the supervisor's requests into Modbus calls, and their answers into a reading. Its `async`
+//! functions are state machines that wait for nothing but a [`Line`], and need no runtime. The daemon gives them a socket
+//! and the machine's clocks, and the simulator a map of registers and virtual time.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `line` | what the driver needs of the world |
+//! | `permission` | until when a request may write |
+//! | `connection` | reading registers |
+//! | `writer` | writes that are guarded and read back |
+//! | `models` | a unit's own list of models |
+//! | `discovery` | which registers control a device |
+//! | `control` | setting, reading and releasing one quantity |
+//! | `volt_var` | reactive power that follows a curve |
+//! | `controls` | all the quantities of one device, and its fallback cap |
+//! | `ratings` | the limits that a device publishes |
+//! | `quantity` | a number with its scale factor |
+//! | `measuring` | what a device measures |
+//! | `service` | whether a device has tripped, or is asleep |
+//! | `unit` | the visits to one device |
+//! | `meter` | what a line's meter measures |
+//! | `stepper` | regulators and capacitors, over plain Modbus |
+
+mod connection;
+mod control;
+mod controls;
+mod discovery;
+mod fault;
+mod line;
+mod measuring;
+mod meter;
+mod models;
+mod permission;
+mod quantity;
+mod ratings;
+mod service;
+mod stepper;
+mod unit;
+mod volt_var;
+mod writer;
+
+pub use fault::Fault;
+pub use line::{Call, CallError, Line, Pending, Table};
+pub use meter::{Meter, MeterSetup};
+pub use permission::Permission;
+pub use stepper::{Point, StepperPoints};
+pub use unit::{Opened, Target, Unit};

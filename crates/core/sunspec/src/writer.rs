@@ -1,0 +1,161 @@
+//! Writing registers. Every write goes through a [`Writer`], which checks that it is permitted, and reads it back.
+
+use crate::connection::{Connection, Register, Snapshot};
+use crate::{Call, Fault, Line, Permission};
+use feederwide_host::Now;
+use feederwide_model::{DeviceTiming, Instant};
+use feederwide_supervisor::Writes;
+
+/// Makes the writes of one request.
+pub(crate) struct Writer<'a> {
+    pub device: &'a mut Connection,
+    /// The register of the revert timer, and what it must hold.
+    pub mark: (Register, i32),
+    /// What the controls held at the last reading, with our own writes since.
+    pub expected: &'a mut Snapshot,
+    /// The clocks before the visit's first reading. After a pause, only a new visit may write.
+    pub visited_at: Now,
+    pub until: Instant,
+    pub permission: &'a Permission,
+    /// A setpoint waits for the lease to be confirmed after this time.
+    pub unpaused_since: Instant,
+    pub writes: &'a mut Writes,
+    /// Whether the device takes single registers only by function 6, once it has taken one either way.
+    pub needs_function_6: &'a mut Option<bool>,
+    /// Whether the device has taken a write that spans points which it may not let be written, once that has been tried.
+    pub takes_spans: &'a mut Option<bool>,
+}
+
+impl Writer<'_> {
+    /// To be awaited before a setpoint is put in force. Finding the device unchanged is not enough for that, since a
+    /// successor that cannot reach it waits out its timer, and goes on without it.
+    pub async fn confirm_lease(&mut self) -> Result<(), Fault> {
+        while !self
+            .permission
+            .await_confirmation(&*self.device.line, self.unpaused_since, self.until)
+            .await
+            .ok_or(Fault::Outdated)?
+        {
+            self.device.forget();
+            self.device.read(self.mark.0).await?;
+        }
+        self.device.forget();
+        Ok(())
+    }
+
+    /// Writes a value, unless the register has it already.
+    pub async fn ensure(&mut self, register: Register, value: i32) -> Result<(), Fault> {
+        if self.device.read(register).await? == value { Ok(()) } else { self.set(register, value).await }
+    }
+
+    /// Writes a value, and reads it back.
+    pub async fn set(&mut self, register: Register, value: i32) -> Result<(), Fault> {
+        self.set_adjacent(&[(register, value)]).await
+    }
+
+    /// The same in one write, for registers that follow each other.
+    pub async fn set_adjacent(&mut self, values: &[(Register, i32)]) -> Result<(), Fault> {
+        let before = self.send(values).await?;
+        let registers: Vec<_> = values.iter().map(|&(register, _)| register).collect();
+        for (&(register, written), (_, read)) in values.iter().zip(self.device.snapshot(&registers).await?) {
+            if read != written {
+                return Err(Fault::ReadBack { point: register.name, written, read });
+            }
+        }
+        self.settle(values, before);
+        Ok(())
+    }
+
+    /// Gives two registers of one model a value in one write, with all between them as it was. Returns whether the device took it.
+    pub async fn try_span(&mut self, ends @ [first, last]: [Register; 2], value: i32) -> Result<bool, Fault> {
+        if *self.takes_spans == Some(false) {
+            return Ok(false);
+        }
+        let word = |address| first.word_at(address);
+        let mut span = self.device.snapshot(&Vec::from_iter((first.address..last.end()).map(word))).await?;
+        span.iter_mut()
+            .filter(|(word, _)| ends.iter().any(|end| end.address == word.address))
+            .for_each(|end| end.1 = value);
+        // Only the write itself is to be judged, and not the check before it.
+        self.device.holds(self.expected).await?;
+        let sent = self.send(&span).await;
+        if let Err(Fault::Outdated) = sent {
+            return Err(Fault::Outdated);
+        }
+        *self.takes_spans = Some(false);
+        let (before, is_accepted) = match sent {
+            Err(fault) if *self.writes == Writes::InDoubt => return Err(fault),
+            Err(_) => (*self.writes, false),
+            Ok(before) => (before, true),
+        };
+        // It may have carried out a part.
+        let found = self.device.snapshot(&ends).await?;
+        self.settle(&Vec::from_iter(found.iter().copied().filter(|&(_, found)| found == value)), before);
+        *self.takes_spans = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
+        Ok(*self.takes_spans == Some(true))
+    }
+
+    /// Makes a write, which is in doubt until it is [settled](Self::settle). Returns how the earlier ones stood.
+    pub async fn send(&mut self, values: &[(Register, i32)]) -> Result<Writes, Fault> {
+        let Register { name, address, .. } = values[0].0;
+        let words = Vec::from_iter(values.iter().flat_map(|&(register, value)| register.encode(value)));
+        let &[word] = &words[..] else {
+            return self.send_call(name, Call::WriteMany { address, words }).await;
+        };
+        let one = Call::WriteOne { address, word };
+        if *self.needs_function_6 == Some(true) {
+            return self.send_call(name, one).await;
+        }
+        let first = self.send_call(name, Call::WriteMany { address, words }).await;
+        let is_refused =
+            matches!(&first, Err(Fault::Modbus { verb: "write", error, .. }) if error.is_illegal());
+        let sent = if is_refused && self.needs_function_6.is_none() {
+            self.send_call(name, one).await
+        } else {
+            first
+        };
+        if sent.is_ok() {
+            *self.needs_function_6 = Some(is_refused);
+        }
+        sent
+    }
+
+    async fn send_call(&mut self, name: &'static str, call: Call) -> Result<Writes, Fault> {
+        // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
+        // Nothing may be waited for from here to the write.
+        let is_ours = self.expected.contains(&self.mark) && self.device.holds(self.expected).await?;
+        let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
+        let _fuse = line.light_fuse()?;
+        let (now, until) =
+            (line.now(), self.permission.or(self.until).min(asked + DeviceTiming::ANSWER_TIME));
+        if !is_ours || now.instant >= until || now.shows_pause_since(self.visited_at) {
+            return Err(Fault::Outdated);
+        }
+        write(line, name, call, self.writes).await
+    }
+
+    /// Notes that the last write has been seen to give these registers these values.
+    pub fn settle(&mut self, values: &[(Register, i32)], before: Writes) {
+        for &(register, value) in values {
+            if let Some((_, expected)) = self.expected.iter_mut().find(|(watched, _)| *watched == register) {
+                *expected = value;
+            }
+        }
+        *self.writes = before;
+    }
+}
+
+/// Sends a write, which stays in doubt unless it is refused. Returns how the `writes` stand once it has been seen to work.
+pub(crate) async fn write(
+    line: &dyn Line,
+    point: &'static str,
+    call: Call,
+    writes: &mut Writes,
+) -> Result<Writes, Fault> {
+    let settled = Writes::Settled.max(std::mem::replace(writes, Writes::InDoubt));
+    let Err(error) = line.call(call).await else { return Ok(settled) };
+    if error.is_final() {
+        *writes = settled;
+    }
+    Err(Fault::Modbus { verb: "write", point, error })
+}
