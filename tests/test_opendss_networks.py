@@ -415,10 +415,10 @@ def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_o
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):
     grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
-    with pytest.raises(ImportMismatch, match="in full sun"):
+    with pytest.raises(ImportMismatch, match="only approximates"):
         from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "edit pvsystem.field irradiance=0"))
     battery = "new storage.depot bus1=c.2.4 phases=1 kv=2.4 kva=100 kwrated=100 %idlingkw=0"
-    with pytest.raises(ImportMismatch, match="with batteries charging"):
+    with pytest.raises(ImportMismatch, match="only approximates"):
         from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", battery))
 
 
@@ -428,20 +428,20 @@ def test_such_a_neutral_is_refused_although_only_a_later_session_or_one_phases_p
     shop = lambda kw: {"profiles": {("load", "kw"): pd.DataFrame({"shop": [0.1, kw]})}, "step_min": 5, "sessions": 2}
     from_opendss(quiet(), **shop(0.2))
     from_opendss(circuit(STATION, FOUR_WIRES, "set year=20", then="setkvbase c kvll=4.16"), **shop(400))
-    with pytest.raises(ImportMismatch, match="under the loads of session 2"):
+    with pytest.raises(ImportMismatch, match="only approximates"):
         from_opendss(quiet(), **shop(400))
-    with pytest.raises(ImportMismatch, match="with only the devices on 1"):
+    with pytest.raises(ImportMismatch, match="only approximates"):
         from_opendss(quiet(*(f"new pvsystem.on{phase} bus1=c.{phase}.4 phases=1 kv=2.4 kva=300 pmpp=300" for phase in "123")))
 
 
-@pytest.mark.parametrize("sessions", [3, pytest.param(289, id="known_issue", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a longer run than a day is sampled"))])
+@pytest.mark.parametrize("sessions", [3, 289])
 def test_such_a_neutral_is_refused_although_the_totals_hide_the_session_that_loads_it(circuit, sessions):
     grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
     mill = "new load.mill bus1=sourcebus.1 phases=1 kv=7.2 kw=0.1 pf=1"
     master = circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", mill, then="setkvbase c kvll=4.16")
     kw = pd.DataFrame(0.1, index=range(sessions), columns=["mill", "shop"])
     kw.loc[0, "mill"], kw.loc[1, "shop"] = 600, 400
-    with pytest.raises(ImportMismatch, match="under the loads of session 2"):
+    with pytest.raises(ImportMismatch, match="only approximates"):
         from_opendss(master, profiles={("load", "kw"): kw}, step_min=5, sessions=sessions)
 
 

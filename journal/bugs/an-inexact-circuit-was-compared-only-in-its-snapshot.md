@@ -24,4 +24,4 @@ Found by the tester of that fix. Three streets each had their cars on another ph
 
 **What is left.** Comparing every session was tried: a day of 908 buses had not ended after a minute, and a run can have a year's. The sessions are also compared only with idle devices, since their setpoints are not known yet.
 
-**Test.** `test_such_a_neutral_is_refused_although_the_totals_hide_the_session_that_loads_it`, which is expected to fail for a longer run.
+**Test.** `test_such_a_neutral_is_refused_although_the_totals_hide_the_session_that_loads_it`, which was expected to fail for a longer run until [probes replaced the samples](../inputs.md#inexact-circuits).

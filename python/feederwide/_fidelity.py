@@ -40,6 +40,11 @@ class Mismatches:
         for _, problem in self.found:
             warnings.warn(ImportMismatch(problem), stacklevel=3)
 
+    def record_in(self, buses: pd.DataFrame) -> None:
+        """Names the accepted differences at each source, so that they stay with the case."""
+        if self.found:
+            buses.loc[buses["parent"].isna(), "differs_in"] = ", ".join(dict.fromkeys(name for name, _ in self.found))
+
     def compare_voltages(self, differences: "pd.Series[float] | None", tool: str) -> str:
         """Returns a note on the greatest of the `differences`, per unit. They are indexed by place, and None without a power flow."""
         return self._compare(differences, tool, "voltages", "{:.2g} pu", _native.VOLTAGE_TOLERANCE_PU)

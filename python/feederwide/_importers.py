@@ -16,7 +16,7 @@ from ._pandapower.case import Import
 from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks
 from ._series import Profiles, Window, session_hours
 from .opendss.comparison import compare as compare_with_opendss
-from .opendss.comparison import compare_sessions
+from .opendss.exactness import compare_responses
 from .opendss.room import leave_room, record_sizes
 from .opendss.shapes import follow_series, powers_in_sessions
 
@@ -97,6 +97,7 @@ def from_pandapower(
     else:
         imported.case.sessions["energy_price"] = energy_price
     case = imported.finish()
+    mismatches.record_in(case.buses)
     if case.devices.empty and any(len(net[table]) for table in ["sgen", "asymmetric_sgen", "storage"]):
         warnings.warn('the case has no devices. To control the generators, set net.sgen["controllable"] = True', stacklevel=2)
     if curves_and_margins and not case.devices.empty:
@@ -165,12 +166,12 @@ def from_opendss(
     mismatches = Mismatches(accept)
     drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window, mismatches)
     case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn, mismatches) + compare_with_opendss(case, imported, mismatches)
-    if shapes or profiles:
-        case.notes += compare_sessions(case, imported, drawn, master, load_scale, mismatches)
+    case.notes = [*case.notes, *compare_responses(case, imported, drawn, master, load_scale, mismatches)]
     mismatches.settle()
     if shapes or profiles:
-        follow_series(case, imported.customers, drawn, window.hours)
+        case.notes += follow_series(case, imported.customers, drawn, window.hours)
         case.sessions = case.sessions.assign(**{name: value for name, value in [("shapes", shapes), ("profiles", bool(profiles))] if value})
+    mismatches.record_in(case.buses)
     record_sizes(case, imported.customers, drawn)
     case.sessions = case.sessions.assign(energy_price=window.of_prices(energy_price), loss_price=loss_price)
     if curves_and_margins and not case.devices.empty:

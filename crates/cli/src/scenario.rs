@@ -94,10 +94,15 @@ impl Scenario {
     }
 }
 
-/// Reads a case, and says if part of it has no supply.
+/// Reads a case, and says if part of it has no supply, or if it is known to differ from its network.
 pub fn read(folder: &Path) -> Result<Case> {
     let case = Case::read(folder)?;
     unsupplied_note(&case).inspect(|note| eprintln!("{note}"));
+    if let Some(names) = case.differs_in() {
+        eprintln!(
+            "warning: the case differs from its network ({names}), so proved setpoints may break a limit there"
+        );
+    }
     Ok(case)
 }
 

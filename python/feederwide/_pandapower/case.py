@@ -16,6 +16,7 @@ from .customers import KW_PER_MW, LOADS, Customer, Tally, read_customers
 from .model import Model, value
 from .network import bus_table, coordinate_table, grow_trees, switch_table
 from .room import narrowed, note_on
+from .unread import notes_on_unread
 
 DEVICE_COLUMNS = "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc element_type element".split()
 FORECAST_COLUMNS = "session bus device connection p_kw q_kvar p_min_kw p_max_kw".split()
@@ -58,7 +59,7 @@ class Import:
             switches=switches if len(switches) else None,
             coordinates=coordinates if len(coordinates) else None,
         )
-        notes, compared = [*tally.notes(), *self._notes_on_network(net, len(switches))], list(self._compare(mismatches))
+        notes, compared = [*tally.notes(), *notes_on_unread(net), *self._notes_on_network(net, len(switches))], list(self._compare(mismatches))
         if inner is not None and not unbalanced and (np.any(list(self.model.shunts.values())) or "at_bus" in switches):
             self.case.buses = inner
             notes.append(note_on(table, inner))

@@ -152,9 +152,17 @@ def switch_table(model: Model, buses: dict[int, Bus]) -> pd.DataFrame:
     return pd.DataFrame(sorted(rows, key=lambda row: row["switch"]))
 
 
+def point_of(geo: Any) -> NDArray[Any]:
+    """The middle of a GeoJSON point or busbar. Coordinates are only for maps, so anything else has none."""
+    try:
+        return np.asarray(np.atleast_2d(np.array(json.loads(geo)["coordinates"], float)).mean(axis=0)[[0, 1]]).reshape(2)
+    except (LookupError, TypeError, ValueError):
+        return np.full(2, np.nan)
+
+
 def coordinate_table(net: Any, buses: dict[int, Bus]) -> pd.DataFrame:
     """pandapower does not name the unit. Buses that lie within 3 of each other, yet far from the equator, are taken to be in degrees."""
-    points = {bus: json.loads(geo)["coordinates"][:2] for bus, geo in net.bus["geo"].sort_index().items() if isinstance(geo, str) and bus in buses}
+    points = {bus: point_of(geo) for bus, geo in net.bus["geo"].sort_index().items() if bus in buses}
     table = pd.DataFrame.from_dict(points, "index", dtype=float, columns=["x", "y"]).dropna()
     if len(table):
         longitude, latitude = table.iloc[0]

@@ -22,8 +22,6 @@ from .steppers import HELD_CONTROLS, notes_on_controls, read_steppers
 OTHER_CLASSES = ("swtcontrol", "fuse", "recloser", "relay", "monitor", "energymeter", "sensor")
 KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONTROLS + OTHER_CLASSES
 FILES = ("buses.csv", "devices.csv", "sessions.csv", "forecast.csv", "steppers.csv", "coordinates.csv")
-# The share of its rating that an inverter absorbs at the end of a volt-var curve.
-VOLT_VAR_SHARE = 0.44
 RATED_CLASSES = {True: ("transformer", "line", "reactor"), "transformers": ("transformer",), False: ()}
 
 
@@ -45,9 +43,10 @@ class Imported:
     notes: list[str]
     snapshot: Snapshot | None
     """With the load models that the case has. None if OpenDSS found no power flow."""
-    extremes: dict[str, Snapshot]
-    """The same with the devices at the ends of their ranges, if the tree only approximates the circuit."""
-    is_exact: bool
+    may_differ: bool
+    """Whether the tree can be another network than the circuit, even with its loops open."""
+    opened: list[str]
+    """The lines that open those loops."""
     mismatches: list[tuple[str, str]]
     """The elements that the case does not do justice to, each with its problem."""
 
@@ -78,7 +77,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     add_load_models(circuit, customers, network.no_load(source[0]), band)
     devices = sum(1 for customer in customers if customer.device)
     rows, commanded = read_steppers(circuit, network, devices) if steppers and devices else ([], [])
-    solved, extremes = snapshot(circuit), {} if network.is_exact else dict(at_extremes(circuit, customers))
+    solved = snapshot(circuit)
 
     out = {}
     write_buses(out, tree, source, dict(zip(["v_min_pu", "v_max_pu"], band)), rated, {row["name"] for row in rows})
@@ -89,7 +88,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     if places := list(read_coordinates(circuit.engine, tree)):
         write(out, "coordinates.csv", "bus x y", places)
     notes += [*network.notes(), *notes_on_devices(customers)]
-    return Imported(tree, customers, notes, solved, extremes, network.is_exact, [*network.mismatches(rated), *neutrals, *mismatches_of_devices(customers)]), out
+    return Imported(tree, customers, notes, solved, network.may_differ, [line.name for line in network.opened], [*network.mismatches(rated), *neutrals, *mismatches_of_devices(customers)]), out
 
 
 def rated_neutrals(circuit):
@@ -123,37 +122,6 @@ def snapshot(circuit):
     if not circuit.solve():
         return None
     return Snapshot(circuit.voltages(), {name: -consumption(circuit.engine) for _, name in circuit.each(*DEVICE_CLASSES)})
-
-
-def at_extremes(circuit, customers):
-    """Idle devices hide an error, so they are tried in full sun, and batteries at full power both ways.
-
-    Equal ones on different phases hide it too, so those of each connection are then tried alone, also with reactive power.
-    """
-    batteries = {customer.name: customer.device["most_kw"] for customer in customers if "most_kw" in (customer.device or {})}
-    at_power = lambda sign: [f"edit {name} %reserve=0 %stored=50 dispmode=external kW={sign * kw}" for name, kw in batteries.items()]
-    sunny = [f"edit {name} irradiance=1" for _, name in circuit.each("pvsystem")]
-    for state, commands in {"with batteries charging": at_power(-1), "in full sun": sunny + at_power(1)}.items():
-        circuit.engine.Text.Commands(commands)
-        if commands and (solved := snapshot(circuit)):
-            yield state, solved
-    devices = [customer for customer in customers if customer.device]
-    for connection in sorted({device.connections[0] for device in devices if len(device.legs) == 1}):
-        circuit.engine.Text.Commands([f"edit {device.name} enabled={device.connections == [connection]}" for device in devices])
-        for state, share in {"in full sun": 0, "absorbing reactive power": VOLT_VAR_SHARE}.items():
-            circuit.engine.Text.Commands([f"edit {device.name} kvar={-share * device.device['s_max_kva']}" for device in devices])
-            if solved := snapshot(circuit):
-                yield f"with only the devices on {connection}, {state}", solved
-
-
-def under_loads(circuit, loads):
-    """For each set of `loads`, by name, the voltages with those at constant power and with no devices."""
-    circuit.engine.Text.Commands([f"disable {name}" for _, name in circuit.each(*DEVICE_CLASSES)] + ["set year=0"])  # `loads` have grown already
-    solved = []
-    for powers in loads:
-        circuit.engine.Text.Commands([f"edit {name} status=fixed kW={power.real or 1e-12} kvar={power.imag}" for name, power in powers.items()])
-        solved.append(circuit.solve() and circuit.voltages())
-    return solved
 
 
 def notes_on_left_out(circuit, band):

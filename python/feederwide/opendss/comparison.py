@@ -1,19 +1,14 @@
 """An imported case's power flow against OpenDSS's, with the devices injecting the same in both."""
 
-import copy
-import math
 from itertools import combinations
 
 import numpy as np
 import pandas as pd
 
-from .case import under_loads
-from .circuit import some, with_circuit
+from .circuit import some
 
 TOOL = "OpenDSS with the file's load models"
 CHARGING_MARGIN = 1.25
-SPREAD_SESSIONS_MAX = 288
-SPREAD_BUS_SESSIONS_MAX = 40_000
 
 
 def compare(case, imported, mismatches):
@@ -23,8 +18,6 @@ def compare(case, imported, mismatches):
     both = own_voltages(case, theirs.injections if theirs else {}), theirs and theirs.voltages
     notes = [mismatches.add(name, problem) for name, problem in imported.mismatches]
     notes.append(mismatches.compare_voltages(differences(tree, *both), TOOL))
-    for state, other in imported.extremes.items():
-        notes.append(mismatches.compare_voltages(differences(tree, own_voltages(case, other.injections), other.voltages), f"OpenDSS {state}"))
     if all(both):
         notes += notes_on_ungrounded(tree, *both)
         rooms = room_for_charging(tree, *both, limits)
@@ -35,34 +28,6 @@ def compare(case, imported, mismatches):
     if len(limits) and (idle := own_voltages(case, {})):
         notes += notes_on_overloads(loadings(tree, idle, limits))
     return notes
-
-
-def compare_sessions(case, imported, drawn, master, load_scale, mismatches):
-    """The same under the loads of the sessions, if the tree only approximates the circuit. `case` still has the snapshot's.
-
-    The error grows with the loads and their unbalance, so the sessions include those in which a connection has most, or stands out most.
-    Totals hide streets that are unbalanced in opposite ways. So more are spread over the run: up to a day's, and fewer of a large circuit.
-    """
-    loads = [customer for customer in imported.customers if not customer.device]
-    if imported.is_exact or not loads:
-        return []
-    legs = [(load.number, leg, drawn[load.name.lower()] / len(load.connections)) for load in loads for leg in load.connections]
-    buses, connections, powers = (np.array(column) for column in zip(*legs))
-    totals = np.array([powers[connections == connection].sum(axis=0) for connection in sorted(set(connections))])
-    count = min(SPREAD_SESSIONS_MAX, math.ceil(SPREAD_BUS_SESSIONS_MAX / len(case.buses)))
-    spread = range(0, powers.shape[1], math.ceil(powers.shape[1] / count))
-    sessions = sorted({*spread, *abs(totals).argmax(axis=1), *abs(totals - totals.mean(axis=0)).argmax(axis=1)})
-    states = [{load.name: drawn[load.name.lower()][session] for load in loads} for session in sessions]
-    loaded, worst = copy.copy(case), []
-    for session, theirs in zip(sessions, with_circuit(master, load_scale, lambda circuit: under_loads(circuit, states))):
-        rows = pd.DataFrame({"session": 1, "bus": buses, "connection": connections, "p_kw": powers[:, session].real, "q_kvar": powers[:, session].imag})
-        loaded.forecast = pd.concat([rows, case.forecast[case.forecast["device"].notna()]], ignore_index=True)
-        if (found := differences(imported.tree, own_voltages(loaded, {}), theirs)) is not None:
-            worst.append((found.abs().max(), session, found))
-    if not worst:
-        return []
-    _, session, found = max(worst, key=lambda one: one[0])
-    return [mismatches.compare_voltages(found, f"OpenDSS under the loads of session {session + 1}")]
 
 
 def own_voltages(case, injections):

@@ -62,7 +62,10 @@ def describe_device(engine, kind):
     cells["is_balanced"] = engine.CktElement.NumPhases() == 3 and engine.Properties.Value("Balanced") == "Yes"
     if kind == "storage":
         return cells | battery(engine, kva)
-    available = min(kva, solar_kw(engine) if kind == "pvsystem" else generator_kw(engine))
+    available = min(kva, solar_kw(engine)) if kind == "pvsystem" else generator_kw(engine)
+    if available > kva:  # OpenDSS injects it all the same, and so may the generator without a setpoint
+        reactive = {} if "q_per_p" in cells else {"q_min_kvar": -kva, "q_max_kvar": kva}
+        cells, kva = reactive | cells | {"s_max_kva": available, "beyond_kva": available - kva}, available
     if kind == "pvsystem" and number(engine, "%Pmpp") < 100 and (limit := number(engine, "%Pmpp") / 100 * number(engine, "Pmpp")) < kva:
         cells["export_limit_kw"] = limit
     return cells | {"p_kw": available, "p_min_kw": 0, "p_max_kw": min(available, cells.get("export_limit_kw", kva))}
@@ -134,6 +137,8 @@ def notes_on_devices(customers):
     having = lambda key: {customer.name: customer.device[key] for customer in customers if (customer.device or {}).get(key)}
     if kvar := having("unused_kvar"):
         yield f"{some(kvar)}: its limits on reactive power depend on its real power or exclude 0, so it is held at 0, and {sum(kvar.values()):.4g} kvar go unused"
+    if kw := having("beyond_kva"):
+        yield f"{some(kw)}: its kW is above its kVA, so the case rates it at its kW, which is {sum(kw.values()):.4g} kVA more"
     if lossy := {name: share for name, share in having("round_trip").items() if share < 1}:
         yield f"{some(lossy)}: capacity_kwh allows for the losses of discharging, but a simulation omits up to {1 - min(lossy.values()):.0%} of a round trip"
     if kw := having("idling_kw"):

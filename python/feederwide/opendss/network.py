@@ -79,9 +79,9 @@ class Network:
             self._finish(bus, voltages)
 
     @property
-    def is_exact(self):
-        """Whether the tree is the same circuit in every state, and not just near it in some."""
-        return not (self.opened or self.references or len(self.tree) > len(self.parts))
+    def may_differ(self):
+        """Whether the tree may be near the circuit in only some states, even with its loops open."""
+        return bool(self.references) or len(self.tree) > len(self.parts)
 
     def no_load(self, source):
         """The phasor of each node when no current flows anywhere. A case takes its nominal voltages from these."""
@@ -234,4 +234,8 @@ def read_source(engine):
         raise UnsupportedElement("Vsource.source must have three closed phases and a grounded neutral")
     impedance = np.linalg.inv(admittance(engine)[:3, :3])
     volts, amps = (np.array(values).view(complex)[:3] for values in (engine.CktElement.Voltages(), engine.CktElement.Currents()))
+    if not abs(volts).any():
+        hertz = engine.Properties.Value("frequency"), engine.Solution.Frequency()
+        problem = f"Vsource.source gives no voltage. It has a frequency of {hertz[0]} Hz, and the circuit one of {hertz[1]:g} Hz"
+        raise UnsupportedElement(f"{problem}. Put `set defaultbasefrequency` before `new circuit`, and give it a `pu` above 0")
     return (volts - impedance @ amps) / 1000, impedance

@@ -7,7 +7,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._series import Changes
-from .circuit import CONSTANT_POWER, DEVICE_CLASSES, consumption, with_circuit
+from .circuit import CONSTANT_POWER, DEVICE_CLASSES, consumption, some, with_circuit
 from .customers import solar_kw
 from .network import read_source
 
@@ -46,8 +46,8 @@ def follow_shapes(circuit, mode, hours, customers):
 
 
 def follow_series(case, customers, drawn, hours):
-    """Replaces the only session of `case`, which is the snapshot that has these `customers`."""
-    changes = Changes(hours)
+    """Replaces the only session of `case`, which is the snapshot that has these `customers`. Returns notes."""
+    changes, cut = Changes(hours), []
     first_rows = {row.name: row for row in case.forecast.merge(case.devices[["device", "name"]]).itertuples()}
     for customer in customers:
         device, power, first = customer.device, drawn[customer.name.lower()], first_rows.get(customer.name)
@@ -59,8 +59,11 @@ def follow_series(case, customers, drawn, hours):
             changes.devices[first.device] = {"p_kw": -power.real} | (battery_range(first, device["most_kw"], hours) if "soc" in device else {})
         else:
             available = np.clip(-power.real, 0, device["s_max_kva"])
+            if customer.name.lower().startswith("generator.") and (-power.real > available * (1 + STEADY) + STEADY).any():
+                cut.append(customer.name)
             changes.devices[first.device] = {"p_kw": available, "p_max_kw": np.minimum(available, device.get("export_limit_kw", np.inf))}
     changes.apply_to(case)
+    return [f"{some(cut)}: its time series is cut to its kVA, which OpenDSS would pass. Raise its kVA if it can give more"] if cut else []
 
 
 def is_battery(customer):

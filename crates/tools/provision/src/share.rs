@@ -216,6 +216,7 @@ impl Division<'_> {
             fleet,
             revision: 0,
             registered: None,
+            differs_in: self.case.differs_in().map(str::to_owned),
             earlier_caps: earlier_caps.collect(),
             earlier_bands: earlier_bands.collect(),
             sites: own.collect(),

@@ -73,6 +73,9 @@ pub struct Part {
     /// In a fleet with a register, the `[devices]` that follows from that. The node accepts no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registered: Option<DevicesConfig>,
+    /// How the case is known to differ from the network that it was imported from, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub differs_in: Option<String>,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// For those of them that have been altered since the fleet was provisioned, the time of the last such change in Unix milliseconds.

@@ -22,8 +22,8 @@ pub(super) struct EventLog {
 }
 
 impl EventLog {
-    /// Only the first bus to report each step of a session is logged.
-    pub fn note(&mut self, bus: BusId, event: &Event) {
+    /// Only the first bus to report each step of a session is logged. An apply says what the case `differs_in`.
+    pub fn note(&mut self, bus: BusId, event: &Event, differs_in: Option<&str>) {
         *self.counts.entry(event.kind).or_default() += 1;
         if self.logged.contains(&(event.kind, event.id)) {
             return;
@@ -38,6 +38,9 @@ impl EventLog {
                 tracing::warn!(session, bus, gap_share, "{step}, safe but at an unproved cost")
             }
             _ => tracing::info!(session, bus, gap_share, "{step}"),
+        }
+        if event.kind == EventKind::Apply && differs_in.is_some() {
+            tracing::warn!(session, differs_in, "the proof is for a case that differs from the network");
         }
     }
 
@@ -81,17 +84,27 @@ mod tests {
         });
         let of_buses = lines_of(|log| {
             for event in [7, 900, 9].map(|number| event(EventKind::Apply, 0, number)) {
-                (0..100).for_each(|bus| log.note(BusId(bus), &event));
+                (0..100).for_each(|bus| log.note(BusId(bus), &event, None));
             }
         });
         assert_eq!((of_devices, of_buses), (2 * (DEVICE_LINES + 1), 3));
     }
 
     #[test]
+    fn each_apply_says_that_the_case_differs_from_its_network() {
+        let lines = lines_of(|log| {
+            for (kind, number) in [(EventKind::Apply, 7), (EventKind::Failed, 8), (EventKind::Apply, 9)] {
+                log.note(BusId(0), &event(kind, 0, number), Some("voltages"));
+            }
+        });
+        assert_eq!(lines, 3 + 2);
+    }
+
+    #[test]
     fn a_session_is_logged_although_an_earlier_one_had_its_number() {
         let lines = lines_of(|log| {
             for issued_ms in [300_000, 600_000] {
-                log.note(BusId(0), &event(EventKind::Failed, issued_ms, 7));
+                log.note(BusId(0), &event(EventKind::Failed, issued_ms, 7), None);
             }
         });
         assert_eq!(lines, 2);

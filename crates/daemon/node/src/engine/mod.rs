@@ -153,7 +153,7 @@ impl Engine {
             }
             Output::Ordered(..) => {}
             Output::Report(bus, event) => {
-                self.event_log.note(bus, &event);
+                self.event_log.note(bus, &event, self.bundle.part.differs_in.as_deref());
                 if let Some(observer) = &mut self.observer {
                     observer.report(bus, event);
                 }

@@ -2,6 +2,7 @@
 
 mod change;
 mod coordinates;
+mod differences;
 mod jumps;
 mod limits;
 mod margins;
@@ -96,6 +97,7 @@ pub struct Case {
     unsupplied: BTreeSet<BusId>,
     unsupplied_devices: BTreeMap<DeviceId, BusId>,
     unsupplied_parents: BTreeMap<BusId, BusId>,
+    differs_in: Option<String>,
 }
 
 impl Case {
@@ -119,6 +121,11 @@ impl Case {
     /// The charge at the start of the device with this index, if it has a capacity.
     pub fn charge(&self, device: usize) -> Option<Charge> {
         self.charges.get(&device).copied()
+    }
+
+    /// How it is known to differ from the network that it was imported from, if it does.
+    pub fn differs_in(&self) -> Option<&str> {
+        self.differs_in.as_deref()
     }
 
     /// Whether any battery has a capacity.

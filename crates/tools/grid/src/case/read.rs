@@ -76,6 +76,7 @@ impl Case {
             unsupplied_devices,
             unsupplied_parents,
             charges,
+            differs_in: super::differences::read(folder)?,
             ..Self::new(network, Vec::new())
         };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
