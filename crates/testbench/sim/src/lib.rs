@@ -10,6 +10,7 @@
 //! [`trial()`] puts a run with faults through every check, and [`sweep()`] makes many trials.
 //! `docs/study/simulation.md` says what is modelled and how to use it.
 
+mod bundles;
 mod costs;
 mod deliveries;
 mod digest;

@@ -142,6 +142,12 @@ impl Options {
         }
     }
 
+    /// The host of each bus. Without standbys each has its own, and a machine in a fault script is a set of those.
+    pub(crate) fn host_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
+        let machine_of = self.machine_of(case)?;
+        Ok(if self.failover { machine_of } else { (0..machine_of.len()).collect() })
+    }
+
     /// Writes the faults and the machines of a run on `case` into the folder of its record.
     pub fn write_into(&self, case: &Case, folder: &Path) -> Result<(), Error> {
         let (script, scheduled_faults) = self.draw_faults(case)?;

@@ -2,7 +2,7 @@
 
 use crate::engine::Engine;
 use crate::log::{Entry, HostEvent};
-use crate::machine::Machine;
+use crate::machine::{Link, Machine};
 use crate::meters::Erratic;
 use crate::view::{self, Viewer};
 use crate::{Error, Options, Traffic, Work, placement};
@@ -164,9 +164,12 @@ impl<'a> Run<'a> {
     /// The bytes so far on each link, both ways together.
     fn link_bytes(&mut self) -> Vec<u64> {
         let mut bytes = vec![None; self.posed.sites().len()];
-        for wire in self.engine.machines().flat_map(|machine| &machine.wires) {
-            if let Some((own, other)) = wire.buses {
-                *bytes[own.max(other)].get_or_insert(0) += wire.sent_bytes;
+        let network = self.posed.network();
+        (0..bytes.len()).for_each(|bus| bytes[bus] = network.parent(bus).map(|_| 0));
+        for (link, wire) in self.engine.machines().flat_map(|machine| &machine.wires) {
+            if let &Link::Buses { own, other } = link {
+                let child = network.bus_index(own).max(network.bus_index(other)).expect("it is of the case");
+                *bytes[child].get_or_insert(0) += wire.sent_bytes;
             }
         }
         bytes.into_iter().flatten().collect()

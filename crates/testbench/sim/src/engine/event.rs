@@ -1,8 +1,9 @@
 //! Things that are due to happen at a machine, and the one order in which they do.
 
+use crate::machine::Link;
 use feederwide_controller::ForecastRecord;
 use feederwide_host::Asker;
-use feederwide_model::{BusId, HostId, Instant, Measurement};
+use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Request};
 use std::cmp::Ordering;
 
@@ -20,22 +21,22 @@ pub(crate) struct Event {
 
 #[derive(Debug)]
 pub(crate) enum Input {
-    /// It arrives over the wire with this index among the machine's own.
-    Datagram { wire: u32, bytes: Vec<u8> },
-    /// For the bus with this index among the machine's own.
-    Forecast(usize, Box<ForecastRecord>),
+    /// It arrives over this link.
+    Datagram { link: Link, bytes: Vec<u8> },
+    /// For this bus.
+    Forecast(BusId, Box<ForecastRecord>),
     /// A reading of that bus's meter.
-    Measurement(usize, Box<Measurement>),
+    Measurement(BusId, Box<Measurement>),
     /// A timer of the host may be due.
     Wake,
-    /// The revert timer of a device of that bus may have run out.
+    /// The revert timer of a device may have run out, at the bus with this place.
     Revert(usize),
     /// The disk has finished a sync that this incarnation of the process began.
     Synced { incarnation: u32 },
     /// The bundle has changed.
     Reload,
     /// A supervisor in this incarnation of that machine's process asks something of a device.
-    Request { from: HostId, incarnation: u32, call: Box<(Asker, Request)> },
+    Request { from: HostId, incarnation: u32, call: Box<(Asker, DeviceId, Request)> },
     /// The driver may send its next register for that supervisor.
     Register { incarnation: u32, asker: Asker },
     /// The answer, or the driver's timeout.

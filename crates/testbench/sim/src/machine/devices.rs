@@ -9,7 +9,7 @@ use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::Asker;
 use feederwide_model::{
-    BusId, Charge, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Resolution, Session,
+    BusId, Charge, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Resolution, Session,
 };
 use feederwide_plant::{Meter, Mode, Readings, Registers};
 use feederwide_record::ChargeRow;
@@ -24,6 +24,7 @@ const WRITE_TIME: Duration = Duration::from_millis(1);
 pub(crate) struct Equipment {
     /// Its steppers come last.
     devices: Vec<Registers>,
+    ids: Vec<DeviceId>,
     /// What each machine's driver last read from each.
     last_read: BTreeMap<(HostId, usize), Contents>,
     /// The index in the case of the first.
@@ -35,24 +36,16 @@ pub(crate) struct Equipment {
     alarm: Option<Instant>,
     /// The tree that its forecasts are for.
     pub(super) tree: Option<Fingerprint>,
-    /// The machines that can run the bus, each with the bus's place there.
-    pub(super) candidates: Vec<(HostId, usize)>,
 }
 
 impl Equipment {
-    pub fn new(
-        case: &Case,
-        bus: usize,
-        steps: Resolution,
-        tree: Option<Fingerprint>,
-        candidates: Vec<(HostId, usize)>,
-    ) -> Self {
+    pub fn new(case: &Case, bus: usize, steps: Resolution, tree: Option<Fingerprint>) -> Self {
         let (site, first) = (&case.sites()[bus], case.network().devices_at(bus).start);
         let devices = site.devices.iter().map(|device| Registers::new(device, steps));
         let devices = devices.chain(site.steppers().iter().map(|one| Registers::at(one.position))).collect();
         let shed_mw = vec![None; site.equipment().count()];
         let (last_read, meter) = (BTreeMap::new(), Meter::new(case, bus));
-        Self { devices, last_read, first, shed_mw, meter, alarm: None, tree, candidates }
+        Self { devices, last_read, first, shed_mw, meter, alarm: None, tree, ids: site.equipment().collect() }
     }
 
     /// Like the SunSpec driver, this writes only to a device that is still as the same machine last read it.
@@ -94,20 +87,26 @@ impl Machine {
     /// Shows its devices their readings, and gives those of its meters to every machine that can run their buses.
     pub fn measure(&mut self, case: &Case, readings: &Readings, queue: &mut EventQueue) {
         for bus in &mut self.buses {
-            let Some(Equipment { devices, candidates, .. }) = &mut bus.equipment else { continue };
+            let Some(Equipment { devices, .. }) = &mut bus.equipment else { continue };
             for (device, index) in devices.iter_mut().zip(case.network().devices_at(bus.index)) {
                 device.terminals = readings.devices[index];
             }
             let Some(measurement) = readings.buses[bus.index] else { continue };
-            for &(host, place) in &*candidates {
-                queue.post(queue.now, host, Input::Measurement(place, Box::new(measurement)));
+            for &host in &self.atlas.candidates[&bus.id] {
+                queue.post(queue.now, host, Input::Measurement(bus.id, Box::new(measurement)));
             }
         }
     }
 
-    pub(super) fn send_to_device(&mut self, asker: Asker, request: Request, queue: &mut EventQueue) {
-        let home = self.config.buses[self.directory.place_of(asker.bus)].home;
-        let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, request)));
+    pub(super) fn send_to_device(
+        &mut self,
+        asker: Asker,
+        device: DeviceId,
+        request: Request,
+        queue: &mut EventQueue,
+    ) {
+        let home = self.atlas.home_of(self.atlas.devices[&device].0);
+        let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, device, request)));
         self.reach(home, Input::Request { from, incarnation, call }, Duration::ZERO, queue);
     }
 
@@ -115,16 +114,17 @@ impl Machine {
         &mut self,
         from: HostId,
         incarnation: u32,
-        call: (Asker, Request),
+        call: (Asker, DeviceId, Request),
         queue: &mut EventQueue,
     ) {
-        let (asker, request) = call;
-        let (answer, wait) = match self.equipment(asker.bus).drive(from, asker.position, request, queue.now) {
+        let (asker, device, request) = call;
+        let (bus, position) = self.atlas.devices[&device];
+        let (answer, wait) = match self.equipment(bus).drive(from, position, request, queue.now) {
             Some(answer) if request == Request::Read => (answer, Duration::ZERO),
             Some(answer) => (answer, self.faults.slowed(WRITE_TIME)),
             None => (Err(Failure::silence(request)), DeviceTiming::ANSWER_TIME),
         };
-        self.note_device_changes(self.directory.place_of(asker.bus), queue);
+        self.note_device_changes(self.place_of(bus), queue);
         self.reach(from, Input::Answer { incarnation, reply: Box::new((asker, answer)) }, wait, queue);
     }
 
@@ -132,8 +132,8 @@ impl Machine {
     /// machines, and counts only at its home.
     pub(super) fn cut_off_device(&mut self, scheduled: ScheduledFault, begins: bool, queue: &mut EventQueue) {
         let Some(position) = scheduled.device else { return };
-        let config = &self.config.buses[self.place_of_fault(scheduled)];
-        let (bus, home) = (config.site.bus, config.home);
+        let bus = self.buses[self.place_of_fault(scheduled)].id;
+        let home = self.atlas.home_of(bus);
         if home == queue.host || scheduled.on != Trigger::Start {
             self.reach(home, Input::CutOff { bus, position, begins }, Duration::ZERO, queue);
         }
@@ -150,18 +150,18 @@ impl Machine {
     }
 
     fn equipment(&mut self, bus: BusId) -> &mut Equipment {
-        let equipment = &mut self.buses[self.directory.place_of(bus)].equipment;
+        let place = self.place_of(bus);
+        let equipment = &mut self.buses[place].equipment;
         equipment.as_mut().expect("devices are reached at their home")
     }
 
     /// Logs what a bus's devices have done, and sees to it that their timers are noticed.
     pub(super) fn note_device_changes(&mut self, place: usize, queue: &mut EventQueue) {
         let (bus, now) = (&mut self.buses[place], queue.now);
-        let Some(Equipment { devices, first, shed_mw, meter, alarm, .. }) = &mut bus.equipment else {
+        let Some(Equipment { devices, ids, first, shed_mw, meter, alarm, .. }) = &mut bus.equipment else {
             return;
         };
-        let ids = self.config.buses[place].site.equipment();
-        for (position, (device, id)) in devices.iter_mut().zip(ids).enumerate() {
+        for (position, (device, &id)) in devices.iter_mut().zip(&*ids).enumerate() {
             for (session, to) in device.take_steps() {
                 queue.log_at_device(bus.index, HostEvent::Moved(id, meant(session), to));
             }

@@ -7,7 +7,7 @@ use super::Machine;
 use crate::engine::{EventQueue, Input};
 use feederwide_failover::Lease;
 use feederwide_host::Asker;
-use feederwide_model::{BusId, Epoch, Instant};
+use feederwide_model::{BusId, DeviceId, Epoch, Instant};
 use feederwide_supervisor::{Answer, Cause, Change, Failure, Request, Writes};
 use std::collections::BTreeMap;
 
@@ -20,6 +20,7 @@ pub(super) type Jobs = BTreeMap<(BusId, usize), Job>;
 
 pub(super) struct Job {
     asker: Asker,
+    device: DeviceId,
     request: Request,
     began: Instant,
     until: Instant,
@@ -29,10 +30,16 @@ pub(super) struct Job {
 }
 
 impl Machine {
-    pub(super) fn request(&mut self, asker: Asker, request: Request, queue: &mut EventQueue) {
+    pub(super) fn request(
+        &mut self,
+        asker: Asker,
+        device: DeviceId,
+        request: Request,
+        queue: &mut EventQueue,
+    ) {
         let began = self.clock.read(queue.now);
         let Some(process) = self.process.as_mut().filter(|_| !self.world.request_time.is_zero()) else {
-            return self.send_to_device(asker, request, queue);
+            return self.send_to_device(asker, device, request, queue);
         };
         let (until, values, requests) = match request {
             Request::Read => (Instant::NEVER, None, READING_REQUESTS),
@@ -43,7 +50,7 @@ impl Machine {
         };
         process.jobs.insert(
             (asker.bus, asker.position),
-            Job { asker, request, began, until, values, writes: Writes::None },
+            Job { asker, device, request, began, until, values, writes: Writes::None },
         );
         self.go_on_after(requests, asker, queue);
     }
@@ -58,17 +65,18 @@ impl Machine {
         let Some(job) = self.job(asker) else { return };
         let is_confirmed = (!has_standbys && now >= job.began + std::time::Duration::from_secs(1))
             || Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
+        let device = job.device;
         match (job.request, job.values) {
             _ if now >= job.until => {
                 self.take_answer(asker, Err(Failure { cause: Cause::Outdated, writes: Writes::None }), queue)
             }
             (Request::Write { holder, until, .. }, Some(change)) => {
-                self.send_to_device(asker, Request::Write { change, holder, until }, queue)
+                self.send_to_device(asker, device, Request::Write { change, holder, until }, queue)
             }
             (Request::Write { change: Change::Hold(..), .. } | Request::Step { .. }, _) if !is_confirmed => {
                 self.go_on_after(WRITE_REQUESTS, asker, queue)
             }
-            (request, _) => self.send_to_device(asker, request, queue),
+            (request, _) => self.send_to_device(asker, device, request, queue),
         }
     }
 

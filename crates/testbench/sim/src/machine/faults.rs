@@ -20,7 +20,7 @@ use std::time::Duration;
 const RECORDING_DATAGRAMS: usize = 512;
 
 /// The revision of the change that an old bundle is from before. It takes as many bytes as a real one.
-pub(crate) const EARLIER_CHANGE: u64 = 1 << 40;
+pub(super) const EARLIER_CHANGE: u64 = 1 << 40;
 
 /// By how much a mistyped session number is too high.
 const TYPO: u32 = 1_000_000;
@@ -113,11 +113,13 @@ impl Faults {
         all.filter(move |scheduled| (scheduled.bus, scheduled.session) == (bus, session))
     }
 
-    /// Brings a wire into line with the active faults. It leads to the bus `other`, or else to a machine.
-    fn impair(&self, wire: &mut Wire, other: Option<BusId>, links: Profile) {
+    /// Brings a wire into line with the active faults. Unless it joins two hosts, it has `ends`: the index in the case of
+    /// its own bus, and the other bus.
+    pub fn impair(&self, wire: &mut Wire, ends: Option<(usize, BusId)>, links: Profile) {
+        let other = ends.map(|(_, other)| other);
         let (mut loss, mut impairment) = (links.loss(), Impairment::default());
         let is_hit = |scheduled: &ScheduledFault| {
-            scheduled.is_machine_wide() || wire.buses.is_some_and(|(own, _)| own == scheduled.bus)
+            scheduled.is_machine_wide() || ends.is_some_and(|(own, _)| own == scheduled.bus)
         };
         for scheduled in self.active().filter(is_hit) {
             match scheduled.effect {
@@ -263,9 +265,9 @@ impl Machine {
         // Once a recording has ended, all of it is delivered again.
         if !self.faults.now.recording {
             let earliest = queue.now + self.world.links.min_delay() + HANDLING;
-            for (End { host, wire }, bytes) in std::mem::take(&mut self.faults.recording) {
+            for (End { machine, link }, bytes) in std::mem::take(&mut self.faults.recording) {
                 let delay = Duration::from_millis(self.random.random_range(0..2000));
-                queue.post(earliest + delay, host, Input::Datagram { wire, bytes });
+                queue.post(earliest + delay, machine, Input::Datagram { link, bytes });
             }
         }
         if self.process.is_none() && !self.faults.now.dead {
@@ -280,15 +282,12 @@ impl Machine {
         if scheduled.effect == (Effect::Switch {}) {
             let place = self.place_of_fault(scheduled);
             let since_ms = (queue.now - Instant::default()).as_millis() as u64;
-            self.config.buses[place].revision = EARLIER_CHANGE + 1 + since_ms;
+            self.buses[place].least_revision = EARLIER_CHANGE + 1 + since_ms;
         }
         self.faults.now = self.faults.conditions();
         self.cut_off_device(scheduled, stage == Stage::Active, queue);
         self.clock.set_skew(self.faults.now.skew_ppm, queue.now);
-        let of_buses = self.config.buses.iter().flat_map(|bus| bus.site.neighbours.iter().copied().map(Some));
-        for (wire, other) in self.wires.iter_mut().zip(of_buses.chain(std::iter::repeat(None))) {
-            self.faults.impair(wire, other, self.world.links);
-        }
+        self.fit_wires();
         self.record_outages(queue);
         if matches!(scheduled.effect, Effect::OldBundle { .. } | Effect::Switch {}) {
             queue.schedule(queue.now, Input::Reload);
@@ -302,8 +301,12 @@ impl Machine {
     /// What its bundle says at present.
     pub(super) fn bundle(&self) -> Config {
         let mut config = self.config.clone();
+        for bus in &mut config.buses {
+            bus.revision = bus.revision.max(self.buses[self.place_of(bus.site.bus)].least_revision);
+        }
         for scheduled in self.faults.active() {
-            let bus = &mut config.buses[self.place_of_fault(scheduled)];
+            let id = self.buses[self.place_of_fault(scheduled)].id;
+            let Some(bus) = config.buses.iter_mut().find(|bus| bus.site.bus == id) else { continue };
             match scheduled.effect {
                 Effect::OldBundle { change, .. } => {
                     undo(change, bus);

@@ -1,9 +1,9 @@
 //! A simulated machine around the shipped [`Host`]: its clocks, disk, links and devices.
 
+mod atlas;
 mod client;
 mod clock;
 mod devices;
-mod directory;
 mod disk;
 mod driver;
 mod faults;
@@ -13,30 +13,31 @@ mod outputs;
 mod tap;
 mod wire;
 
+pub(crate) use atlas::Atlas;
 pub(crate) use devices::Equipment;
-pub(crate) use faults::EARLIER_CHANGE;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
-pub(crate) use wire::{End, Wire};
+pub(crate) use wire::Link;
 
 use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Observation, Outage};
 use crate::{Bug, Digests};
 use client::Client;
 use clock::{Clock, unix_time};
-use directory::Directory;
 use disk::Disk;
-use faults::{Faults, meant};
+use faults::{EARLIER_CHANGE, Faults, meant};
 use feederwide_channel::Profile;
 use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now, Record};
-use feederwide_model::{BusId, Epoch, Forecast, Instant, Session};
+use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 use tap::Probe;
+use wire::{End, Wire};
 
 /// What a healthy machine takes to handle a datagram. It is added to every link's delay, so that `lan` has one too.
 pub(crate) const HANDLING: Duration = Duration::from_micros(100);
@@ -48,13 +49,14 @@ const SYNC_MICROS: std::ops::Range<u64> = 1000..2000;
 const SOCKET_DATAGRAMS: usize = 256;
 
 pub(crate) struct Machine {
-    /// Its buses are in the order of their numbers, and so are the next field's.
+    /// Its place in the list of hosts.
+    number: HostId,
+    /// The bundle that is installed. Its buses are in the order of their numbers.
     config: Config,
+    /// All that any of its bundles has, in that order too. A bus's *place* is its index here.
     buses: Vec<Bus>,
-    /// What tells a bus's place and a datagram's wire.
-    directory: Directory,
-    /// Those of each bus in turn, by port, and then those to the other members of its groups.
-    pub wires: Vec<Wire>,
+    pub wires: BTreeMap<Link, Wire>,
+    atlas: Arc<Atlas>,
     pub world: World,
     pub digests: Digests,
     /// `None` while it is dead.
@@ -73,8 +75,8 @@ struct Process {
     host: Host<Probe>,
     /// Inputs that came while it was paused or busy.
     backlog: Vec<Input>,
-    /// The buses whose shard has started and whose controller has yet to, each with the epoch.
-    starting: BTreeMap<usize, Epoch>,
+    /// The buses whose shard has started and whose controller has yet to, each with the shard and its epoch.
+    starting: BTreeMap<usize, (HostId, Epoch)>,
     /// The bus of each write that is not durable yet.
     unsynced: VecDeque<usize>,
     /// How many of those the sync under way covers.
@@ -87,6 +89,7 @@ struct Process {
 #[derive(Clone, Copy)]
 pub(crate) struct World {
     pub links: Profile,
+    pub seed: u64,
     pub has_standbys: bool,
     pub request_time: Duration,
     pub bug: Option<Bug>,
@@ -95,6 +98,7 @@ pub(crate) struct World {
 /// One bus that a machine can run.
 #[derive(Default)]
 pub(crate) struct Bus {
+    id: BusId,
     /// Its index in the case.
     index: usize,
     /// Only its home has its devices.
@@ -103,20 +107,27 @@ pub(crate) struct Bus {
     saved_iterates: Option<SavedIterates>,
     disk: Disk,
     client: Client,
+    /// Faults that stand for changes of its site have raised its revision to this.
+    least_revision: u64,
     /// Why its controller is not running here, as far as this machine has put that on record.
     outage: Option<Outage>,
 }
 
 impl Bus {
-    pub fn new(index: usize, equipment: Option<Equipment>, saved_iterates: Option<SavedIterates>) -> Self {
-        Self { index, equipment, saved_iterates, ..Self::default() }
+    pub fn new(
+        id: BusId,
+        index: usize,
+        equipment: Option<Equipment>,
+        saved_iterates: Option<SavedIterates>,
+    ) -> Self {
+        Self { id, index, equipment, saved_iterates, ..Self::default() }
     }
 
     /// What a host that starts finds on the disk, which must hold the forecasts that were confirmed.
-    fn read_disk(&self, id: BusId, bug: Option<Bug>, queue: &mut EventQueue) -> BTreeMap<Slot, Record> {
+    fn read_disk(&self, bug: Option<Bug>, queue: &mut EventQueue) -> BTreeMap<Slot, Record> {
         let mut saved = self.disk.contents().clone();
         saved.retain(|&slot, _| slot != Slot::Forecasts || !matches!(bug, Some(Bug::LostForecasts)));
-        let held = saved.get(&Slot::Forecasts).and_then(|record| Forecasts::open(id, record));
+        let held = saved.get(&Slot::Forecasts).and_then(|record| Forecasts::open(self.id, record));
         if let Some(lost) = self.client.lost(&held.unwrap_or_default()) {
             let what = "lost a forecast that it had confirmed".to_owned();
             queue.log(
@@ -130,9 +141,10 @@ impl Bus {
 
 impl Machine {
     pub fn new(
+        number: HostId,
         config: Config,
         mut buses: Vec<Bus>,
-        wires: Vec<Wire>,
+        atlas: Arc<Atlas>,
         world: World,
         scheduled_faults: &[ScheduledFault],
         random: Pcg64Mcg,
@@ -143,13 +155,20 @@ impl Machine {
             if may_roll_back {
                 bus.disk.keep_backups();
             }
+            if scheduled_faults
+                .iter()
+                .any(|fault| fault.bus == bus.index && matches!(fault.effect, Effect::OldBundle { .. }))
+            {
+                bus.least_revision = EARLIER_CHANGE;
+            }
             bus.outage = world.has_standbys.then_some(Outage::Lease);
         }
         Self {
-            directory: Directory::new(&config),
+            number,
             config,
             buses,
-            wires,
+            wires: BTreeMap::new(),
+            atlas,
             world,
             digests: Digests::default(),
             process: None,
@@ -163,7 +182,23 @@ impl Machine {
 
     /// The machines that it can cause events for.
     pub fn peers(&self) -> impl Iterator<Item = u32> {
-        self.wires.iter().flat_map(|wire| &wire.ends).map(|end| end.host.0)
+        let adjacent = self.config.buses.iter().flat_map(|bus| &bus.site.neighbours);
+        let candidates = adjacent.flat_map(|bus| &self.atlas.candidates[bus]);
+        candidates.chain(self.config.failover.keys.keys()).map(|host| host.0)
+    }
+
+    fn find_place(&self, bus: BusId) -> Option<usize> {
+        self.buses.binary_search_by_key(&bus, |own| own.id).ok()
+    }
+
+    fn place_of(&self, bus: BusId) -> usize {
+        self.find_place(bus).expect("the machine has its host's buses")
+    }
+
+    /// The home that its bundle gives `bus`, if that has the bus.
+    fn shard_of(&self, bus: BusId) -> Option<HostId> {
+        let nth = self.config.buses.binary_search_by_key(&bus, |own| own.site.bus).ok()?;
+        Some(self.config.buses[nth].home)
     }
 
     /// What a status client would see of the host, unless that is dead or frozen.
@@ -186,9 +221,8 @@ impl Machine {
         let now = queue.now;
         self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 36)), now);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
-        let buses = || self.config.buses.iter().map(|bus| bus.site.bus).zip(&self.buses);
-        let saved = buses().map(|(id, bus)| (id, bus.read_disk(id, self.world.bug, queue))).collect();
-        let (probe, reading) = (Probe::new(buses(), self.world.bug), self.read(now));
+        let saved = self.buses.iter().map(|bus| (bus.id, bus.read_disk(self.world.bug, queue))).collect();
+        let (probe, reading) = (Probe::new(&self.buses, self.world.bug), self.read(now));
         let host = Host::boot(self.bundle(), saved, self.random.random(), probe, reading, &mut queue.outputs);
         let (backlog, starting, unsynced, jobs) = Default::default();
         self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, jobs });
@@ -196,9 +230,9 @@ impl Machine {
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
         self.set_alarm(now + Duration::from_micros(offset), queue);
-        for (place, bus) in self.buses.iter().enumerate() {
+        for bus in &self.buses {
             for record in bus.client.unconfirmed().cloned().map(Box::new) {
-                queue.schedule(now, Input::Forecast(place, record));
+                queue.schedule(now, Input::Forecast(bus.id, record));
             }
         }
     }
@@ -207,15 +241,21 @@ impl Machine {
     pub fn start_session(&mut self, case: &Case, session: Session, queue: &mut EventQueue) {
         self.faults.arm(session, queue);
         let (now, issued) = (queue.now, unix_time(queue.now, 0.0));
-        for (bus, config) in self.buses.iter_mut().zip(&self.config.buses) {
+        for bus in &mut self.buses {
             let Some(equipment) = &mut bus.equipment else { continue };
             let (forecast, charges) = equipment.narrowed(case, bus.index, session, queue);
             let record = |kind, forecast| {
-                ForecastRecord::new(&config.site, kind, issued, Vec::from_iter(equipment.tree), forecast)
+                ForecastRecord::new(
+                    &case.sites()[bus.index],
+                    kind,
+                    issued,
+                    Vec::from_iter(equipment.tree),
+                    forecast,
+                )
             };
             let mut send = |at, record: &ForecastRecord| {
-                for &(host, place) in &equipment.candidates {
-                    queue.post(at, host, Input::Forecast(place, Box::new(record.clone())));
+                for &host in &self.atlas.candidates[&bus.id] {
+                    queue.post(at, host, Input::Forecast(bus.id, Box::new(record.clone())));
                 }
             };
             let mut real = record(ForecastKind::Real, forecast);
@@ -246,12 +286,17 @@ impl Machine {
             Input::Revert(place) => self.note_device_changes(place, queue),
             Input::Request { from, incarnation, call } => self.serve(from, incarnation, *call, queue),
             Input::CutOff { bus, position, begins } => self.device(bus, position).cut_off(begins),
-            Input::Datagram { wire, .. } if self.wires[wire as usize].impairment.is_deaf => {}
-            Input::Datagram { wire, ref bytes } if self.wires[wire as usize].impairment.is_recorded => {
-                self.faults.overhear(End { host: queue.host, wire }, bytes);
-                self.offer(input, queue);
+            Input::Datagram { link, ref bytes } => {
+                let impairment = self.wire(link).impairment;
+                if !impairment.is_deaf {
+                    if impairment.is_recorded {
+                        self.faults.overhear(End { machine: queue.host, link }, bytes);
+                    }
+                    self.offer(input, queue);
+                }
             }
-            Input::Forecast(place, ref record) => {
+            Input::Forecast(bus, ref record) => {
+                let place = self.place_of(bus);
                 self.buses[place].client.on_sent(record, unix_time(queue.now, 0.0));
                 self.offer(input, queue);
             }
@@ -312,26 +357,23 @@ impl Machine {
         let reading = self.read(queue.now);
         let bundle = matches!(input, Input::Reload).then(|| self.bundle());
         let Some(process) = &mut self.process else { return };
-        let bus = |place: usize| self.config.buses[place].site.bus;
         match input {
             Input::Datagram { bytes, .. } => _ = process.host.on_datagram(reading.instant, &bytes),
-            Input::Forecast(place, mut record) => {
+            Input::Forecast(bus, mut record) => {
                 if let (Some(Bug::Forecast(tamper)), ForecastKind::Real) = (self.world.bug, record.kind) {
                     tamper(&mut record.forecast);
                 }
                 // Refusing a forecast that comes out of order is the host's job, and no error of the run.
-                let taken =
-                    process.host.on_forecast(reading, bus(place), *record.clone(), &mut queue.outputs);
+                let taken = process.host.on_forecast(reading, bus, *record.clone(), &mut queue.outputs);
                 self.carry_out_all(queue);
+                let place = self.place_of(bus);
                 if let Some(process) = self.process.as_ref().filter(|_| taken.is_ok()) {
                     let client = &mut self.buses[place].client;
                     client.on_taken(*record, process.synced + process.unsynced.len() as u64);
                     client.on_synced(process.synced);
                 }
             }
-            Input::Measurement(place, read) => {
-                process.host.on_measurement(reading.instant, bus(place), *read)
-            }
+            Input::Measurement(bus, read) => process.host.on_measurement(reading.instant, bus, *read),
             Input::Answer { reply, .. } => self.take_answer(reply.0, reply.1, queue),
             Input::Register { asker, .. } => self.go_on(asker, queue),
             Input::Synced { .. } => {

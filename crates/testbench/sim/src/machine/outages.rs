@@ -34,10 +34,10 @@ impl Machine {
     }
 
     pub(super) fn record_boot(&mut self, place: usize, queue: &mut EventQueue) {
-        let (shard, host) = (self.config.buses[place].home, queue.host);
-        let epoch = self.process.as_mut().and_then(|process| process.starting.remove(&place));
-        match epoch.filter(|_| self.world.has_standbys) {
-            Some(epoch) => {
+        let host = queue.host;
+        let started = self.process.as_mut().and_then(|process| process.starting.remove(&place));
+        match started.filter(|_| self.world.has_standbys) {
+            Some((shard, epoch)) => {
                 queue.log(self.buses[place].index, HostEvent::LeaseGained { shard, host, epoch });
                 self.buses[place].outage = None;
             }
@@ -46,7 +46,7 @@ impl Machine {
     }
 
     pub(super) fn is_running(&self, place: usize, now: Instant) -> bool {
-        let bus = self.config.buses[place].site.bus;
+        let bus = self.buses[place].id;
         self.process.as_ref().is_some_and(|process| process.host.is_running(bus, self.clock.read(now)))
     }
 

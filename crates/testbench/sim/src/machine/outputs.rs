@@ -1,12 +1,13 @@
 //! Carrying out what a host asks for.
 
-use super::Machine;
 use super::faults::meant;
+use super::{Link, Machine};
 use crate::engine::EventQueue;
 use crate::log::HostEvent;
 use feederwide_controller::{EventKind, Order};
 use feederwide_faults::Trigger;
 use feederwide_host::Output;
+use std::collections::BTreeSet;
 use std::mem::take;
 
 impl Machine {
@@ -31,29 +32,34 @@ impl Machine {
         match output {
             Output::ToBus { address, host, datagram, train } => {
                 queue.work.datagrams += u64::from(train.copies);
-                self.transmit(self.directory.wire_of(address), host, datagram, train, queue);
+                self.transmit(
+                    Link::Buses { own: address.from, other: address.to },
+                    host,
+                    datagram,
+                    train,
+                    queue,
+                );
             }
             Output::ToHost { host, datagram, train } => {
                 queue.work.failover_bytes += train.wire_bytes();
-                self.transmit(self.directory.wire_to(host), None, datagram, train, queue);
+                self.transmit(Link::Host(host), None, datagram, train, queue);
             }
             Output::Write { bus, slot, record } => {
-                let place = self.directory.place_of(bus);
+                let place = self.place_of(bus);
                 let process = self.process.as_mut().expect("only a live process writes");
                 process.unsynced.push_back(place);
                 self.buses[place].disk.write(slot, record);
             }
-            Output::Request { asker, request, .. } => self.request(asker, request, queue),
+            Output::Request { asker, device, request } => self.request(asker, device, request, queue),
             Output::Ordered(bus, mut order) => {
                 if let Order::Apply { session, .. } = &mut order {
                     *session = meant(*session);
                 }
-                queue.log(self.buses[self.directory.place_of(bus)].index, HostEvent::Told(order));
+                queue.log(self.buses[self.place_of(bus)].index, HostEvent::Told(order));
             }
             Output::Report(bus, mut event) => {
                 event.session = meant(event.session);
-                let (bus, kind, session) =
-                    (self.buses[self.directory.place_of(bus)].index, event.kind, event.session);
+                let (bus, kind, session) = (self.buses[self.place_of(bus)].index, event.kind, event.session);
                 queue.work.votes += u64::from(kind == EventKind::Converged);
                 queue.log(bus, HostEvent::Report(Box::new(event)));
                 if let Some(trigger) = Trigger::pulled_by(kind) {
@@ -61,16 +67,19 @@ impl Machine {
                 }
             }
             Output::Started(home, epoch) => {
-                let places = (0..self.buses.len()).filter(|&place| self.config.buses[place].home == home);
+                let shard = self.config.buses.iter().filter(|bus| bus.home == home);
+                let places = Vec::from_iter(shard.map(|bus| (self.place_of(bus.site.bus), (home, epoch))));
                 let process = self.process.as_mut().expect("only a live process starts shards");
-                process.starting.extend(places.map(|place| (place, epoch)));
+                process.starting.extend(places);
             }
             Output::Stopped(_) => self.record_stops(queue),
             Output::LeftDevices(home) => {
-                let is_stopped = |bus| self.config.buses[self.directory.place_of(bus)].home == home;
+                let is_stopped = |bus| self.shard_of(bus) == Some(home);
+                let stopped =
+                    BTreeSet::from_iter(self.buses.iter().map(|bus| bus.id).filter(|&bus| is_stopped(bus)));
                 self.process
                     .iter_mut()
-                    .for_each(|process| process.jobs.retain(|&(bus, _), _| !is_stopped(bus)));
+                    .for_each(|process| process.jobs.retain(|(bus, _), _| !stopped.contains(bus)));
             }
             // No script switches a section out.
             Output::LeftUnsupplied | Output::LeasedUnsupplied(_) => {}

@@ -30,12 +30,12 @@ struct Watched {
 }
 
 impl Probe {
-    pub fn new<'a>(buses: impl Iterator<Item = (BusId, &'a Bus)>, bug: Option<Bug>) -> Self {
+    pub fn new(buses: &[Bus], bug: Option<Bug>) -> Self {
         let mut probe = Self { bug, ..Self::default() };
-        for (place, (bus, own)) in buses.enumerate() {
+        for (place, own) in buses.iter().enumerate() {
             let inspector = own.saved_iterates.clone().map(|saved| Box::new(Inspector::new(saved)));
             probe.is_inspecting |= inspector.is_some();
-            probe.buses.push(Watched { bus, inspector, solves: 0, sped_up: (Session(0), 1) });
+            probe.buses.push(Watched { bus: own.id, inspector, solves: 0, sped_up: (Session(0), 1) });
             probe.look_at_disk(place, &own.disk);
         }
         probe

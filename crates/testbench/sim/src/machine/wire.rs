@@ -1,23 +1,26 @@
-//! A machine's end of one link, between two buses or between two machines.
+//! A machine's end of one link, between two buses or between two hosts.
 
 use super::{HANDLING, Machine};
 use crate::engine::{EventQueue, Input};
 use feederwide_channel::Channel;
-use feederwide_model::{HostId, Train};
+use feederwide_model::{BusId, HostId, Train};
 use rand::Rng;
 use std::time::Duration;
 
+/// A link, seen from one end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Link {
+    Buses { own: BusId, other: BusId },
+    Host(HostId),
+}
+
 #[derive(Debug)]
 pub(crate) struct Wire {
-    /// The indices in the case of the buses at this end and at the other, unless it joins two machines.
-    pub buses: Option<(usize, usize)>,
-    /// The machines that can be at the other end.
-    pub ends: Vec<End>,
-    /// The direction away from this actor.
+    /// The direction away from this machine.
     pub channel: Channel,
     /// Whether both ends always run on the same machine, so that cutting the machine off does not cut it.
     pub is_internal: bool,
-    /// All that this actor has offered to the link, every copy and its headers included.
+    /// All that this machine has offered to the link, every copy and its headers included.
     pub sent_bytes: u64,
     pub impairment: Impairment,
 }
@@ -25,9 +28,9 @@ pub(crate) struct Wire {
 /// One machine at the other end of a wire.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct End {
-    pub host: HostId,
-    /// The index of this link among that machine's wires.
-    pub wire: u32,
+    pub machine: HostId,
+    /// The link, as that machine sees it.
+    pub link: Link,
 }
 
 /// What the active faults do to a wire, apart from its loss.
@@ -42,52 +45,89 @@ pub(crate) struct Impairment {
     pub is_recorded: bool,
 }
 
-impl Wire {
-    pub fn new(buses: Option<(usize, usize)>, ends: Vec<End>, channel: Channel, is_internal: bool) -> Self {
-        Self { buses, ends, channel, is_internal, sent_bytes: 0, impairment: Impairment::default() }
-    }
-}
-
 impl Machine {
-    /// Sends a train to the end of the wire on the machine named, or else to all of its ends.
+    /// A wire is laid when it is first used, since a new bundle may have new links.
+    pub(super) fn wire(&mut self, link: Link) -> &mut Wire {
+        if !self.wires.contains_key(&link) {
+            let (links, seed) = (self.world.links, self.world.seed);
+            let channel = match link {
+                Link::Buses { own, other } => Channel::new(links, seed, own, other),
+                Link::Host(peer) => Channel::between_hosts(links, seed, self.number, peer),
+            };
+            let mut wire =
+                Wire { channel, is_internal: false, sent_bytes: 0, impairment: Impairment::default() };
+            self.fit_wire(link, &mut wire);
+            self.wires.insert(link, wire);
+        }
+        self.wires.get_mut(&link).expect("it has been laid")
+    }
+
+    /// Brings the wires into line with the bundle and the active faults.
+    pub(super) fn fit_wires(&mut self) {
+        let mut wires = std::mem::take(&mut self.wires);
+        wires.iter_mut().for_each(|(&link, wire)| self.fit_wire(link, wire));
+        self.wires = wires;
+    }
+
+    fn fit_wire(&self, link: Link, wire: &mut Wire) {
+        let ends = match link {
+            Link::Buses { own, other } => {
+                wire.is_internal = self.shard_of(own).is_some_and(|home| self.shard_of(other) == Some(home));
+                self.find_place(own).map(|place| (self.buses[place].index, other))
+            }
+            Link::Host(_) => None,
+        };
+        self.faults.impair(wire, ends, self.world.links);
+    }
+
+    /// Sends a train to the host named, or else to all that can run the bus at the other end.
     pub(super) fn transmit(
         &mut self,
-        wire: usize,
+        link: Link,
         host: Option<HostId>,
         mut bytes: Vec<u8>,
         train: Train,
         queue: &mut EventQueue,
     ) {
-        let ends = self.wires[wire].ends.len();
-        for index in 0..ends {
-            let to = self.wires[wire].ends[index];
-            if host.is_none_or(|host| host == to.host) {
-                let is_last = host.is_some() || index + 1 == ends;
-                let bytes = if is_last { std::mem::take(&mut bytes) } else { bytes.clone() };
-                self.send(wire, to, bytes, train, queue);
+        let (own, other) = match link {
+            Link::Buses { own, other } => (own, other),
+            Link::Host(machine) => {
+                return self.send(link, End { machine, link: Link::Host(self.number) }, bytes, train, queue);
             }
+        };
+        let end = |machine| End { machine, link: Link::Buses { own: other, other: own } };
+        if let Some(machine) = self.wire(link).is_internal.then_some(queue.host).or(host) {
+            return self.send(link, end(machine), bytes, train, queue);
+        }
+        let count = self.atlas.candidates[&other].len();
+        for nth in 0..count {
+            let machine = self.atlas.candidates[&other][nth];
+            let bytes = if nth + 1 == count { std::mem::take(&mut bytes) } else { bytes.clone() };
+            self.send(link, end(machine), bytes, train, queue);
         }
     }
 
     /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
-    fn send(&mut self, wire: usize, to: End, bytes: Vec<u8>, train: Train, queue: &mut EventQueue) {
-        let Wire { channel, sent_bytes, impairment, .. } = &mut self.wires[wire];
+    fn send(&mut self, link: Link, to: End, bytes: Vec<u8>, train: Train, queue: &mut EventQueue) {
+        self.wire(link).sent_bytes += train.wire_bytes();
+        let Wire { channel, impairment, .. } = self.wires.get_mut(&link).expect("it has been laid");
         let handling = self.faults.slowed(HANDLING) + impairment.draw_delay(&mut self.random);
-        *sent_bytes += train.wire_bytes();
-        if self.faults.is_cut_from(to.host) {
+        if self.faults.is_cut_from(to.machine) {
             return;
         }
         if impairment.is_recorded {
             self.faults.overhear(to, &bytes);
         }
+        let now = queue.now;
+        let mut post = |at, bytes| queue.post(at, to.machine, Input::Datagram { link: to.link, bytes });
         if impairment.is_duplicating {
-            channel.send_each(queue.now, train, |at| {
+            channel.send_each(now, train, |at| {
                 for delay in [handling, handling + Duration::from_millis(self.random.random_range(0..3000))] {
-                    queue.post(at + delay, to.host, Input::Datagram { wire: to.wire, bytes: bytes.clone() });
+                    post(at + delay, bytes.clone());
                 }
             });
-        } else if let Some(at) = channel.send(queue.now, train) {
-            queue.post(at + handling, to.host, Input::Datagram { wire: to.wire, bytes });
+        } else if let Some(at) = channel.send(now, train) {
+            post(at + handling, bytes);
         }
     }
 }

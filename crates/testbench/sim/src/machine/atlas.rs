@@ -1,0 +1,19 @@
+//! Where the buses and the devices of a run are. Unlike a bundle, this is the truth, and the same for all machines.
+
+use feederwide_model::{BusId, DeviceId, HostId};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(crate) struct Atlas {
+    /// The machines that can run each bus, its home first.
+    pub candidates: BTreeMap<BusId, Vec<HostId>>,
+    /// The bus that each device is wired to, and its position among that bus's own.
+    pub devices: BTreeMap<DeviceId, (BusId, usize)>,
+}
+
+impl Atlas {
+    /// The machine that has the devices of `bus`.
+    pub fn home_of(&self, bus: BusId) -> HostId {
+        self.candidates[&bus][0]
+    }
+}
