@@ -4,16 +4,19 @@ use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Client, Transport};
 use feederwide_grid::Case;
-use feederwide_grid::planning::HighSun;
-use feederwide_model::{BusId, DeviceRange, Forecast, Peaks, Session};
+use feederwide_grid::planning::SunMemory;
+use feederwide_model::{BusId, Forecast, Peaks, Session};
 use feederwide_node::mqtt::Topic;
-use feederwide_node::{Heading, Row, Submission};
+use feederwide_node::{Heading, Submission};
 use feederwide_provision::PublisherLogin;
-use feederwide_publish::{Batch, Conflict, Fleet, Outcome, clients_of, histories, over_http, through_broker};
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use feederwide_publish::{
+    Batch, Earlier, Fleet, Memory, Outcome, Outcomes, Request, SunSources, clients_of, over_http,
+    plan_for_high_sun, through_broker,
+};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use std::{env, fs};
 
 /// Of the hosts that lack a forecast, this many are named.
 const NAMED_HOSTS_MAX: usize = 20;
@@ -73,7 +76,10 @@ pub struct Args {
     // journal/bugs/forged-history-changed-the-forecast.md.
     #[arg(long, conflicts_with = "trust")]
     plain_http: bool,
-    /// To publish a session again: the time of issue that was printed the first time. The default is now.
+    /// The folder in which to remember what was published. The default is `.published` beside the roster.
+    #[arg(long, value_name = "DIR")]
+    memory: Option<PathBuf>,
+    /// The time of issue. The default is now, or that of the first copy if this number was published in the last minute.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
     /// How long to keep trying hosts that have not answered, and for which no standby stands in.
@@ -85,29 +91,63 @@ pub fn run(args: &Args) -> Result<Exit> {
     let fleet = Fleet::read(&args.roster).map_err(bad_input)?;
     args.broker.as_deref().map(PublisherLogin::read).transpose().map_err(bad_input)?;
     let clients = args.clients(&fleet).map_err(bad_input)?;
-    let batches = args.batches(&fleet, &clients).map_err(bad_input)?;
-    let issued = batches[0].id.issued_unix_s.unwrap_or_default();
-    say!("Session {} is issued at {issued}.", args.session)?;
-    let wait = Duration::from_secs(args.wait_s.into());
-    let outcomes = match &args.broker {
-        Some(dir) => match through_broker(dir, &fleet, &batches, args.issued_unix_s.is_some(), wait) {
-            Err(error) if error.is::<Conflict>() => {
-                say!(
-                    "This one is refused: {}. Repeat the first, or publish a new session.",
-                    error.root_cause()
-                )?;
-                return Ok(Exit::CheckFailed);
-            }
-            outcomes => outcomes?,
-        },
-        // With `--history` a repeat may differ in its plans for the sun, and must still reach the hosts that lack the first.
-        None => over_http(&clients, &fleet, &batches, args.issued_unix_s.is_some() && !args.history, wait)?,
+    let tables = args.tables(&fleet).map_err(bad_input)?;
+    let mut memory = args.memory().map_err(bad_input)?;
+    let forecast = match args.issue(&fleet, &clients, &tables, &mut memory).map_err(bad_input)? {
+        Ok(forecast) => forecast,
+        Err(first_unix_s) => {
+            say!(
+                "Nothing is sent: session {} was issued at {first_unix_s} with other rows or prices. Repeat those, or publish a new session.",
+                args.session
+            )?;
+            return Ok(Exit::CheckFailed);
+        }
     };
+    let batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
+    say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
+    let outcomes = args.deliver(&fleet, &clients, &batches);
+    or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));
+    let outcomes = outcomes?;
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
     }
     let is_complete = outcomes.iter().flatten().all(Outcome::is_success);
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
+}
+
+/// The user's tables, which have been checked.
+struct Tables {
+    real: Submission,
+    provisional: Option<Submission>,
+}
+
+impl Tables {
+    /// The messages of the `forecast` that was issued for the real one, and then any provisional ones.
+    fn batches(&self, fleet: &Fleet, forecast: &Submission) -> Result<Vec<Batch>> {
+        let issued_unix_s = forecast.issued_unix_s;
+        let provisional = self.provisional.clone().map(|table| Submission { issued_unix_s, ..table });
+        [forecast].into_iter().chain(&provisional).map(|whole| fleet.cut(whole)).collect()
+    }
+}
+
+fn now_unix_s() -> Result<f64> {
+    Ok(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3)
+}
+
+/// A memory that fails costs no session.
+fn or_forget<T: Default>(result: Result<T>) -> T {
+    result.unwrap_or_else(|error| {
+        eprintln!("warning: the memory of what was published does not work, so a repeat may fail its session: {error:#}");
+        T::default()
+    })
+}
+
+/// Where a user who may not write beside this roster keeps its memory.
+fn own_folder_for(roster: &Path) -> Result<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
+    let state =
+        state.or_else(|| Some(env::home_dir()?.join(".local/state"))).context("there is no home folder")?;
+    Ok(state.join("feederwide/published").join(roster.canonicalize()?.strip_prefix("/")?))
 }
 
 impl Args {
@@ -120,8 +160,17 @@ impl Args {
         clients_of(fleet, &self.roster, &transport)
     }
 
-    /// The real forecast comes first. Its 60 seconds begin only after both tables have been checked.
-    fn batches(&self, fleet: &Fleet, clients: &[Client]) -> Result<Vec<Batch>> {
+    fn memory(&self) -> Result<Memory> {
+        if let Some(dir) = &self.memory {
+            return Memory::open(dir);
+        }
+        let memory = Memory::open(&self.roster.join(".published")).or_else(|error| {
+            own_folder_for(&self.roster).and_then(|dir| Memory::open(&dir)).map_err(|_| error)
+        });
+        or_forget(memory.map(Some)).map_or_else(Memory::transient, Ok)
+    }
+
+    fn tables(&self, fleet: &Fleet) -> Result<Tables> {
         let heading = Heading {
             session: Session(self.session),
             energy_price: Some(self.energy_price),
@@ -132,53 +181,75 @@ impl Args {
             trees: None,
             buses: None,
         };
-        let mut tables = vec![self.read(fleet, &self.table, &heading)?];
-        if let Some(path) = &self.provisional {
-            let session = Session(self.session.saturating_add(1));
-            let next = Heading { session, energy_price: None, loss_price: None, ..heading };
-            tables.push(self.read(fleet, path, &next)?);
-        }
-        if self.history || !self.readings.is_empty() {
-            self.plan_for_high_sun(fleet, clients, &mut tables[0].rows)?;
-        }
-        let issued_unix_s = self.issued_unix_s.or(Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3));
-        tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect()
+        let real =
+            Submission { issued_unix_s: self.issued_unix_s, ..self.read(fleet, &self.table, &heading)? };
+        let session = Session(self.session.saturating_add(1));
+        let next = Heading { session, energy_price: None, loss_price: None, ..heading };
+        let provisional = self.provisional.as_ref().map(|path| self.read(fleet, path, &next)).transpose()?;
+        Ok(Tables { real, provisional })
     }
 
-    /// A host that gives no history costs no session: its plants are planned for a clear sky.
-    fn plan_for_high_sun(&self, fleet: &Fleet, clients: &[Client], rows: &mut [Row]) -> Result<()> {
-        let range =
-            |row: &Row| Some(DeviceRange { p_ref: row.p_kw, p_min: row.p_min_kw?, p_max: row.p_max_kw? });
-        let clear = rows.iter().filter_map(|row| row.device.zip(range(row))).collect();
-        let now_unix_s = UNIX_EPOCH.elapsed()?.as_secs_f64();
-        let mut sun = HighSun::new(clear, self.issued_unix_s.unwrap_or(now_unix_s), now_unix_s);
-        for path in &self.readings {
-            sun.read(path, fs::File::open(path).with_context(|| path.display().to_string())?)?;
-        }
-        // A standby's readings begin at its takeover, and the silent home may have seen more sun before that.
-        let mut unseen = BTreeSet::new();
-        if self.history {
-            let answers = fleet.names().zip(fleet.devices()).zip(histories(clients, sun.since_unix_s())?);
-            let read = |((name, own), csv): ((&str, BTreeSet<_>), Result<String>)| {
-                let is_own = |device| own.contains(&device);
-                let outcome = csv
-                    .and_then(|csv| Ok(sun.read_only(Path::new("history.csv"), csv.as_bytes(), is_own)?));
-                let error = outcome.err()?;
-                unseen.extend(own);
-                Some(format!("{name}: {}", error.root_cause()))
-            };
-            if let problems @ [first, ..] = &Vec::from_iter(answers.filter_map(read))[..] {
-                say!("{} hosts gave no history, such as {first}.", problems.len())?;
+    /// The forecast to send, which is the first one if this is a repeat. If another table has the number, its time of issue.
+    fn issue(
+        &self,
+        fleet: &Fleet,
+        clients: &[Client],
+        tables: &Tables,
+        memory: &mut Memory,
+    ) -> Result<Result<Submission, f64>> {
+        let request = Request::of(&tables.real);
+        let earlier = match or_forget(memory.recall(&request, now_unix_s()?)) {
+            Some(earlier) => earlier,
+            None => {
+                let mut planned = tables.real.clone();
+                let sun = self.plan(fleet, clients, &mut planned, memory)?;
+                // The 60 seconds begin only now.
+                let now_unix_s = now_unix_s()?;
+                let forecast = request.issue(planned, now_unix_s);
+                // A table that cannot be sent must not take the number.
+                tables.batches(fleet, &forecast)?;
+                match or_forget(memory.save(&request, &forecast, sun.as_ref(), now_unix_s)) {
+                    Some(earlier) => earlier,
+                    None => return Ok(Ok(forecast)),
+                }
             }
+        };
+        Ok(match earlier {
+            Earlier::Same(first) => Ok(*first),
+            Earlier::Other(issued) => Err(issued.as_micros() as f64 / 1e6),
+        })
+    }
+
+    /// Plans for high sun, if that is wanted. Returns what is to be remembered of the hosts' histories.
+    fn plan(
+        &self,
+        fleet: &Fleet,
+        clients: &[Client],
+        table: &mut Submission,
+        memory: &Memory,
+    ) -> Result<Option<SunMemory>> {
+        if !self.history && self.readings.is_empty() {
+            return Ok(None);
         }
-        sun.doubt(&unseen);
-        let planned = sun.ranges();
-        for row in rows {
-            if let Some(range) = row.device.and_then(|device| planned.get(&device)) {
-                (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));
-            }
+        let earlier = if self.history { or_forget(memory.sun()) } else { SunMemory::default() };
+        let sources = SunSources { files: &self.readings, hosts: self.history.then_some(clients), earlier };
+        let plan = plan_for_high_sun(fleet, table, sources, now_unix_s()?)?;
+        if let Some(first) = plan.problems.first() {
+            say!("{} hosts gave no history, such as {first}.", plan.problems.len())?;
         }
-        Ok(say!("{} solar plants are planned from their readings.", planned.len())?)
+        say!("{} solar plants are planned from their readings.", plan.planned)?;
+        if plan.capped > 0 {
+            say!("{} of them stay capped, since they may have had more sun than was seen.", plan.capped)?;
+        }
+        Ok(self.history.then_some(plan.memory))
+    }
+
+    fn deliver(&self, fleet: &Fleet, clients: &[Client], batches: &[Batch]) -> Result<Outcomes> {
+        let wait = Duration::from_secs(self.wait_s.into());
+        match &self.broker {
+            Some(dir) => through_broker(dir, fleet, batches, wait),
+            None => over_http(clients, fleet, batches, wait),
+        }
     }
 
     fn read(&self, fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
@@ -231,9 +302,7 @@ fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io
             Outcome::Saved(time) => times.push(time.as_secs_f64()),
             Outcome::Refused(reason) => problems.push(format!("{name} refused it: {reason}")),
             Outcome::Late(reason) => problems.push(format!("{name} has a newer forecast: {reason}")),
-            Outcome::Withheld => {
-                problems.push(format!("{name} was not sent it. Repeat the first, or publish a new session"))
-            }
+            Outcome::Undecided(reason) => problems.push(format!("{name} did not answer yes or no: {reason}")),
             Outcome::Superseded => {
                 covered.push(format!("{name} took it earlier, and has a newer forecast by now"))
             }

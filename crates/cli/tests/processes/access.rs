@@ -134,7 +134,7 @@ fn a_hosts_history_counts_only_for_its_own_plants() {
 }
 
 #[test]
-fn a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history() {
+fn a_plant_stays_capped_while_a_host_that_can_run_it_gives_no_history() {
     for silent in [0, 1] {
         let bench = Bench::new(1);
         let hosts = bench.provision(3, "--links lan --failover");
@@ -146,8 +146,8 @@ fn a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history() {
             pose_as(host, "", "unix_s,device,p_kw\n".to_owned() + &rows.concat());
         }
         let said = publish_with_history(&bench);
-        let are_all_planned = said.contains(&format!("{} solar plants are planned", rows.len()));
-        assert_eq!(are_all_planned, silent == 0, "{said}");
+        assert_says(&said, &format!("{} solar plants are planned", rows.len()));
+        assert_eq!(said.contains("of them stay capped"), silent == 1, "{said}");
     }
 }
 
@@ -248,4 +248,21 @@ fn the_documented_history_is_kept_in_the_data_folder() {
     bench.succeed(&validate);
     host.edit("node.toml", |text| text.replace("history.db", "nowhere/history.db"));
     assert_says(&bench.exits(&validate, 1), "no history would be kept");
+}
+
+#[test]
+fn a_plant_whose_host_has_fallen_silent_is_planned_from_the_readings_that_it_gave_before() {
+    let bench = Bench::new(2);
+    let hosts = bench.provision(1, "--links lan");
+    let devices = bench.read("case/devices.csv");
+    let plants = devices.lines().filter(|row| row.contains("solar")).filter_map(|row| row.split(',').next());
+    let rows = Vec::from_iter(plants.map(|plant| format!("{},{plant},0\n", unix_s() - 60.0)));
+    pose_as(&hosts[0], "", "unix_s,device,p_kw\n".to_owned() + &rows.concat());
+    assert!(!publish_with_history(&bench).contains("capped"));
+    // Nothing listens there.
+    let (ip, _) = hosts[0].address.rsplit_once(':').unwrap();
+    bench.edit("bundles/roster.json", |text| text.replace(&hosts[0].address, &format!("{ip}:1")));
+    let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 2)), 1);
+    assert_says(&said, "1 hosts gave no history");
+    assert_says(&said, &format!("\n{} of them stay capped", rows.len()));
 }

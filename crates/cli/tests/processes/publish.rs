@@ -49,7 +49,9 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
 
     let issued = said.lines().next().unwrap().rsplit(' ').next().unwrap().trim_end_matches('.');
     bench.succeed(&format!("{first} --issued-unix-s {issued}"));
-    assert!(bench.exits(&first, 1).contains("refused it: bus"), "another time of issue is a conflict");
+    assert!(bench.succeed(&first).contains(issued), "a repeat has the first time of issue");
+    let forgetful = format!("{first} --memory elsewhere");
+    assert!(bench.exits(&forgetful, 1).contains("refused it: bus"), "another time of issue is a conflict");
 
     hosts[2].kill();
     let said = bench.exits(&format!("{} --wait-s 2", publish(&bench, 2)), 1);
@@ -214,7 +216,7 @@ fn a_repeat_after_a_newer_session_is_not_called_refused(bench: &Bench, hosts: &[
     let said = bench.succeed(&repeat);
     assert_eq!(said.matches("took it earlier").count(), hosts.len(), "{said}");
 
-    let said = bench.exits(&repeat.replace("--energy-price 80", "--energy-price 60"), 1);
+    let said = bench.exits(&repeat.replace("--energy-price 80", "--memory elsewhere --energy-price 60"), 1);
     assert!(!said.contains("took it earlier"), "that is another forecast: {said}");
 
     hosts[1].kill();
@@ -264,7 +266,7 @@ fn a_refused_forecast_leaves_the_running_one_retained(slip: impl Fn(&Bench) -> S
 
 #[test]
 fn a_lower_number_that_is_refused_leaves_the_running_forecast_retained() {
-    a_refused_forecast_leaves_the_running_one_retained(|bench| to_broker(bench, 1, ""));
+    a_refused_forecast_leaves_the_running_one_retained(|bench| to_broker(bench, 1, "--memory elsewhere"));
 }
 
 #[test]
@@ -370,7 +372,7 @@ fn a_repeat_with_another_table_leaves_the_first_retained() {
     bench.write("session-1.csv", &other);
     let said = bench.exits(&line, 1);
     assert_eq!(retained(&hosts[2]), first);
-    assert!(said.contains(&format!("a different forecast for {}", hosts[2].name())), "{said}");
+    assert!(said.contains("Nothing is sent"), "{said}");
 
     bench.write("session-1.csv", &table);
     bench.exits(&line.replace("--energy-price 80", "--energy-price 60"), 1);
@@ -401,7 +403,7 @@ fn over_http_a_repeat_with_another_table_does_not_reach_a_host_that_lacks_the_fi
     let bench = Bench::new(1);
     let hosts = bench.fleet(2, "--links lan");
     let line = miss_a_table_and_correct_it(&bench, &hosts);
-    assert!(bench.exits(&line, 1).contains(&format!("{} refused it", hosts[0].name())));
+    assert!(bench.exits(&line, 1).contains("Nothing is sent"));
     assert_eq!(hosts[1].status()["session"], 0, "it has the second table");
     table(&bench, 1);
     bench.succeed(&line);
@@ -409,17 +411,78 @@ fn over_http_a_repeat_with_another_table_does_not_reach_a_host_that_lacks_the_fi
 }
 
 #[test]
-#[should_panic(expected = "rows of both tables")]
-fn known_issue_a_repeat_with_another_table_is_mixed_with_the_first_if_no_host_with_that_answers() {
+fn two_tables_from_publishers_that_share_no_memory_are_not_mixed() {
     let bench = Bench::new(1);
     let hosts = bench.fleet(2, "--links lan");
     let line = miss_a_table_and_correct_it(&bench, &hosts);
     hosts[0].signal(rustix::process::Signal::STOP);
-    bench.exits(&line, 1);
+    bench.exits(&format!("{line} --memory elsewhere"), 1);
     hosts[0].signal(rustix::process::Signal::CONT);
     let has = |phase: &str| hosts[0].buses().iter().any(|bus| bus["phase"] == phase);
     wait_until("the session has ended", || has("applied") || has("failed"));
     assert!(!has("applied"), "it has committed on rows of both tables");
+    assert!(hosts[0].buses().iter().any(|bus| bus["cause"] == "different_tables"));
+}
+
+#[test]
+fn a_retry_after_a_later_commit_does_not_make_a_wiped_host_disown_its_number() {
+    let bench = Bench::new(2);
+    let hosts = bench.fleet(2, "--links lan");
+    let first = bench.succeed(&publish(&bench, 1));
+    wait_until_applied(&hosts, 1);
+    bench.succeed(&publish(&bench, 2));
+    wait_until_applied(&hosts, 2);
+    hosts[1].kill();
+    fs::remove_dir_all(hosts[1].path("data")).unwrap();
+    hosts[1].start();
+    hosts[1].wait_until_ready();
+    let retry = String::from_utf8(bench.output(&publish(&bench, 1)).stdout).unwrap();
+    assert_eq!(retry.lines().next(), first.lines().next(), "it has a new time of issue");
+    assert!(hosts[1].buses().iter().all(|bus| bus["session"] == 2), "{:?}", hosts[1].buses());
+}
+
+#[test]
+fn a_repeat_is_the_first_plan_for_the_sun_although_the_readings_have_grown() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(2, "--links lan");
+    let devices = bench.read("case/devices.csv");
+    let write_readings = |p_kw: f64| {
+        let plants =
+            devices.lines().filter(|row| row.contains("solar")).filter_map(|row| row.split(',').next());
+        let rows = String::from_iter(plants.map(|plant| format!("{},{plant},{p_kw},1\n", unix_s() - 60.0)));
+        bench.write("readings.csv", &format!("unix_s,device,p_kw,clear_sky_kw\n{rows}"));
+    };
+    let line = format!("{} --readings readings.csv", publish(&bench, 1));
+    hosts.iter().for_each(Host::wait_until_ready);
+    hosts[1].kill();
+    write_readings(0.5);
+    assert!(bench.exits(&format!("{line} --wait-s 5"), 1).contains("1 of 2 hosts"));
+    write_readings(0.9);
+    hosts[1].start();
+    bench.succeed(&line);
+    wait_until_applied(&hosts, 1);
+}
+
+#[test]
+fn a_roster_whose_folder_has_no_room_for_the_memory_costs_no_session() {
+    let bench = Bench::new(2);
+    let hosts = bench.fleet(1, "--links lan");
+    bench.write("bundles/.published", "not a folder");
+    let publish_with = |session, state: &str| {
+        let output = bench
+            .command(&publish(&bench, session))
+            .env("XDG_STATE_HOME", bench.path(state))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap())
+    };
+    let [[first, warning], [repeat, _]] = [1, 1].map(|session| publish_with(session, "state"));
+    assert_eq!((first.lines().next(), &warning[..]), (repeat.lines().next(), ""));
+    let [_, warning] = publish_with(2, "bundles/.published");
+    assert!(warning.contains("the memory of what was published does not work"), "{warning}");
+    hosts[0].wait_until_applied(2);
+    bench.refuses(&format!("{} --memory bundles/.published", publish(&bench, 2)), ".published");
 }
 
 #[test]

@@ -85,6 +85,21 @@ impl SessionId {
             && self.min(other) > Self(0)
             && self.max(other).issued() - self.min(other).issued() < DEADLINE
     }
+
+    /// Whether a namesake among the `known` sessions holds this one's number, now that `latest` is in force.
+    ///
+    /// A number that was typed one too high is the next session's right one, so it is free again once it is in force.
+    /// So it is once a lower number has taken its place, but not if the client has counted on from it.
+    pub fn is_number_held(self, known: &[Self], latest: Self) -> bool {
+        let has_skipped_one = |session: Self| {
+            let before = known.iter().filter(|&&other| other < session).max();
+            before.is_some_and(|before| before.number().0.checked_add(2) == Some(session.number().0))
+        };
+        let is_free = |session: Self| {
+            session <= latest && latest.number() <= session.number() && has_skipped_one(session)
+        };
+        known.iter().any(|&session| self.is_namesake_of(session) && !is_free(session))
+    }
 }
 
 impl From<(u64, Session)> for SessionId {

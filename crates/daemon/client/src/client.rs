@@ -176,12 +176,27 @@ impl Client {
         json: &[u8],
         until: Instant,
     ) -> Option<(StatusCode, String)> {
+        self.post_noting(kind, json, until, drop).await
+    }
+
+    /// The same, which also tells `note` of each answer by which the node says that it cannot judge the forecast yet.
+    pub async fn post_noting(
+        &self,
+        kind: ForecastKind,
+        json: &[u8],
+        until: Instant,
+        note: impl Fn(String),
+    ) -> Option<(StatusCode, String)> {
         loop {
             match self.post_once(kind, json.to_vec()).await {
                 Ok(answer) if answer.0.is_success() || answer.0.is_client_error() => return Some(answer),
-                _ if Instant::now() >= until => return None,
-                _ => sleep(RETRY_AFTER).await,
+                Ok((StatusCode::SERVICE_UNAVAILABLE, answer)) => note(answer),
+                _ => {}
             }
+            if Instant::now() >= until {
+                return None;
+            }
+            sleep(RETRY_AFTER).await;
         }
     }
 

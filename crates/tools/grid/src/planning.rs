@@ -5,6 +5,7 @@
 use crate::table::{Cell, InputError, Table};
 use crate::{Conditions, Network};
 use feederwide_model::{DeviceId, DeviceKind, DeviceRange};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::Path;
@@ -21,6 +22,12 @@ const STAMP_LEAD_S: f64 = 15.0;
 
 /// A plant has been watched throughout if it has a reading in each of this many equal parts of [`SUN_MEMORY`].
 const SPELLS: u32 = 15;
+
+/// Of each plant's readings in a period this long, only the highest is remembered.
+const REMEMBERED_PERIOD_S: f64 = 300.0;
+
+/// A plant that has reached a cap which was only a precaution is next planned for this many times as much.
+const RISE: f64 = 2.0;
 
 /// What one solar plant was seen to do at one moment.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,28 +52,100 @@ impl SunReading {
     }
 }
 
+/// One row of a table of readings.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Sample {
+    unix_s: f64,
+    p_kw: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    told_kw: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clear_sky_kw: Option<f64>,
+}
+
+/// What one plan leaves for the next, which may find that the host with these readings has died.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SunMemory {
+    /// For each plant and period, the reading that has shown the most sun.
+    peaks: BTreeMap<DeviceId, Vec<Sample>>,
+    /// Each cap in kW that was planned as a precaution, after the time of that plan.
+    precautions: BTreeMap<DeviceId, Vec<(f64, f64)>>,
+}
+
+/// What the readings say of one plant.
+#[derive(Default)]
+struct Plant {
+    /// Its highest share of a clear sky.
+    highest: Option<f64>,
+    /// A bit for each of the [`SPELLS`] in which it has a reading.
+    seen: u16,
+    /// Whether it may have had more sun than that, so that it must not go uncapped.
+    is_in_doubt: bool,
+    /// By period, the highest reading from a host, with its share.
+    peaks: BTreeMap<i64, (f64, Sample)>,
+    /// As in [`SunMemory`].
+    precautions: Vec<(f64, f64)>,
+}
+
+impl Plant {
+    /// Counts a reading of a plant of this `size`. Returns the share of a clear sky that it shows, unless it is night.
+    fn count(&mut self, sample: Sample, size: f64) -> Option<f64> {
+        let clear_sky = Some(sample.clear_sky_kw.unwrap_or(size)).filter(|&kw| kw > 0.0)?;
+        // At a cap of 0, the meter shows the plant's own use.
+        let is_at = |told: &f64| sample.p_kw.max(0.0) >= told - AT_CAP_SLACK * size.max(*told);
+        let is_precaution =
+            |told: f64| self.precautions.iter().any(|(_, cap)| (told - cap).abs() <= AT_CAP_SLACK * size);
+        let sun_kw = match sample.told_kw.filter(is_at) {
+            None => sample.p_kw,
+            // The cap was put just above the sun that had been seen, so reaching it is no sign of a clear sky.
+            Some(told) if is_precaution(told) => {
+                self.is_in_doubt = true;
+                RISE * told
+            }
+            Some(_) => clear_sky,
+        };
+        let share = (sun_kw / clear_sky).clamp(0.0, 1.0);
+        self.highest = Some(self.highest.unwrap_or(0.0).max(share));
+        Some(share)
+    }
+
+    fn remember(&mut self, sample: Sample, share: f64) {
+        let peak =
+            self.peaks.entry((sample.unix_s / REMEMBERED_PERIOD_S).floor() as i64).or_insert((share, sample));
+        if share >= peak.0 {
+            *peak = (share, sample);
+        }
+    }
+
+    /// If it is to be capped as a precaution, at what share. That leaves room, so that steady sun does not count as being at the cap.
+    fn precaution(&self) -> Option<f64> {
+        Some(self.highest? + 2.0 * AT_CAP_SLACK).filter(|&share| self.is_in_doubt && share < 1.0)
+    }
+
+    /// Unless it has no reading.
+    fn range(&self, clear: DeviceRange) -> Option<DeviceRange> {
+        Some(match self.precaution() {
+            Some(share) => capped_at(clear, share),
+            None if self.is_in_doubt => self.highest.and(Some(clear))?,
+            None => planned_for(clear, self.highest?),
+        })
+    }
+}
+
 /// [`Conditions::for_high_sun`] without a network, from tables of readings like a host's history. Powers are in kW.
 pub struct HighSun {
-    /// In the order of the devices.
-    clear: Vec<(DeviceId, DeviceRange)>,
+    /// Each with its range under a clear sky.
+    plants: BTreeMap<DeviceId, (DeviceRange, Plant)>,
     until_unix_s: f64,
     now_unix_s: f64,
-    highest: Vec<Option<f64>>,
-    /// A bit for each of the [`SPELLS`] in which it has a reading.
-    seen: Vec<u16>,
 }
 
 impl HighSun {
     /// For devices with these ranges under a `clear` sky. Only the readings of [`SUN_MEMORY`] up to this time count.
     /// One from after `now_unix_s` shows a clock that is ahead, so that its plant's other readings are older than they say.
     pub fn new(clear: BTreeMap<DeviceId, DeviceRange>, until_unix_s: f64, now_unix_s: f64) -> Self {
-        Self {
-            highest: vec![None; clear.len()],
-            seen: vec![0; clear.len()],
-            clear: Vec::from_iter(clear),
-            until_unix_s,
-            now_unix_s,
-        }
+        let plants = clear.into_iter().map(|(device, clear)| (device, (clear, Plant::default()))).collect();
+        Self { plants, until_unix_s, now_unix_s }
     }
 
     /// When the readings that count begin.
@@ -74,56 +153,114 @@ impl HighSun {
         self.until_unix_s - SUN_MEMORY.as_secs_f64()
     }
 
-    /// Takes in a table, which errors will call `name`. `docs/operate/publishing.md` has its columns.
-    pub fn read(&mut self, name: &Path, csv: impl Read) -> Result<(), InputError> {
-        self.read_only(name, csv, |_| true)
+    fn is_in_span(&self, unix_s: f64) -> bool {
+        (self.since_unix_s()..=self.until_unix_s).contains(&unix_s)
     }
 
-    /// The same, but only the rows of the devices for which its source `may_speak`.
-    pub fn read_only(
+    /// Takes in what an earlier plan has left. Call it before reading any table.
+    pub fn recall(&mut self, SunMemory { peaks, precautions }: SunMemory) {
+        // A cap stays in force until the next commit, so readings under it come later than its plan.
+        let oldest_unix_s = self.since_unix_s() - SUN_MEMORY.as_secs_f64();
+        for (device, mut caps) in precautions {
+            caps.retain(|&(unix_s, _)| (oldest_unix_s..=self.until_unix_s).contains(&unix_s));
+            if let Some((_, plant)) = self.plants.get_mut(&device) {
+                plant.precautions = caps;
+            }
+        }
+        for (device, mut samples) in peaks {
+            samples.retain(|sample| self.is_in_span(sample.unix_s));
+            let Some((clear, plant)) = self.plants.get_mut(&device) else { continue };
+            for sample in samples {
+                if let Some(share) = plant.count(sample, clear.p_ref) {
+                    plant.remember(sample, share);
+                }
+            }
+        }
+    }
+
+    /// Takes in a table, which errors will call `name`. `docs/operate/publishing.md` has its columns.
+    pub fn read(&mut self, name: &Path, csv: impl Read) -> Result<(), InputError> {
+        self.read_rows(name, csv, |_| true, |_, _, _| {})
+    }
+
+    /// The same for a host's history. Only the rows of the devices for which it `may_speak` count, and those are remembered.
+    pub fn read_history(
         &mut self,
         name: &Path,
         csv: impl Read,
         may_speak: impl Fn(DeviceId) -> bool,
     ) -> Result<(), InputError> {
+        self.read_rows(name, csv, may_speak, Plant::remember)
+    }
+
+    fn read_rows(
+        &mut self,
+        name: &Path,
+        csv: impl Read,
+        may_speak: impl Fn(DeviceId) -> bool,
+        on_counted: impl Fn(&mut Plant, Sample, f64),
+    ) -> Result<(), InputError> {
         let columns = ["unix_s", "device", "p_kw", "told_kw", "clear_sky_kw", "kind", "state"];
         let mut table = Table::from_reader(name, csv, columns, &columns[3..])?;
+        let since_unix_s = self.since_unix_s();
         while let Some([unix_s, device, p_kw, told_kw, clear_sky_kw, kind, state]) = table.next_row()? {
             // What holds down a device that follows no setpoint is not in the table.
             let counts = kind.optional(Cell::text)?.is_none_or(|kind| kind == "solar")
                 && state.optional(Cell::text)?.is_none_or(|state| state == "following");
             let Some(unix_s) = counts.then(|| unix_s.number()).transpose()? else { continue };
             let is_misdated = unix_s > self.now_unix_s.max(self.until_unix_s) + STAMP_LEAD_S;
-            let counts = is_misdated || (self.since_unix_s()..=self.until_unix_s).contains(&unix_s);
-            let Some(p) = p_kw.optional(Cell::number)?.filter(|_| counts) else { continue };
+            let counts = is_misdated || self.is_in_span(unix_s);
+            let Some(p_kw) = p_kw.optional(Cell::number)?.filter(|_| counts) else { continue };
             let id = DeviceId(device.integer()?);
-            let place = self.clear.binary_search_by_key(&id, |&(id, _)| id).ok();
-            let Some(device) = place.filter(|_| may_speak(id)) else { continue };
-            let size = self.clear[device].1.p_ref;
-            let clear_sky = clear_sky_kw.optional(Cell::number)?.unwrap_or(size);
-            // At a cap of 0, the meter shows the plant's own use.
-            let is_at = |told: f64| p.max(0.0) >= told - AT_CAP_SLACK * size.max(told);
-            let is_curtailed = is_misdated || told_kw.optional(Cell::number)?.is_some_and(is_at);
-            SunReading { device, p, clear_sky, is_curtailed }.raise(&mut self.highest);
-            let spell = (unix_s - self.since_unix_s()) / (SUN_MEMORY / SPELLS).as_secs_f64();
-            self.seen[device] |= 1 << (spell as u32).min(SPELLS - 1);
+            let Some((clear, plant)) = self.plants.get_mut(&id).filter(|_| may_speak(id)) else { continue };
+            let (told_kw, clear_sky_kw) =
+                (told_kw.optional(Cell::number)?, clear_sky_kw.optional(Cell::number)?);
+            let sample = Sample { unix_s, p_kw, told_kw, clear_sky_kw };
+            match plant.count(sample, clear.p_ref) {
+                Some(_) if is_misdated => plant.highest = Some(1.0),
+                Some(share) => on_counted(plant, sample, share),
+                None => {}
+            }
+            let spell = (unix_s - since_unix_s) / (SUN_MEMORY / SPELLS).as_secs_f64();
+            plant.seen |= 1 << (spell as u32).min(SPELLS - 1);
         }
         Ok(())
     }
 
-    /// Some readings of these `devices` could not be had. Each keeps the clear sky, unless its others leave no gap.
+    /// Some readings of these `devices` could not be had. Each is capped near the sun that is known, unless its others leave no gap.
     pub fn doubt(&mut self, devices: &BTreeSet<DeviceId>) {
-        for (((device, _), seen), highest) in self.clear.iter().zip(&self.seen).zip(&mut self.highest) {
-            highest.take_if(|_| devices.contains(device) && seen.count_ones() < SPELLS);
+        for (device, (_, plant)) in &mut self.plants {
+            plant.is_in_doubt |= devices.contains(device) && plant.seen.count_ones() < SPELLS;
         }
     }
 
     /// The ranges to plan for, of the devices that have a reading.
-    pub fn ranges(self) -> BTreeMap<DeviceId, DeviceRange> {
-        let planned = |((device, clear), share): ((_, DeviceRange), Option<f64>)| {
-            Some((device, planned_for(clear, share?)))
-        };
-        self.clear.into_iter().zip(self.highest).filter_map(planned).collect()
+    pub fn ranges(&self) -> BTreeMap<DeviceId, DeviceRange> {
+        self.plants
+            .iter()
+            .filter_map(|(&device, (clear, plant))| Some((device, plant.range(*clear)?)))
+            .collect()
+    }
+
+    /// How many of those are capped as a precaution.
+    pub fn capped(&self) -> usize {
+        self.plants.values().filter_map(|(_, plant)| plant.precaution()).count()
+    }
+
+    /// What the next plan should [recall](Self::recall), if this one is published.
+    pub fn into_memory(self) -> SunMemory {
+        let mut memory = SunMemory::default();
+        for (device, (clear, mut plant)) in self.plants {
+            let cap = plant.precaution().map(|share| capped_at(clear, share).p_max);
+            plant.precautions.extend(cap.map(|cap| (self.until_unix_s, cap)));
+            if !plant.precautions.is_empty() {
+                memory.precautions.insert(device, plant.precautions);
+            }
+            if !plant.peaks.is_empty() {
+                memory.peaks.insert(device, plant.peaks.into_values().map(|(_, sample)| sample).collect());
+            }
+        }
+        memory
     }
 }
 
@@ -143,12 +280,15 @@ impl Conditions {
     }
 }
 
-/// The range for this share of the `clear` sky. A plant with a limit on export keeps a trace more sun than it may give,
-/// since it could otherwise go uncapped.
+/// The range for this share of the `clear` sky. A plant with a limit on export must not go uncapped.
 fn planned_for(clear: DeviceRange, share: f64) -> DeviceRange {
+    if clear.p_max < clear.p_ref { capped_at(clear, share) } else { with_sun(clear, share * clear.p_ref) }
+}
+
+/// The same for a plant that must stay capped. It keeps a trace more sun than it may give, which is what gives it a cap.
+fn capped_at(clear: DeviceRange, share: f64) -> DeviceRange {
     let planned = with_sun(clear, share * clear.p_ref);
-    let least_sun =
-        if clear.p_max < clear.p_ref { planned.p_max + 1e-4 * (clear.p_ref - planned.p_max) } else { 0.0 };
+    let least_sun = planned.p_max + 1e-4 * (clear.p_ref - planned.p_max);
     DeviceRange { p_ref: planned.p_ref.max(least_sun), ..planned }
 }
 
@@ -193,8 +333,8 @@ mod tests {
     }
 
     #[test]
-    fn missing_readings_cost_a_plant_its_plan_only_if_the_others_leave_a_gap() {
-        let is_planned = |gap: std::ops::Range<i32>| {
+    fn missing_readings_cap_a_plant_only_if_the_others_leave_a_gap() {
+        let is_uncapped = |gap: std::ops::Range<i32>| {
             let clear = DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 40.0 };
             let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
             let rows = (0..1800)
@@ -207,21 +347,60 @@ mod tests {
             )
             .unwrap();
             sun.doubt(&[DeviceId(7)].into());
-            !sun.ranges().is_empty()
+            sun.ranges()[&DeviceId(7)] == DeviceRange { p_ref: 3.0, p_min: 0.0, p_max: 3.0 }
         };
-        assert_eq!([0..0, 100..160, 600..900, 60..1800].map(is_planned), [true, true, false, false]);
+        assert_eq!([0..0, 100..160, 600..900, 60..1800].map(is_uncapped), [true, true, false, false]);
     }
 
-    /// The home is dead, and its standby has read 3 kW for the five minutes since.
+    /// The plan for a plant of 40 kW in each of so many sessions. Its home dies at 0 s, and its standby reads it from 20 s on.
+    fn plans_after_a_takeover(sessions: i32, sun_kw: impl Fn(i32) -> f64) -> Vec<DeviceRange> {
+        let (device, clear) = (DeviceId(7), DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 40.0 });
+        let (mut memory, mut plans, mut rows) = (SunMemory::default(), Vec::new(), Vec::new());
+        for now_s in (-1..sessions).map(|session| 300 * session + 10) {
+            let cap =
+                plans.last().filter(|plan: &&DeviceRange| plan.p_max < plan.p_ref).map(|plan| plan.p_max);
+            let told = cap.map(|cap| cap.to_string()).unwrap_or_default();
+            let row = |at_s| (at_s, format!("{at_s},7,{},{told}\n", sun_kw(at_s).min(cap.unwrap_or(40.0))));
+            rows.extend((now_s - 300..now_s).step_by(10).map(row));
+            rows.retain(|&(at_s, _)| now_s < 0 || at_s >= 20);
+            let csv = String::from_iter(rows.iter().map(|(_, row)| &row[..]));
+            let mut sun = HighSun::new(BTreeMap::from([(device, clear)]), now_s.into(), now_s.into());
+            sun.recall(memory);
+            let csv = format!("unix_s,device,p_kw,told_kw\n{csv}");
+            sun.read_history(Path::new("history.csv"), csv.as_bytes(), |_| true).unwrap();
+            sun.doubt(&BTreeSet::from_iter((now_s > 0).then_some(device)));
+            plans.push(sun.ranges().get(&device).copied().unwrap_or(clear));
+            memory = serde_json::from_str(&serde_json::to_string(&sun.into_memory()).unwrap()).unwrap();
+        }
+        plans.split_off(1)
+    }
+
     #[test]
-    #[should_panic(expected = "on a dark day")]
-    fn known_issue_after_a_takeover_a_plant_is_planned_for_a_clear_sky() {
-        let clear = DeviceRange { p_ref: 40.0, p_min: 0.0, p_max: 40.0 };
-        let mut sun = HighSun::new(BTreeMap::from([(DeviceId(7), clear)]), 0.0, 0.0);
-        let rows = String::from_iter((0..300).map(|ago_s| format!("-{ago_s},7,3\n")));
-        sun.read(Path::new("history.csv"), format!("unix_s,device,p_kw\n{rows}").as_bytes()).unwrap();
-        sun.doubt(&[DeviceId(7)].into());
-        assert!(!sun.ranges().is_empty(), "40 kW are counted on, on a dark day");
+    fn after_a_takeover_on_a_dark_day_a_plant_is_planned_for_little_sun_and_capped_until_it_has_been_watched()
+    {
+        let plans = plans_after_a_takeover(8, |_| 3.0);
+        assert!(plans.iter().all(|plan| plan.p_ref < 5.0), "{plans:?}");
+        let is_capped = Vec::from_iter(plans.iter().map(|plan| plan.p_max < plan.p_ref));
+        assert_eq!(is_capped, [true, true, true, true, true, true, false, false]);
+    }
+
+    #[test]
+    fn sun_that_outgrows_such_a_cap_raises_it_by_steps_and_never_meets_an_uncapped_plant() {
+        for later_kw in [5.0, 12.0, 40.0] {
+            let plans = plans_after_a_takeover(20, |at_s| if at_s < 400 { 3.0 } else { later_kw });
+            for plan in &plans {
+                assert!(plan.p_max < plan.p_ref || plan.p_ref >= later_kw, "{plans:?}");
+                assert!(plan.p_ref < RISE * later_kw + 2.0, "{plans:?}");
+            }
+            assert!(plans[5].p_max >= later_kw, "{plans:?}");
+            assert_eq!(plans[19], DeviceRange { p_ref: later_kw, p_min: 0.0, p_max: later_kw });
+        }
+    }
+
+    #[test]
+    fn sun_that_the_dead_home_had_seen_still_counts() {
+        let plans = plans_after_a_takeover(2, |at_s| if at_s == -400 { 30.0 } else { 3.0 });
+        assert!(plans.iter().all(|plan| (30.0..32.0).contains(&plan.p_max)), "{plans:?}");
     }
 
     #[test]

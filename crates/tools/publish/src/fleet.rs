@@ -117,6 +117,6 @@ impl Fleet {
             Ok(body)
         };
         let bodies = self.hosts.par_iter().map(body).collect::<Result<_>>()?;
-        Ok(Batch { id: MessageId { topic, session, issued_unix_s }, bodies })
+        Ok(Batch { id: MessageId::of(topic, whole), bodies })
     }
 }

@@ -2,26 +2,19 @@
 
 use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, ensure};
-use feederwide_client::{Client, Transport, ask_all};
+use feederwide_client::{Client, Transport};
 use feederwide_model::HostId;
 use feederwide_node::ForecastKind;
 use feederwide_provision::{Recipient, Roster};
-use std::collections::{BTreeMap, BTreeSet};
+use serde_json::Value;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-/// Before a repeat, the hosts have this long to say whether they have the session.
-const ASKING_TIME: Duration = Duration::from_secs(2);
-
-/// Those that have it have this long to judge the repeat.
-const JUDGING_TIME: Duration = Duration::from_secs(6);
-
-/// A forecast that is younger is taken to be sent for the first time, and waits for nobody.
-const LEAST_AGE_OF_REPEAT_S: f64 = 1.0;
+const NO_PANIC: &str = "nothing panics while it holds the lock";
 
 /// A client of each host, with its token from `dir`. It is an error if a token could be overheard, or an answer forged.
 pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Vec<Client>> {
@@ -39,37 +32,20 @@ pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Ve
 }
 
 /// Posts to every host until it answers or is covered, but at most for `wait`.
-///
-/// If this `may_repeat` an earlier delivery, the hosts that have its session are asked first.
-pub fn over_http(
-    clients: &[Client],
-    fleet: &Fleet,
-    batches: &[Batch],
-    may_repeat: bool,
-    wait: Duration,
-) -> Result<Outcomes> {
+pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let runtime = tokio::runtime::Runtime::new()?;
-    let age_s = UNIX_EPOCH.elapsed()?.as_secs_f64() - batches[0].id.issued_unix_s.unwrap_or_default();
-    let mut first_answers = BTreeMap::new();
-    if may_repeat && age_s >= LEAST_AGE_OF_REPEAT_S {
-        first_answers = runtime.block_on(ask_holders(clients, fleet, &batches[0]));
-    }
     let began = Instant::now();
     let start = |batch: &Batch| -> Vec<_> {
-        // A host that has answered is not asked again: it might take what it has refused as too early.
-        let known = |host| first_answers.get(&host).filter(|_| batch.id == batches[0].id).cloned();
-        let answers =
-            Vec::from_iter((0..batch.bodies.len()).map(|host| Arc::new(OnceCell::new_with(known(host)))));
+        let prepare = |(client, body): (&Client, &Vec<u8>)| {
+            let (client, kind, body) = (client.clone(), batch.id.topic.kind(), body.clone());
+            Arc::new(Post { client, kind, body, answer: OnceCell::new(), put_off: Mutex::default() })
+        };
+        let posts = Vec::from_iter(clients.iter().zip(&batch.bodies).map(prepare));
         let start = |place: usize| {
             let until = began + wait;
             let post = |to: usize| {
-                let (client, kind, body) =
-                    (clients[to].clone(), batch.id.topic.kind(), batch.bodies[to].clone());
-                let known = Arc::clone(&answers[to]);
-                async move {
-                    let ask = async || deliver(&client, kind, &body, began, until).await.ok_or(());
-                    known.get_or_try_init(ask).await.ok().cloned()
-                }
+                let post = Arc::clone(&posts[to]);
+                async move { post.deliver(began, until).await }
             };
             let mut race = JoinSet::new();
             race.spawn_on(post(place), runtime.handle());
@@ -92,7 +68,7 @@ pub fn over_http(
                     fleet.homes_of(place).filter(|&home| fleet.silence_of(home) != Outcome::Unsupplied);
                 Vec::from_iter(homes.map(|home| (clients[home].clone(), fleet.hosts[home].number)))
             });
-            let number = fleet.hosts[place].number;
+            let (number, own) = (fleet.hosts[place].number, Arc::clone(&posts[place]));
             runtime.spawn(async move {
                 if let Some(homes) = homes {
                     let is_needed = async {
@@ -106,7 +82,7 @@ pub fn over_http(
                     }
                 }
                 let first = timeout_at(until, race.join_next()).await.ok().flatten();
-                first.transpose().map(|outcome| outcome.flatten().unwrap_or(Outcome::Unanswered))
+                first.transpose().map(|outcome| outcome.flatten().unwrap_or_else(|| own.without_answer()))
             })
         };
         (0..batch.bodies.len()).map(start).collect()
@@ -116,54 +92,43 @@ pub fn over_http(
     started.into_iter().map(finish).collect()
 }
 
-/// The answers of the hosts that have the session already, by their places. If one refuses this copy, the others in its trees
-/// are not to get it: they could not tell that it differs, and would commit on rows of both. So one that lies harms only its own trees.
-async fn ask_holders(clients: &[Client], fleet: &Fleet, batch: &Batch) -> BTreeMap<usize, Outcome> {
-    let (began, id) = (Instant::now(), batch.id);
-    let until = began + JUDGING_TIME;
-    let ask = |(host, (client, body)): (usize, (Client, Vec<u8>))| {
-        timeout_at(until, async move {
-            timeout(ASKING_TIME, client.status())
-                .await
-                .ok()?
-                .ok()
-                .filter(|node| node.session == id.session)?;
-            Some((host, deliver(&client, id.topic.kind(), &body, began, until).await?))
-        })
-    };
-    let asked = JoinSet::from_iter(clients.iter().cloned().zip(batch.bodies.clone()).enumerate().map(ask));
-    let mut answers = BTreeMap::from_iter(asked.join_all().await.into_iter().flatten().flatten());
-    let refusers = answers.iter().filter(|(_, answer)| matches!(answer, Outcome::Refused(_)));
-    let trees = BTreeSet::from_iter(refusers.flat_map(|(&host, _)| &fleet.hosts[host].trees));
-    for (host, recipient) in fleet.hosts.iter().enumerate() {
-        if recipient.trees.iter().any(|tree| trees.contains(tree)) {
-            answers.entry(host).or_insert(Outcome::Withheld);
-        }
-    }
-    answers
-}
-
-/// Posts until the host answers, unless that is too late.
-async fn deliver(
-    client: &Client,
+/// One message to one host, which is shared by the waits for that host and for the homes that it stands by for.
+struct Post {
+    client: Client,
     kind: ForecastKind,
-    body: &[u8],
-    began: Instant,
-    until: Instant,
-) -> Option<Outcome> {
-    let (status, answer) = client.post(kind, body, until).await?;
-    let json: serde_json::Value = serde_json::from_str(&answer).unwrap_or_default();
-    let error = (!status.is_success()).then(|| json["error"].as_str().map_or(answer, str::to_owned));
-    Some(Outcome::of_answer(
-        error,
-        serde_json::from_value(json["earlier_copy"].clone()).ok(),
-        began.elapsed(),
-    ))
+    body: Vec<u8>,
+    /// A host that has answered is not asked again: it might take what it has refused as too early.
+    answer: OnceCell<Outcome>,
+    /// Why it has last put off its answer.
+    put_off: Mutex<Option<String>>,
 }
 
-/// Asks every host once for its history from this time on. The answers are in the order of the hosts.
-pub fn histories(clients: &[Client], since_unix_s: f64) -> Result<Vec<Result<String>>> {
-    ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))
+impl Post {
+    /// Posts until the host answers, unless that is too late.
+    async fn deliver(&self, began: Instant, until: Instant) -> Option<Outcome> {
+        let ask = async || {
+            let note = |answer: String| *self.put_off.lock().expect(NO_PANIC) = Some(error_in(answer));
+            let (status, answer) =
+                self.client.post_noting(self.kind, &self.body, until, note).await.ok_or(())?;
+            let earlier_copy = serde_json::from_value(field_of(&answer, "earlier_copy")).ok();
+            let error = (!status.is_success()).then(|| error_in(answer));
+            Ok::<_, ()>(Outcome::of_answer(error, earlier_copy, began.elapsed()))
+        };
+        self.answer.get_or_try_init(ask).await.ok().cloned()
+    }
+
+    /// What is known if the host has not answered.
+    fn without_answer(&self) -> Outcome {
+        self.put_off.lock().expect(NO_PANIC).clone().map_or(Outcome::Unanswered, Outcome::Undecided)
+    }
+}
+
+fn field_of(answer: &str, name: &str) -> Value {
+    serde_json::from_str::<Value>(answer).unwrap_or_default()[name].clone()
+}
+
+fn error_in(answer: String) -> String {
+    field_of(&answer, "error").as_str().map_or(answer, str::to_owned)
 }
 
 /// Ends once the standby says that it runs the buses of `home`.

@@ -2,14 +2,20 @@
 //!
 //! A [`Fleet`] is read from the roster that lies beside the bundles. It checks a table as the nodes would, and cuts it into a [`Batch`] of one
 //! message for each host. [`through_broker`] or [`over_http`] then delivers the batches, and says what each host answered.
+//!
+//! The [`Memory`] gives each session one forecast, which is saved before it is delivered.
 
 mod fleet;
 mod http;
+mod memory;
 mod mqtt;
+mod sun;
 
 pub use fleet::{Batch, Fleet};
-pub use http::{clients_of, histories, over_http};
-pub use mqtt::{Conflict, through_broker};
+pub use http::{clients_of, over_http};
+pub use memory::{Earlier, Memory, Request};
+pub use mqtt::through_broker;
+pub use sun::{SunPlan, SunSources, plan_for_high_sun};
 
 use feederwide_node::EarlierCopy;
 use std::time::Duration;
@@ -29,8 +35,8 @@ pub enum Outcome {
     Superseded,
     /// The host has a newer forecast, as this says, and cannot tell whether it took an earlier copy.
     Late(String),
-    /// The host was not sent it, since one in the same tree has the session already, and has refused this copy.
-    Withheld,
+    /// The host has it, but could neither confirm nor refuse it in time, for this reason.
+    Undecided(String),
     /// The host did not answer, and need not: the standby at this place among the hosts runs its buses, and has answered.
     Covered(usize),
     /// The host is not waited for: none of its buses has supply.
@@ -52,6 +58,11 @@ impl Outcome {
 
     fn was_taken(&self) -> bool {
         matches!(self, Self::Saved(_) | Self::Superseded)
+    }
+
+    /// Whether some host has the forecast, or may have had it.
+    fn shows_arrival(&self) -> bool {
+        !matches!(self, Self::Refused(_) | Self::Unsupplied | Self::Unanswered)
     }
 
     /// Whether the message got as far as it had to.

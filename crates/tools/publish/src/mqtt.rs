@@ -4,7 +4,7 @@ use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_node::Submission;
-use feederwide_node::mqtt::{Broker, Receipt, Topic};
+use feederwide_node::mqtt::{Broker, MessageId, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
 use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS};
 use std::collections::{BTreeSet, HashMap};
@@ -24,11 +24,6 @@ const MESSAGE_BYTES_MAX: usize = 1 << 28;
 /// No true receipt is this long. Parsing one can take sixteen times its length.
 const RECEIPT_BYTES_MAX: usize = 64 << 10;
 
-/// The broker retains other rows or prices for this host, under the same session and time of issue.
-#[derive(Debug, thiserror::Error)]
-#[error("the broker already has a different forecast for {0}, with this session and time of issue")]
-pub struct Conflict(String);
-
 /// Publishes the batches at the broker whose files are in `dir`, and waits for every receipt, but at most for `wait`.
 ///
 /// Whenever the connection is made anew, all is published anew, because a broker that has restarted may have lost
@@ -40,21 +35,11 @@ pub struct Conflict(String);
 ///
 /// A forecast that the hosts refuse must not replace one whose session may still be running, or a host that is away would get
 /// the wrong one. So while the broker has such a one, this is on trial: it is retained only once some host has taken it.
-///
-/// If this `may_repeat` an earlier delivery, what is retained for every host is read first, and a [`Conflict`] is an error.
-/// The hosts that have the first forecast would refuse this one, but one that is away would take it into the same session.
-pub fn through_broker(
-    dir: &Path,
-    fleet: &Fleet,
-    batches: &[Batch],
-    may_repeat: bool,
-    wait: Duration,
-) -> Result<Outcomes> {
+pub fn through_broker(dir: &Path, fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let login = PublisherLogin::read(dir)?;
     let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let delivered =
-        runtime.block_on(Delivery::new(fleet, batches, wait).run(&broker, &login.password, may_repeat, wait));
+    let delivered = runtime.block_on(Delivery::new(fleet, batches, wait).run(&broker, &login.password, wait));
     delivered.with_context(|| format!("the broker at {}", login.address))
 }
 
@@ -107,25 +92,18 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    async fn run(
-        mut self,
-        broker: &Broker,
-        password: &str,
-        may_repeat: bool,
-        wait: Duration,
-    ) -> Result<Outcomes> {
+    async fn run(mut self, broker: &Broker, password: &str, wait: Duration) -> Result<Outcomes> {
         let (client, mut events) =
             broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
         let watched = self.batches[0].id.topic.of(self.fleet.names().next().unwrap_or("+"));
-        let filter = if may_repeat { self.batches[0].id.topic.of("+") } else { watched.clone() };
         let mut is_watching = false;
         while self.unanswered + self.unconfirmed > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => {
                     is_watching = false;
-                    client.try_subscribe(filter.clone(), QoS::AtMostOnce)?
+                    client.try_subscribe(watched.clone(), QoS::AtMostOnce)?
                 }
                 // A retained rival follows this answer, and so comes before the next.
                 Ok(Event::Incoming(Packet::SubAck(_))) if !is_watching => {
@@ -140,14 +118,7 @@ impl<'a> Delivery<'a> {
                 Ok(Event::Incoming(Packet::Publish(receipt))) if is_receipt(&receipt) => {
                     _ = self.note(&client, &receipt)
                 }
-                Ok(Event::Incoming(Packet::Publish(forecast))) => {
-                    if let Some(conflict) = self.conflict_with(&forecast) {
-                        return Err(conflict.into());
-                    }
-                    if forecast.topic == watched {
-                        self.note_rival(&forecast);
-                    }
-                }
+                Ok(Event::Incoming(Packet::Publish(forecast))) => self.note_rival(&forecast),
                 Ok(_) => {}
                 Err(error @ ConnectionError::ConnectionRefused(_)) => bail!("{error}"),
                 Err(error) => {
@@ -246,29 +217,15 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Only the buses that are in both messages count, since a change may have moved some to other hosts.
-    fn conflict_with(&self, message: &Publish) -> Option<Conflict> {
-        let host = Topic::host_in(&message.topic).filter(|_| message.retain)?;
-        let read = |body: &[u8]| serde_json::from_slice::<Submission>(body).ok();
-        let (first, own) = (read(&message.payload)?, read(&self.batches[0].bodies[*self.places.get(host)?])?);
-        let shared_with = |one: &Submission, other: &Submission| {
-            let buses = BTreeSet::from_iter(other.buses.iter().flatten());
-            let rows = one.rows.iter().filter(|row| buses.contains(&row.bus)).copied().collect();
-            Submission { rows, buses: None, trees: Vec::new(), ..one.clone() }
-        };
-        let is_repeat = (first.session, first.issued_unix_s) == (own.session, own.issued_unix_s);
-        (is_repeat && shared_with(&first, &own) != shared_with(&own, &first))
-            .then(|| Conflict(host.to_owned()))
-    }
-
     fn note_rival(&mut self, message: &Publish) {
-        let issued =
-            serde_json::from_slice(&message.payload).ok().and_then(|it: Submission| it.issued_unix_s);
+        let Ok(rival) = serde_json::from_slice::<Submission>(&message.payload) else { return };
+        let (issued, is_other) =
+            (rival.issued_unix_s, MessageId::of(self.batches[0].id.topic, &rival) != self.batches[0].id);
         let (own, now) =
             (self.batches[0].id.issued_unix_s, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
         let may_be_running =
             |issued: f64| issued + DEADLINE.as_secs_f64() > own.map_or(now, |own| own.min(now));
-        self.is_contested |= message.retain && issued != own && issued.is_some_and(may_be_running);
+        self.is_contested |= message.retain && is_other && issued.is_some_and(may_be_running);
         let is_new = |&issued: &f64| Some(issued) > own && !self.rivals.contains(&issued);
         let Some(issued) = issued.filter(is_new) else { return };
         self.rivals.push(issued);

@@ -5,7 +5,7 @@ mod subscription;
 pub(crate) use subscription::take_forecasts;
 pub use subscription::{Arrival, Subscription};
 
-use crate::{BundleError, EarlierCopy, Endpoint, ForecastKind, files};
+use crate::{BundleError, EarlierCopy, Endpoint, ForecastKind, Submission, files};
 use feederwide_model::{HostId, Session};
 use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ const CONNECTION_TIME_S: u64 = 30;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Topic {
-    /// Its newest [`Submission`](crate::Submission), which the broker retains.
+    /// Its newest [`Submission`], which the broker retains.
     Forecast,
     /// Its newest provisional one, likewise.
     Provisional,
@@ -52,7 +52,7 @@ impl Topic {
 }
 
 /// Tells one message from another, so that the receipt for an old one is not taken for that of a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MessageId {
     /// Where it was published.
     pub topic: Topic,
@@ -60,6 +60,17 @@ pub struct MessageId {
     pub session: Session,
     /// Its time of issue.
     pub issued_unix_s: Option<f64>,
+    /// Its table, if it names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<String>,
+}
+
+impl MessageId {
+    /// That of a `forecast` in this `topic`.
+    pub fn of(topic: Topic, forecast: &Submission) -> Self {
+        let &Submission { session, issued_unix_s, ref edition, .. } = forecast;
+        Self { topic, session, issued_unix_s, edition: edition.clone() }
+    }
 }
 
 /// A node's answer to a forecast.

@@ -119,7 +119,7 @@ impl Subscription {
         let is_provisional = topic == Topic::Provisional.of(&self.host).as_bytes();
         let topic = if is_provisional { Topic::Provisional } else { Topic::Forecast };
         let submission = Submission::from_json(payload)?;
-        let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
+        let id = MessageId::of(topic, &submission);
         Ok(Arrival::Forecast(id, Box::new(submission)))
     }
 }
@@ -162,7 +162,7 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                     let error =
                         error.filter(|why| !matches!(why, NotTaken::Superseded)).map(|why| why.to_string());
                     if let Some(error) = error.clone().filter(|_| is_early) {
-                        early_refusals.push_front((id, Instant::now(), error));
+                        early_refusals.push_front((id.clone(), Instant::now(), error));
                         early_refusals.truncate(EARLY_REFUSALS_MAX);
                     }
                     (error, earlier_copy, is_early, saved)
