@@ -63,6 +63,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Operating](operating.md): trying the runbook, the live view, the report and the demo.
 - [The Python package](python.md): using the project from a notebook.
 - [The importers](importers.md): reading pandapower, MATPOWER and OpenDSS, and days of sessions.
+- [Files as people save them](inputs.md): near misses in a header, and imports that said nothing.
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable, and where the processor's time goes.
@@ -71,6 +72,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Test networks and their optima](test-networks.md): generating networks that are hard but feasible, and getting the central optimum right.
 - [The deadline](deadline.md): where it was met and where not, from commit to commit, and on 120,000 buses.
 - [Many machines](many-machines.md): runs on up to 1,000 real machines.
+- [Measurements](measurements.md) and [the audits](audit.md): past runs, and what each found.
 - [Standard words](words.md): the key to the terms that older passages use.
 
 ## Bugs

@@ -95,7 +95,7 @@ Each sweep of this size had found something new. These seeds broke promise 3, al
 
 **8212949 was the simulator's fault.** A holder woke from 461 s with both clocks stopped, after its successors' marks had come round, and a device took an old setpoint for 1.7 s. The SunSpec driver writes only if
 every control is as it last read it, but the simulated driver compared only the mark. Given the same comparison, the seed passes (`marks-come-round`).
-The simulated driver still compares and writes in one step, and the real one cannot. So sweeps say nothing of a pause between the two, or of a half-written setpoint. Only [the audit](../audit/results.md) tries those.
+The simulated driver still compares and writes in one step, and the real one cannot. So sweeps say nothing of a pause between the two, or of a half-written setpoint. Only [the audit](audit.md) tries those.
 
 **Three seeds of `--failover` are not mended,** and no check was changed for them. The last passes at `45f7f013`, presumably only because a longer message shifted its timing.
 

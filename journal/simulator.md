@@ -177,7 +177,7 @@ It went on. In three alternating runs of each version on 32 processes, warm sess
 
 ### The release against earlier versions
 
-These are the ranges over three alternating runs, with the commands in [the results](../docs/results.md#real-processes-and-machines). Every session was applied, and `verify` found nothing.
+These are the ranges over three alternating runs, with the commands in [the results](measurements.md#real-processes-and-machines). Every session was applied, and `verify` found nothing.
 In the second pair the machine's cores waited 10 to 101 s a run for their host, against under 1 s in the first. That alone took the same simulations from 316 to 483 s of processor time.
 
 | | `d06a5ea` | `45f7f013` | `e2e055f` | `45f7f013` |

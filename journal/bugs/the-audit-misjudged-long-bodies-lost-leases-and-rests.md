@@ -20,4 +20,4 @@ The node cannot tell such a device from one that hangs whenever it is switched o
 **A meter that nobody believed.** No record of `Shedding` had a write that sheds, which showed when its forgery passed the check. The audit's meter called itself model 201, of one phase, and gave the power of three.
 Since dcca070f a node calls that `absurd`. It is now model 203, and the three trials had 3,170 such writes.
 
-**Tests.** The record of the lost lease passes when checked again. One of the `NEAR_MISSES` shows its doubt after 63 s, and still fails. Shown after 60 s, it passes. [The results](../../audit/results.md) have the rerun.
+**Tests.** The record of the lost lease passes when checked again. One of the `NEAR_MISSES` shows its doubt after 63 s, and still fails. Shown after 60 s, it passes. [The results](../audit.md) have the rerun.
