@@ -5,7 +5,7 @@ use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Record, Tap};
-use feederwide_controller::{Action, Address, ERASED_RECORD, Hindrance, Slot, Ticket};
+use feederwide_controller::{Action, Address, Cause, ERASED_RECORD, EventKind, Hindrance, Slot, Ticket};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, SessionId, Train};
 use feederwide_supervisor::{Output as Supervised, Supervisor, Terms};
@@ -131,6 +131,13 @@ impl<T: Tap> Host<T> {
                     bus.write_held(&mut self.disk, now, out);
                 }
                 bus.note_outcome(&event);
+                let running = bus.running.as_ref().filter(|_| event.kind == EventKind::Failed);
+                let cause = running.and_then(|running| running.controller.status(now).cause);
+                if let (Some(Cause::Limit | Cause::Unproved | Cause::Inexact), Some(own)) =
+                    (cause, &mut bus.supervising)
+                {
+                    own.supervisor.note_unsolved();
+                }
                 out.push(Output::Report(from, event));
             }
         }

@@ -1,5 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
+use crate::ability::Ability;
+use crate::delivery::{Judge, Measured, Miss, Told};
 use crate::fitness::Fitness;
 use crate::holdover::Renewals;
 use crate::lapse::Lapse;
@@ -7,11 +9,13 @@ use crate::permit::{Permit, has_own_marks, mark_after};
 use crate::shedding::Shedding;
 use crate::status::Reporter;
 use crate::{
-    Answer, Cause, Change, Claim, Contents, DeviceState, DeviceStatus, Failure, Output, Reading, Request,
-    Terms, Turn, Values, Writes,
+    Answer, Cause, Change, Claim, Contents, Delivery, DeviceState, DeviceStatus, Failure, Output, Reading,
+    Request, Terms, Turn, Values, Writes,
 };
 use feederwide_controller::DeviceCondition;
-use feederwide_model::{Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint};
+use feederwide_model::{
+    ControlMode, Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint,
+};
 use std::time::Duration;
 
 /// A write can land later than the write delay allows for, and a paused host can wake with one in hand. So while there
@@ -72,6 +76,7 @@ enum Progress {
 
 #[derive(Clone, Debug)]
 pub(crate) struct DeviceVisits {
+    device: Device,
     timing: DeviceTiming,
     /// By the terms of the last poll.
     rank: Option<usize>,
@@ -119,7 +124,10 @@ pub(crate) struct DeviceVisits {
     /// How many writes have been cut short since a visit last ended.
     cuts: u8,
     fitness: Fitness,
+    judge: Judge,
+    pub ability: Ability,
     resolution: Resolution,
+    conflict: Option<String>,
     /// Whether the last reading found its cap not set up, so that any write may change it.
     lacks_cap: bool,
     pub shedding: Shedding,
@@ -133,6 +141,7 @@ pub(crate) struct DeviceVisits {
 impl DeviceVisits {
     pub fn new(position: usize, device: &Device, timing: DeviceTiming, now: Instant) -> Self {
         Self {
+            device: *device,
             timing,
             rank: None,
             goal: Goal::Adopt,
@@ -160,7 +169,10 @@ impl DeviceVisits {
             permitted_until: None,
             cuts: 0,
             fitness: Fitness::default(),
+            judge: Judge::default(),
+            ability: Ability::default(),
             resolution: Resolution::default(),
+            conflict: None,
             lacks_cap: false,
             shedding: Shedding::new(device),
             shed_read: None,
@@ -209,6 +221,7 @@ impl DeviceVisits {
         if goal != self.goal {
             // What was shed from another setpoint may be above this one.
             (self.shed_read, self.shed_written) = (None, None);
+            (self.judge, self.reporter.status.delivery) = (Judge::default(), None);
         }
         (self.goal, self.needs_reading) = (goal, true);
         self.reporter.status.was_found_following = false;
@@ -355,13 +368,17 @@ impl DeviceVisits {
         }
         self.recognise(&reading, turn);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
-        self.reporter.tell_cap(reading.cap_mw, turn.out);
-        self.reporter.fresh_limits = Some(reading.resolution.capability);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
             self.reporter.status.set_measured(reading.terminals);
+            let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
+            self.ability.note_reading(&self.device, reading.service, measured, turn.now);
         }
+        self.conflict.clone_from(&reading.conflict);
+        // One that has gone beyond its setpoint may go beyond its cap too.
+        self.reporter.tell_cap(reading.cap_mw.filter(|_| self.ability.learnt.seen.is_none()), turn.out);
+        self.reporter.fresh_limits = Some(self.counted_on().capability);
         if let Goal::Hold(_, setpoint) = self.goal {
             if reading.holds(Values::of(setpoint, self.shed_written, reading.resolution)) {
                 self.shed_read = self.shed_written;
@@ -617,7 +634,7 @@ impl DeviceVisits {
                 self.rest(state, asked, turn);
             }
             Cause::Inexpressible(problem) => {
-                self.tell(DeviceCondition::Ready(self.resolution), turn);
+                self.tell(DeviceCondition::Ready(self.counted_on()), turn);
                 self.fail(problem, asked, turn);
             }
             // It can still take setpoints.
@@ -633,6 +650,7 @@ impl DeviceVisits {
                 }
                 if change.is_none() {
                     self.reporter.status.set_measured(None);
+                    self.reporter.status.delivery = None;
                     self.permit.lost();
                     self.fitness.note_lost();
                 }
@@ -681,27 +699,30 @@ impl DeviceVisits {
         if state == DeviceState::Following {
             self.fitness.note_taken();
         }
+        let miss = self.judge_delivery(state, now);
         let unfit = self.fitness.problem();
-        let condition = if unfit.is_some() {
+        let condition = if unfit.is_some() || self.ability.learnt.seen.is_some() {
             DeviceCondition::OutOfReach
         } else {
-            DeviceCondition::Ready(self.resolution)
+            DeviceCondition::Ready(self.counted_on())
         };
         self.tell(condition, turn);
+        let able = self.ability.in_service(&self.device, self.resolution.capability);
         let problem = match (state, self.goal) {
             (DeviceState::Following, Goal::Hold(_, Setpoint { p, q, .. })) => {
-                (!self.resolution.capability.allows(Power { p, q })).then(|| DERATED.into())
+                (!able.allows(Power { p, q })).then(|| DERATED.into())
             }
             // Its real power may be a lifted cap, which need not fit the circle.
             (DeviceState::Following, Goal::Keep(Values { p, curve })) => {
                 self.reporter.status.was_found_following = true;
                 let parts =
                     [Power { p, q: 0.0 }, Power { p: 0.0, q: curve.map_or(0.0, |curve| curve.0[1].q) }];
-                parts.iter().any(|&part| !self.resolution.capability.allows(part)).then(|| DERATED.into())
+                parts.iter().any(|&part| !able.allows(part)).then(|| DERATED.into())
             }
             (DeviceState::Following, _) => None,
             _ => unfit,
         };
+        let problem = problem.or_else(|| self.delivery_problem(state, miss));
         self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
@@ -709,8 +730,50 @@ impl DeviceVisits {
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
-        self.stage =
-            Stage::Resting { until: renewal.into_iter().chain(settled).fold(now + watch, Instant::min) };
+        let dues = [renewal, settled, self.judge.reading_due(now)];
+        self.stage = Stage::Resting { until: dues.into_iter().flatten().fold(now + watch, Instant::min) };
+    }
+
+    /// Holds what this visit has measured against the setpoint. That of the visit which writes it begins the count.
+    fn judge_delivery(&mut self, state: DeviceState, now: Instant) -> Option<Miss> {
+        let told = match self.goal {
+            _ if state != DeviceState::Following => None,
+            Goal::Hold(_, setpoint) => {
+                let values = Values::of(setpoint, None, self.resolution);
+                Some(Told { values, proved_mw: self.shed_read.map_or(setpoint.p, |cap| cap.min(setpoint.p)) })
+            }
+            // Its real power may be a lifted cap.
+            Goal::Keep(values) if self.device.control == ControlMode::Curve => {
+                Some(Told { values, proved_mw: 0.0 })
+            }
+            Goal::Keep(values) => Some(Told { values, proved_mw: values.p }),
+            Goal::Adopt | Goal::Leave | Goal::Release => None,
+        };
+        let (device, measured) = (&self.device, self.ability.measured);
+        let miss = self.judge.see(device, told.zip(measured), now);
+        miss.into_iter().for_each(|miss| self.ability.note_miss(device, miss, now));
+        let is_measured = measured.is_some_and(|at| at.q.is_some() || device.q_per_p.is_some());
+        self.reporter.status.delivery = match self.judge.delivery() {
+            Delivery::Verified if !is_measured => Some(Delivery::Unverified),
+            delivery => told.map(|_| delivery),
+        };
+        self.reporter.status.delivery_problem = self.ability.problem(now);
+        miss
+    }
+
+    /// A mode of its own counts only unless the measurements show it to be harmless.
+    fn delivery_problem(&self, state: DeviceState, miss: Option<Miss>) -> Option<String> {
+        let is_unverified = self.reporter.status.delivery == Some(Delivery::Unverified);
+        match (miss, self.conflict.clone()) {
+            (Some(miss), Some(conflict)) => Some(format!("{miss}: {conflict}")),
+            (Some(miss), None) => Some(miss.to_string()),
+            (None, conflict) => conflict.filter(|_| is_unverified && state == DeviceState::Following),
+        }
+    }
+
+    fn counted_on(&self) -> Resolution {
+        let capability = self.ability.counted_on(&self.device, self.resolution.capability);
+        Resolution { capability, ..self.resolution }
     }
 
     fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {

@@ -87,6 +87,12 @@ pub struct Reading {
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.
     pub terminals: Option<Terminals>,
+    /// Whether that lacks the reactive power, which is then 0 there.
+    pub lacks_q_meter: bool,
+    /// The state that it shows. Likewise only that answer need say.
+    pub service: Service,
+    /// A mode of its own that is on, and may override a setpoint.
+    pub conflict: Option<String>,
     /// How long a reading takes when the devices that share its line are read too.
     pub reading_time: Duration,
     /// Whether it closes a connection that is left idle, once that has been tested.
@@ -98,6 +104,20 @@ pub struct Reading {
     pub shown: feederwide_controller::ShownStates,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
+}
+
+/// Whether a device says that it is in service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// It runs, is on standby until it is told more, or shows no state.
+    #[default]
+    Running,
+    /// It is an inverter that waits for the sun.
+    Asleep,
+    /// It has a fault, or is off or disconnected.
+    Out,
+    /// What it shows may mean that it is off, or that it has no such state.
+    Unclear,
 }
 
 /// What a device's registers hold.

@@ -9,10 +9,13 @@ const SLOWEST_READING: Duration = Duration::from_secs(7);
 /// A setpoint that has failed this many times in a row, with a good reading between, is refused.
 const TRIES: u32 = 2;
 
-/// A refusal that no rehearsal shows can be tested only by a commit, which it may void. So that is done rarely, and then
-/// half as often each time.
+/// What only a commit can test may void that commit. So it is tried after a rest, and then half as often each time.
 const FIRST_REST: Duration = Duration::from_secs(30 * 60);
 const LONGEST_REST: Duration = Duration::from_secs(24 * 3600);
+
+pub(crate) fn next_rest(last: Duration, first: Duration) -> Duration {
+    (2 * last).clamp(first, LONGEST_REST)
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fitness {
@@ -75,7 +78,7 @@ impl Fitness {
         } else if refusal.shows_in_rehearsal || refusal.tries < TRIES {
             self.refusal = None;
         } else {
-            self.last_rest = (2 * self.last_rest).clamp(FIRST_REST, LONGEST_REST);
+            self.last_rest = next_rest(self.last_rest, FIRST_REST);
             refusal.rests_until = Some(now + self.last_rest);
         }
     }

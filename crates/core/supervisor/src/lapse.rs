@@ -25,6 +25,8 @@ pub(crate) struct Lapse {
     unsettled_until: Instant,
     /// The latest time at which our writes may have started the timer, unless the device has been released since.
     timer_started_by: Option<Instant>,
+    /// How long this process has stalled while it waited for the timer, and how far that had put off the former holders' last write.
+    stalled: (Duration, Instant),
     /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
     has_outstayed: bool,
     /// Whether it has been found with our setpoint and no timer, and none has been started since.
@@ -42,6 +44,7 @@ impl Lapse {
             found_revert: Duration::ZERO,
             unsettled_until: now,
             timer_started_by: Some(now),
+            stalled: Default::default(),
             has_outstayed: false,
             is_untimed: false,
             has_shut_formers_out: false,
@@ -109,8 +112,9 @@ impl Lapse {
     /// The process did not run from `since` to `now`, or its clock jumped. It cannot tell which, so that time does not count.
     pub fn note_stall(&mut self, since: Instant, now: Instant, terms: Terms) {
         if !self.is_timer_out(since, terms) {
-            let started_by = self.timer_started_by.max(self.formers_started_timer_by(terms));
-            self.timer_started_by = started_by.map(|at| at + (now - since));
+            let formers = self.formers_started_timer_by(terms).unwrap_or(self.stalled.1);
+            self.stalled = (self.stalled.0 + (now - since), formers + (now - since));
+            self.timer_started_by = self.timer_started_by.map(|at| at + (now - since));
         }
         if let Some(settled_at) = self.settled_at(terms).filter(|&settled_at| settled_at > since) {
             self.unsettled_until = settled_at + (now - since);
@@ -154,7 +158,10 @@ impl Lapse {
     fn formers_started_timer_by(&self, terms: Terms) -> Option<Instant> {
         let renewed_by =
             (!self.has_shut_formers_out).then(|| terms.formers_renew_until + self.longest(terms).write_delay);
-        terms.formers_settled_at(self.timing).map(|settled_at| settled_at.max(renewed_by.unwrap_or_default()))
+        let by_terms = terms.formers_settled_at(self.timing)?.max(renewed_by.unwrap_or_default());
+        // The terms come forward when a silent host is heard. A stall then counts for no more than its length.
+        let (stalled, put_off_to) = self.stalled;
+        Some(put_off_to.clamp(by_terms, by_terms + stalled))
     }
 
     fn is_timer_out(&self, at: Instant, terms: Terms) -> bool {

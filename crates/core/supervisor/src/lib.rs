@@ -11,11 +11,15 @@
 //! | `lapse` | when a device has surely dropped its setpoint |
 //! | `holdover` | when a setpoint is renewed, and how often without the lease |
 //! | `fitness` | whether a device that answers can be counted on to take a setpoint |
+//! | `delivery` | whether it is measured to do as it is told |
+//! | `ability` | what sessions can count on it for, after that |
 //! | `shedding` | the cap that an overloaded line brings down |
 //! | `device` | the visits to one device |
 //! | `stepper` | the visits to one regulator or capacitor |
 //! | `status` | what operators, the log and the controller are told |
 
+mod ability;
+mod delivery;
 mod device;
 mod driver;
 mod fitness;
@@ -26,7 +30,11 @@ mod shedding;
 mod status;
 mod stepper;
 
-pub use driver::{Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Values, Writes};
+pub use ability::Learnt;
+pub use delivery::Delivery;
+pub use driver::{
+    Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
+};
 pub use permit::Terms;
 pub use status::{DeviceState, DeviceStatus};
 
@@ -162,6 +170,11 @@ impl Supervisor {
     /// Takes news of the lines between the bus and its source.
     pub fn shed(&mut self, overload: Overload) {
         self.devices.iter_mut().for_each(|device| device.shedding.hear(overload));
+    }
+
+    /// A session has found no setpoints that keep the limits, so the next may try what devices are only presumed to lack.
+    pub fn note_unsolved(&mut self) {
+        self.devices.iter_mut().for_each(|device| device.ability.note_needed());
     }
 
     /// Visits every device now, and tells its condition even if that has not changed.

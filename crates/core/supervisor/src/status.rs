@@ -1,6 +1,6 @@
 //! What is known of each device, and when the controller and the log are told of it.
 
-use crate::Output;
+use crate::{Delivery, Output};
 use feederwide_controller::DeviceCondition;
 use feederwide_model::{Capability, DeviceId, Instant, KW_PER_MW, Position, Terminals};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,12 @@ pub struct DeviceStatus {
     pub age_s: f64,
     /// What went wrong at the last visit.
     pub problem: Option<String>,
+    /// What its measurements say of its setpoint. Without one, this is absent or `unverified`.
+    #[serde(default)]
+    pub delivery: Option<Delivery>,
+    /// Why sessions count on it for less, after it has missed a setpoint.
+    #[serde(default)]
+    pub delivery_problem: Option<String>,
     /// Why it would not keep its `fallback_kw` while it has no setpoint.
     pub fallback_problem: Option<String>,
     /// The step of its real-power register, while it is in reach. Its setpoints are multiples of this.

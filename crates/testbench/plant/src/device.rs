@@ -9,6 +9,7 @@
 //! curve, with the response times that the driver sets. That has priority over real power, which rises only slowly
 //! while the device is released.
 
+use crate::Defect;
 use crate::local::{Baseline, LocalCurves};
 use crate::store::Store;
 use feederwide_grid::Case;
@@ -89,6 +90,10 @@ pub(crate) struct Unit {
     pub v_pu: f64,
     /// Its energy, if it is a battery with a capacity.
     pub store: Option<Store>,
+    pub defect: Option<Defect>,
+    pub dead_time_s: f64,
+    /// When the dead time after its last change of mode is over.
+    moves_from_s: f64,
 }
 
 impl Unit {
@@ -117,6 +122,9 @@ impl Unit {
             as_of_s: 0.0,
             v_pu: 1.0,
             store,
+            defect: None,
+            dead_time_s: 0.0,
+            moves_from_s: f64::MIN,
         };
         unit.output = unit.target();
         unit
@@ -154,11 +162,19 @@ impl Unit {
         if is_change {
             self.advance(time_s);
             self.mode = next;
+            if self.dead_time_s > 0.0 {
+                self.moves_from_s = time_s + self.dead_time_s;
+            }
         }
         is_change
     }
 
     pub fn advance(&mut self, time_s: f64) {
+        let idle_s = (time_s.min(self.moves_from_s) - self.as_of_s).max(0.0);
+        self.as_of_s += idle_s;
+        if let Some(store) = self.store.as_mut().filter(|_| idle_s > 0.0) {
+            store.discharge(self.output.p * idle_s);
+        }
         let elapsed_s = (time_s - self.as_of_s).max(0.0);
         self.as_of_s += elapsed_s;
         if self.device.kind == DeviceKind::Solar {
@@ -225,7 +241,7 @@ impl Unit {
             p: own_p.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
             q: self.device.s_max_mva * VOLT_VAR_SHARE * (slope(0.98, 0.92) - slope(1.02, 1.08)),
         };
-        self.possible(match self.mode {
+        let wanted = match self.mode {
             Mode::Setpoint(_, setpoint) => {
                 Power { p: self.shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.curve().at(self.v_pu) }
             }
@@ -235,7 +251,8 @@ impl Unit {
             }
             Mode::Local => local(),
             Mode::Fallback => Power { p: own_p, q: 0.0 },
-        })
+        };
+        self.possible(self.defect.map_or(wanted, |defect| defect.distort(wanted, self.range)))
     }
 
     /// The real power that it physically can inject. It knows nothing of a bound that only the forecast sets, such as a

@@ -66,10 +66,10 @@ impl Feeder {
         }
     }
 
-    pub fn shed(&mut self, time_s: f64, device: usize, shed_mw: Option<f64>, problem: &Problem) {
+    pub fn alter(&mut self, time_s: f64, device: usize, change: impl FnOnce(&mut Unit), problem: &Problem) {
         self.run_until(time_s, problem);
         self.units[device].advance(time_s);
-        self.units[device].shed_mw = shed_mw;
+        change(&mut self.units[device]);
         self.sample_soon(time_s);
     }
 

@@ -7,20 +7,25 @@
 //! [`Excursion`]s. Loads and device ranges take the values of its case at once, unless a [`Weather`] moves them.
 //!
 //! The batteries' charge goes back to the controllers through a [`Meter`], which follows it for one bus during a run.
+//! A device can be given a dead time and a [`Defect`], and [`Sensors`] add lag and noise to what it measures.
 
+mod defect;
 mod device;
 mod excursion;
 mod feeder;
 mod local;
 mod meter;
 mod registers;
+mod sensors;
 mod store;
 mod weather;
 
+pub use defect::Defect;
 pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
 pub use meter::Meter;
 pub use registers::Registers;
+pub use sensors::Sensors;
 pub use store::BatteryTotal;
 pub use weather::{Score, Sky, Weather, write_scores};
 
@@ -111,7 +116,19 @@ impl<'a> Plant<'a> {
     /// It is held to this real power in place of its setpoint's, or no longer.
     pub fn shed(&mut self, time_s: f64, device: usize, shed_mw: Option<f64>) {
         let (feeder, device, problem) = self.feeder_of(device);
-        feeder.shed(time_s, device, shed_mw, &problem);
+        feeder.alter(time_s, device, |unit| unit.shed_mw = shed_mw, &problem);
+    }
+
+    /// It has this defect from now on, or none.
+    pub fn set_defect(&mut self, time_s: f64, device: usize, defect: Option<Defect>) {
+        let (feeder, device, problem) = self.feeder_of(device);
+        feeder.alter(time_s, device, |unit| unit.defect = defect, &problem);
+    }
+
+    /// It does not begin to move until this long after each change of its mode.
+    pub fn set_dead_time(&mut self, device: usize, dead_time_s: f64) {
+        let (feeder, device, _) = self.feeder_of(device);
+        feeder.units[device].dead_time_s = dead_time_s;
     }
 
     /// With the device's index there.

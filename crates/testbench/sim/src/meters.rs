@@ -26,6 +26,9 @@ pub enum Meters {
 /// The chance at each reading that a meter changes its behaviour.
 const CHANGE_CHANCE: f64 = 0.05;
 
+/// The devices' own meters fail for this many readings in turn. One that lied for longer would rightly lose its device its place.
+const SILENT_READINGS: u32 = 12;
+
 #[derive(Clone, Copy)]
 enum Behaviour {
     Dead,
@@ -41,6 +44,7 @@ pub(crate) struct Erratic<'a> {
     random: Pcg64Mcg,
     behaviours: Vec<Behaviour>,
     readings: Readings,
+    count: u32,
 }
 
 impl<'a> Erratic<'a> {
@@ -50,11 +54,13 @@ impl<'a> Erratic<'a> {
             random: Pcg64Mcg::seed_from_u64(options.seed.rotate_left(16)),
             behaviours: vec![Behaviour::Dead; case.sites().len()],
             readings: Readings::none(case),
+            count: 0,
         })
     }
 
     pub fn read(&mut self) -> &Readings {
-        let Self { case, random, behaviours, readings } = self;
+        let Self { case, random, behaviours, readings, count } = self;
+        *count += 1;
         for ((site, behaviour), reading) in case.sites().iter().zip(behaviours).zip(&mut readings.buses) {
             if random.random_bool(CHANGE_CHANCE) {
                 *behaviour = match random.random_range(0..8) {
@@ -75,6 +81,7 @@ impl<'a> Erratic<'a> {
         }
         for ((_, device), terminals) in case.network().devices().iter().zip(&mut readings.devices) {
             let p = [device.s_max_mva * random.random_range(-0.1..1.1), f64::NAN][random.random_range(0..2)];
+            let p = if (*count / SILENT_READINGS).is_multiple_of(2) { p } else { f64::NAN };
             *terminals = Some(Terminals { power: Power { p, q: 0.0 }, v_pu: None });
         }
         readings

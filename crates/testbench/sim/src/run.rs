@@ -152,6 +152,12 @@ impl<'a> Run<'a> {
         self.engine.visit(|machine, queue| machine.measure(&self.posed, readings, queue));
     }
 
+    /// What the running hosts say of their devices.
+    pub fn device_statuses(&mut self) -> Vec<feederwide_supervisor::DeviceStatus> {
+        let now = self.engine.now();
+        self.engine.machines().flat_map(|machine| machine.device_statuses(now)).collect()
+    }
+
     fn issue(&mut self, session: Session) {
         self.engine.visit(|machine, queue| machine.start_session(&self.posed, session, queue));
         (self.issued, self.bytes_at_start) = (session.0, self.link_bytes());

@@ -5,10 +5,11 @@ use crate::observer::Observer;
 use crate::recording::{close_record, open_record};
 use crate::run::{LONGEST_STRETCH, Run, Stretch};
 use crate::{Error, Options, Summary};
-use feederwide_grid::Case;
+use feederwide_grid::{Case, Conditions};
 use feederwide_model::{DeviceId, Instant, Position, Session};
 use feederwide_plant::{Mode, Readings};
 use feederwide_record::Files;
+use feederwide_supervisor::DeviceStatus;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -54,7 +55,12 @@ impl<'a> Simulation<'a> {
     /// Replaces the forecast of that session by its rows in a file like `forecast.csv`.
     pub fn read_forecast(&mut self, path: &Path) -> Result<(), Error> {
         let session = self.next_session().ok_or(Error::NoSessionLeft)?;
-        let conditions = self.run.posed.read_session(path, session)?;
+        self.set_forecast(self.run.posed.read_session(path, session)?)
+    }
+
+    /// Replaces it by these conditions.
+    pub fn set_forecast(&mut self, conditions: Conditions) -> Result<(), Error> {
+        let session = self.next_session().ok_or(Error::NoSessionLeft)?;
         *self.run.posed.to_mut().conditions_mut(session) = conditions;
         Ok(())
     }
@@ -82,6 +88,13 @@ impl<'a> Simulation<'a> {
     /// The real power that each is held to in place of its setpoint's, because a line is overloaded.
     pub fn shed_mw(&self) -> &[Option<f64>] {
         &self.shed_mw
+    }
+
+    /// What the running hosts say of the devices and steppers, in the order of their numbers.
+    pub fn devices(&mut self) -> Vec<DeviceStatus> {
+        let mut statuses = self.run.device_statuses();
+        statuses.sort_by_key(|status| status.device);
+        statuses
     }
 
     /// Where each stepper stands.

@@ -325,6 +325,8 @@ components:
         device: { type: integer }
         state: { $ref: "#/components/schemas/DeviceState" }
         problem: { type: [string, "null"], description: What went wrong at the last visit. }
+        delivery: { enum: [verified, settling, missed, unverified, null], description: "What its measurements say of its setpoint. Without one it is null, unless the device does not measure" }
+        delivery_problem: { type: [string, "null"], description: Why sessions count on it for less after it has missed a setpoint }
         fallback_problem: { type: [string, "null"], description: Why it would not keep its fallback_kw while it has no setpoint. }
         position: { type: integer, description: Where a regulator or capacitor was last found. }
         step_kw: { type: [number, "null"], description: "The step of its real-power register, while it is in reach." }

@@ -212,6 +212,12 @@ impl Machine {
         buses.into_iter().flatten().map(|bus| bus.controller)
     }
 
+    /// Likewise of their devices.
+    pub fn device_statuses(&self, now: Instant) -> impl Iterator<Item = feederwide_supervisor::DeviceStatus> {
+        let buses = self.answering_host().map(|host| host.bus_statuses(None, self.clock.read(now)));
+        buses.into_iter().flatten().flat_map(|bus| bus.devices)
+    }
+
     fn answering_host(&self) -> Option<&Host<Probe>> {
         self.process.as_ref().filter(|_| !self.faults.now.paused).map(|process| &process.host)
     }

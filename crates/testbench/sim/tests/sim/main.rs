@@ -7,6 +7,7 @@ mod calm;
 mod client_mistakes;
 mod cost;
 mod curves;
+mod delivery;
 mod devices;
 mod failover;
 mod hosts;
