@@ -128,6 +128,25 @@ tests:
           - exp_labels: { job: feederwide, instance: a, severity: page }
             exp_annotations: { summary: "If one more host near a fails, its tree may stop committing." }
 
+  - name: What is measured
+    interval: 1m
+    input_series:
+      - { series: 'feederwide_beyond_limit_buses{job="feederwide", instance="a"}', values: 0 1 0 1x5 }
+      - { series: 'feederwide_delivery_problem_devices{job="feederwide", instance="b"}', values: 0 1x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: LimitBroken, exp_alerts: [] }
+      - eval_time: 5m
+        alertname: LimitBroken
+        exp_alerts:
+          - exp_labels: { job: feederwide, instance: a, severity: page }
+            exp_annotations: { summary: "A voltage or a current on a is measured beyond its limit." }
+      - { eval_time: 2m, alertname: DeviceNotDelivering, exp_alerts: [] }
+      - eval_time: 3m
+        alertname: DeviceNotDelivering
+        exp_alerts:
+          - exp_labels: { job: feederwide, instance: b, severity: ticket }
+            exp_annotations: { summary: "A device on b has been measured not to follow its setpoint." }
+
   - name: Devices that take no orders
     interval: 1m
     input_series:

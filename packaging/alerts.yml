@@ -39,6 +39,19 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "At {{ $value }} buses the devices do not do what was proved." }
 
+      # Clouds and changeovers can pass a limit for some seconds.
+      - alert: LimitBroken
+        expr: feederwide_beyond_limit_buses > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "A voltage or a current on {{ $labels.instance }} is measured beyond its limit." }
+
+      - alert: DeviceNotDelivering
+        expr: feederwide_delivery_problem_devices > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "A device on {{ $labels.instance }} has been measured not to follow its setpoint." }
+
       - alert: FallbackNotKept
         expr: feederwide_fallback_problem_devices > 0
         for: 5m

@@ -274,6 +274,10 @@ impl DeviceVisits {
         if self.is_moved && status.state == DeviceState::Lapsed {
             status.state = DeviceState::Unconfirmed;
         }
+        if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
+            let cap_mw = self.reporter.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
+            status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
+        }
         status
     }
 

@@ -67,6 +67,9 @@ pub struct DeviceStatus {
     /// The real power, or the cap on it, of a setpoint from before this incarnation that it still follows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_kw: Option<f64>,
+    /// The cap below its rating that it was last found to keep, while it has no setpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fallback_kw: Option<f64>,
     /// Where a regulator or capacitor was last found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
@@ -98,7 +101,7 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceCondition>,
     /// The device's cap, as the controller was last told it.
-    cap_mw: Option<f64>,
+    pub cap_mw: Option<f64>,
     /// The limits of the last reading, until a visit has ended with them.
     pub fresh_limits: Option<Capability>,
     visited_at: Instant,

@@ -12,10 +12,23 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The first thing on this node that wants an operator's attention, causes before their effects.
+    /// What on this node wants an operator's attention: the first cause, and whatever says that limits may be broken.
     pub fn problem(&self) -> Option<String> {
-        let of_buses =
-            [second_copy, device_problem, link_problem, void_proof, session_problem, missing_forecast];
+        let dangers = [void_proof, beyond_limit].map(|danger| self.buses.iter().find_map(danger));
+        let all = [self.first_cause()].into_iter().chain(dangers).flatten();
+        all.reduce(|some, more| format!("{some}; {more}"))
+    }
+
+    /// Causes come before their effects.
+    fn first_cause(&self) -> Option<String> {
+        let of_buses = [
+            second_copy,
+            device_problem,
+            link_problem,
+            session_problem,
+            missing_forecast,
+            lesser_device_problem,
+        ];
         (!self.node.has_working_disk)
             .then(|| "its disk is full, or takes over 3 s to sync".to_owned())
             .or_else(|| self.version_problem())
@@ -58,14 +71,25 @@ fn second_copy(bus: &BusStatus) -> Option<String> {
 }
 
 fn device_problem(bus: &BusStatus) -> Option<String> {
+    bus.devices
+        .iter()
+        .find_map(|status| Some(format!("device {}: {}", status.device, status.problem.as_ref()?)))
+}
+
+/// One that sessions allow for.
+fn lesser_device_problem(bus: &BusStatus) -> Option<String> {
     bus.devices.iter().find_map(|status| {
-        let problem = status.problem.as_ref().or(status.fallback_problem.as_ref())?;
+        let problem = status.delivery_problem.as_ref().or(status.fallback_problem.as_ref())?;
         Some(format!("device {}: {problem}", status.device))
     })
 }
 
 fn void_proof(bus: &BusStatus) -> Option<String> {
     Some(format!("the proof is void at bus {}: {}", bus.bus, bus.proof_void.as_ref()?))
+}
+
+fn beyond_limit(bus: &BusStatus) -> Option<String> {
+    Some(format!("a limit is broken at bus {}: {}", bus.bus, bus.beyond_limit.as_ref()?))
 }
 
 fn link_problem(bus: &BusStatus) -> Option<String> {

@@ -2,13 +2,13 @@
 
 use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
-use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Phase, Status};
+use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Measured, Phase, Status};
 use feederwide_failover::Status as FailoverStatus;
 use feederwide_model::{DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::iter::zip;
-use std::ops::{Add, Deref};
+use std::ops::{Add, Deref, RangeInclusive};
 
 /// A node at a glance. Its size does not depend on the number of buses.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub struct NodeStatus {
     pub left_out_devices: usize,
     /// At how many buses the newest proof does not describe what the devices do.
     pub proof_void_buses: usize,
+    /// At how many buses a voltage or a current is measured beyond its limit.
+    #[serde(default)]
+    pub beyond_limit_buses: usize,
     /// How many buses apply setpoints that are proved safe, at an unproved cost.
     pub unproved_buses: usize,
     /// How many limits the setpoints in force are declared to exceed.
@@ -97,6 +100,9 @@ pub struct BusStatus {
     /// Why the newest proof does not describe what its devices do. The limits may be broken meanwhile, anywhere in
     /// its tree.
     pub proof_void: Option<String>,
+    /// The voltage or current that its meter or a device measures beyond a limit.
+    #[serde(default)]
+    pub beyond_limit: Option<String>,
     /// How much of the newest forecast's sun is above what its solar inverters are told, while they have setpoints.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub curtailed_kw: Option<f64>,
@@ -118,8 +124,15 @@ impl Deref for BusStatus {
 impl BusStatus {
     /// From what a site's controller says, and what its supervisor says of the `devices`, if it has one.
     pub fn new(site: &Site, controller: Status, devices: Vec<DeviceStatus>) -> Self {
-        let mut status =
-            Self { controller, proof_void: None, curtailed_kw: None, devices, is_withheld: false };
+        let beyond_limit = beyond_limit(site, controller.measured, &devices);
+        let mut status = Self {
+            controller,
+            proof_void: None,
+            beyond_limit,
+            curtailed_kw: None,
+            devices,
+            is_withheld: false,
+        };
         let solar =
             zip(&site.devices, &status.preferred_mw).filter(|(device, _)| device.kind == DeviceKind::Solar);
         let curtailed =
@@ -156,6 +169,34 @@ impl BusStatus {
         let real = self.devices.iter().find(|status| status.device == device);
         real.and_then(|real| real.shed_kw).or(told.cap_kw).or(Some(told.p_kw))
     }
+}
+
+/// The optimum lies on the limits, so a measurement counts only if it is this far beyond one.
+const VOLTAGE_ALLOWANCE_PU: f64 = 0.003;
+const CURRENT_ALLOWANCE_SHARE: f64 = 0.01;
+
+/// Any other voltage is that of a device which is disconnected, or whose nominal one is off by a factor of √3.
+const CONNECTED_PU: RangeInclusive<f64> = 0.65..=1.5;
+
+/// Says so if the bus's meter or one of its devices measures a limit to be broken. A source has no limits.
+fn beyond_limit(site: &Site, meter: Option<Measured>, devices: &[DeviceStatus]) -> Option<String> {
+    site.line?;
+    let of_voltage = |v_pu: f64| {
+        let limit = v_pu.max(site.v_min_pu).min(site.v_max_pu);
+        let is_beyond = CONNECTED_PU.contains(&v_pu) && (v_pu - limit).abs() > VOLTAGE_ALLOWANCE_PU;
+        is_beyond.then(|| format!("measures a voltage of {v_pu:.3} pu, where the limit is {limit}"))
+    };
+    let overload =
+        meter.and_then(|meter| meter.loading_share).filter(|&share| share > 1.0 + CURRENT_ALLOWANCE_SHARE);
+    let current =
+        overload.map(|share| format!("its meter measures a current of {:.0}% of the rating", 100.0 * share));
+    let voltage =
+        meter.and_then(|meter| Some(format!("its meter {}", of_voltage(meter.v_pu)?))).or_else(|| {
+            devices
+                .iter()
+                .find_map(|status| Some(format!("device {} {}", status.device, of_voltage(status.v_pu?)?)))
+        });
+    voltage.into_iter().chain(current).reduce(|voltage, current| format!("{voltage}, and {current}"))
 }
 
 /// The time that a device has to take its order, and a regulator to get to its position, before that is shown.
@@ -239,6 +280,27 @@ impl Powers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_model::{BusId, Line};
+
+    #[test]
+    fn a_measurement_is_beyond_a_limit_unless_it_is_near_it_or_of_a_disconnected_device() {
+        let line = Some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(1.0) });
+        let site = Site { line, v_min_pu: 0.95, v_max_pu: 1.05, ..Site::new(BusId(1)) };
+        let of_device =
+            |v_pu| beyond_limit(&site, None, &[DeviceStatus { v_pu: Some(v_pu), ..Default::default() }]);
+        assert_eq!([0.0, 0.58, 0.948, 1.052].map(of_device), [None, None, None, None]);
+        assert_eq!(
+            of_device(1.12).unwrap(),
+            "device 0 measures a voltage of 1.120 pu, where the limit is 1.05"
+        );
+        let of_meter = |v_pu, i_pu| {
+            beyond_limit(&site, Some(Measured { v_pu, i_pu, p_kw: 0.0, loading_share: Some(i_pu) }), &[])
+        };
+        assert_eq!(of_meter(1.0, 1.005), None);
+        assert!(
+            of_meter(0.94, 0.5).unwrap().contains("0.940 pu") && of_meter(1.0, 1.2).unwrap().contains("120%")
+        );
+    }
 
     #[test]
     fn a_setpoint_that_was_only_found_voids_the_proof_once_it_is_not_followed() {

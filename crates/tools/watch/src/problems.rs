@@ -120,6 +120,7 @@ impl Problems {
                 has_lapsed.then(|| "its revert timer has run out".to_owned()),
                 leaving_out
                     .map(|applied| format!("session {} left it out, as out of reach", applied.session)),
+                real.and_then(|real| real.delivery_problem.clone()),
                 real.and_then(|real| real.fallback_problem.clone()),
             ];
             self.devices.add(bus, format_args!("device {device} at bus {}", status.bus), reasons);
@@ -166,7 +167,7 @@ fn of_shard(home: usize, holder: Option<usize>) -> Option<String> {
     (holder != home).then(|| format!("host {holder} stands in for it"))
 }
 
-fn of_bus(status: &BusStatus) -> [Option<String>; 5] {
+fn of_bus(status: &BusStatus) -> [Option<String>; 6] {
     let provisional =
         status.applied.as_ref().filter(|applied| applied.is_provisional).map(|applied| applied.session);
     let provisional = status.is_provisional.then_some(status.session).or(provisional);
@@ -179,6 +180,7 @@ fn of_bus(status: &BusStatus) -> [Option<String>; 5] {
         status.exceeded(),
         (status.meter.filter(|&state| state != MeterState::Working))
             .map(|state| format!("its meter is {}, and is ignored", <&str>::from(state))),
+        status.beyond_limit.as_ref().map(|what| format!("a limit is broken: {what}")),
         status.proof_void.as_ref().map(|why| format!("the proof is void: {why}")),
         provisional
             .map(|session| format!("it had no forecast for session {session}, and used its provisional one")),

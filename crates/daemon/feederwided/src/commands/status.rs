@@ -7,7 +7,7 @@ use anyhow::Result;
 use feederwide_client::{Client, Snapshot, ask_all};
 use feederwide_controller::Phase;
 use feederwide_model::{BusId, DeviceId, HostId, Session};
-use feederwide_node::devices::DeviceState;
+use feederwide_node::devices::{Delivery, DeviceState};
 use feederwide_node::{BusStatus, Endpoint};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -142,6 +142,8 @@ struct BusRow<'a> {
     unproved: Option<String>,
     exceeded: Option<String>,
     reason: Option<&'a str>,
+    proof_void: Option<&'a str>,
+    beyond_limit: Option<&'a str>,
 }
 
 impl<'a> BusRow<'a> {
@@ -157,6 +159,8 @@ impl<'a> BusRow<'a> {
             unproved: unproved_gap(bus),
             exceeded: bus.exceeded(),
             reason: bus.reason.as_deref(),
+            proof_void: bus.proof_void.as_deref(),
+            beyond_limit: bus.beyond_limit.as_deref(),
         }
     }
 }
@@ -204,6 +208,7 @@ struct DeviceRow<'a> {
     step_kw: Option<f64>,
     state: Option<DeviceState>,
     problem: Option<&'a str>,
+    delivery: Option<Delivery>,
 }
 
 impl<'a> DeviceRow<'a> {
@@ -221,7 +226,8 @@ impl<'a> DeviceRow<'a> {
         for status in &bus.devices {
             let row = rows.entry(status.device).or_insert(blank(status.device));
             (row.step_kw, row.state) = (status.step_kw, Some(status.state));
-            row.problem = status.problem.as_deref().or(status.fallback_problem.as_deref());
+            let problems = [&status.problem, &status.delivery_problem, &status.fallback_problem];
+            (row.problem, row.delivery) = (problems.into_iter().find_map(Option::as_deref), status.delivery);
         }
         rows.into_values()
     }

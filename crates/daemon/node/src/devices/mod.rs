@@ -5,7 +5,7 @@
 
 mod sunspec;
 
-pub use feederwide_supervisor::{DeviceState, DeviceStatus};
+pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};
 use feederwide_controller::ShownStates;

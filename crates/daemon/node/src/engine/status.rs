@@ -46,6 +46,7 @@ impl Engine {
             devices,
             left_out_devices: applied().map(|applied| applied.left_out.len()).sum(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
+            beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),
             unproved_buses: applied().filter(|applied| applied.is_unproved).count(),
             exceeded_limits: applied().map(|applied| applied.exceeded.len()).sum(),
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),

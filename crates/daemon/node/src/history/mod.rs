@@ -109,7 +109,8 @@ fn rows_of(bus: &BusStatus, kinds: &BTreeMap<DeviceId, DeviceKind>, unix_s: f64)
     }
     for device in &bus.devices {
         let row = devices.entry(device.device).or_insert(blank);
-        (row.state, row.told_kw) = (Some(device.state.into()), device.kept_kw.or(row.told_kw));
+        (row.state, row.told_kw) =
+            (Some(device.state.into()), device.kept_kw.or(device.fallback_kw).or(row.told_kw));
         (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
     }
     let meter = bus.meter.map(|state| Row {

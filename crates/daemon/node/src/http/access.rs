@@ -75,6 +75,8 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
             "state": status.state,
             "age_s": status.age_s,
             "problem": withheld(&status.problem),
+            "delivery": status.delivery,
+            "delivery_problem": withheld(&status.delivery_problem),
             "fallback_problem": withheld(&status.fallback_problem),
             "failures": status.failures,
         })
@@ -92,6 +94,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
         "tree": bus.tree,
         "applied": applied,
         "proof_void": withheld(&bus.proof_void),
+        "beyond_limit": withheld(&bus.beyond_limit),
         "reason": withheld(&bus.reason),
         "cause": bus.cause,
         "clock_error_s": bus.clock_error_s,

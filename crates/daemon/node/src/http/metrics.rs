@@ -107,6 +107,25 @@ impl Page {
         self.count("left_out_devices", "Devices that the setpoints in force leave out", left_out);
         let void = node.proof_void_buses;
         self.count("proof_void_buses", "Buses whose devices do not do what the newest proof counts on", void);
+        let beyond = node.beyond_limit_buses;
+        self.count(
+            "beyond_limit_buses",
+            "Buses at which a voltage or a current is measured beyond its limit",
+            beyond,
+        );
+        let deliveries =
+            each("delivery", |kind| devices().filter(|device| device.delivery == Some(kind)).count() as f64);
+        self.gauges(
+            "device_deliveries",
+            "Devices by what their measurements say of their setpoints",
+            deliveries,
+        );
+        let short = devices().filter(|device| device.delivery_problem.is_some()).count();
+        self.count(
+            "delivery_problem_devices",
+            "Devices that are counted on for less after a missed setpoint",
+            short,
+        );
         let uncapped = devices().filter(|device| device.fallback_problem.is_some()).count();
         self.count("fallback_problem_devices", "Devices that would not keep their fallback cap", uncapped);
         let failures = devices().map(|device| device.failures).sum();

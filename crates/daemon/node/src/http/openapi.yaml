@@ -206,6 +206,7 @@ components:
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         broker_problem: { type: [string, "null"], description: "Why no forecast can come from its MQTT broker, if it has one and none can." }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
+        beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         exceeded_limits: { type: integer, description: Limits that the setpoints in force are declared to exceed. }
         unproved_buses: { type: integer, description: "Buses that apply setpoints proved safe, at an unproved cost." }
@@ -290,6 +291,7 @@ components:
               description: The devices without a setpoint. The session was solved and proved with each at its fallback.
               type: array
               items: { type: integer }
+        beyond_limit: { type: [string, "null"], description: The voltage or current that its meter or a device measures beyond a limit. }
         proof_void: { type: [string, "null"], description: "Why the newest proof does not describe what its devices do." }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
@@ -327,6 +329,7 @@ components:
         problem: { type: [string, "null"], description: What went wrong at the last visit. }
         delivery: { enum: [verified, settling, missed, unverified, null], description: "What its measurements say of its setpoint. Without one it is null, unless the device does not measure" }
         delivery_problem: { type: [string, "null"], description: Why sessions count on it for less after it has missed a setpoint }
+        fallback_kw: { type: number, description: The cap that it was last found to keep; absent unless it has no setpoint. }
         fallback_problem: { type: [string, "null"], description: Why it would not keep its fallback_kw while it has no setpoint. }
         position: { type: integer, description: Where a regulator or capacitor was last found. }
         step_kw: { type: [number, "null"], description: "The step of its real-power register, while it is in reach." }
