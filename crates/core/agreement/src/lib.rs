@@ -43,7 +43,7 @@ pub use interface::{
 pub use machine::Agreement;
 pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, OUT_OF_TOUCH, Outcomes, Reason};
-pub use recovery::{Informant, NamedCommit, RecoveryReply};
+pub use recovery::{Informant, KnownCommits, RecoveryReply};
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, MessageTiming, PathDelay};
 pub use topology::Subtree;

@@ -115,9 +115,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             unwitnessed,
             released,
             side_released,
-            newest_commit,
-            rival_commit,
-            own_commit,
+            commits,
             peak,
             ..
         } = self.recovery_reply.unwrap_or_default();
@@ -134,9 +132,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             seen_vote,
             released,
             side_released.0,
-            newest_commit.session,
-            rival_commit.session,
-            own_commit.session,
+            commits.newest.0,
             peak.0,
         ]
         .into_iter()

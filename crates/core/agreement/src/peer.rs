@@ -36,8 +36,6 @@ pub(crate) struct Peer<P: Payload> {
     pub side_released: (SessionId, Fingerprint),
     /// The newest commit that it has, of whatever tree.
     pub committed: SessionId,
-    /// See [`RecoveryReply::has_chosen_vote`].
-    pub has_chosen_vote: bool,
     /// Whether it can apply the commit, and has yet to hear of this bus's release.
     pub awaits_release: bool,
     pub blocker: Option<Reason<P::Obstacle>>,
@@ -72,7 +70,6 @@ impl<P: Payload> Peer<P> {
             released: SessionId(0),
             side_released: Default::default(),
             committed: SessionId(0),
-            has_chosen_vote: false,
             awaits_release: false,
             blocker: None,
             offered_vote: None,

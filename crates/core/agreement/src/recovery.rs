@@ -48,15 +48,9 @@ pub struct RecoveryReply {
     pub released: SessionId,
     /// The same for all the buses on its side, which may have restarted with it, and the tree that made that commit.
     pub side_released: (SessionId, Fingerprint),
-    /// The newest commit that the sender has or has been told of. The commit itself may come later
-    /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
-    pub newest_commit: NamedCommit,
-    /// Likewise the newest that other buses have made.
-    pub rival_commit: NamedCommit,
-    /// And the newest that [is the sender's own](NamedCommit::is_own). Moved buses can bring any number of newer ones.
-    pub own_commit: NamedCommit,
-    /// Whether the sender has its own vote in the commit that it has, and not just a neighbour's word for that.
-    pub has_chosen_vote: bool,
+    /// The commits that the sender has or has been told of. They may come later or never, since a bus takes only those of
+    /// a tree that it has belonged to.
+    pub commits: KnownCommits,
     /// The newest commit again, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
 }
@@ -70,37 +64,18 @@ pub struct Informant {
     pub tree: Fingerprint,
 }
 
-/// What an answer says of a commit, which may be another tree's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NamedCommit {
-    /// The committed session.
-    pub session: SessionId,
-    /// The tree that made it.
-    pub tree: Fingerprint,
-    /// Its [revision](crate::Commit::revision).
+/// What an answer says of commits, which may be those of other trees.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KnownCommits {
+    /// The newest, and the tree that made it.
+    pub newest: (SessionId, Fingerprint),
+    /// The highest [revision](crate::Commit::revision) of any.
     pub revision: u64,
-    /// Whether the bus that tells of it is known to have voted in it.
-    pub is_own: bool,
-    /// Whether a bus that has no newer commit has been among other buses since.
-    pub is_parted: bool,
 }
 
-impl NamedCommit {
-    /// The newest of these, and the newest that other buses have made.
-    pub(crate) fn newest_and_rival(all: &[Self]) -> (Self, Self) {
-        let newest = all.iter().copied().max().unwrap_or_default();
-        let rivals = all.iter().copied().filter(|other| !other.tree.has_buses_of(newest.tree));
-        (newest, rivals.max().unwrap_or_default())
-    }
-
-    /// This one, unless the `other` is newer and its own.
-    pub(crate) fn or_newer_own(self, other: Self) -> Self {
-        if other.is_own { self.max(other) } else { self }
-    }
-
-    /// As it stands at a neighbour with this `revision`. If that has not been changed since, it had the same line to a voter then.
-    pub(crate) fn passed_to(self, revision: u64) -> Self {
-        Self { is_own: self.is_own && revision <= self.revision, ..self }
+impl KnownCommits {
+    pub(crate) fn and(self, other: Self) -> Self {
+        Self { newest: self.newest.max(other.newest), revision: self.revision.max(other.revision) }
     }
 }
 
@@ -217,6 +192,11 @@ impl Watermark {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
+    /// Whether all the sessions after this one are.
+    pub fn covers_all_after(self, session: SessionId) -> bool {
+        self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= session)
+    }
+
     /// Whether no former incarnation can have heard of a decision in `session`.
     pub fn recalls(self, session: SessionId) -> bool {
         self.covers(session) && session > self.voted
@@ -225,8 +205,7 @@ impl Watermark {
     /// Whether neither this bus nor a neighbour can have applied a commit newer than the one in `outcomes`. That takes the
     /// release of every bus next to it, so one of those that recalls no such commit rules it out.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
-        self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= outcomes.committed())
-            && outcomes.commit_is_newest_up_to(self.unwitnessed)
+        self.covers_all_after(outcomes.committed()) && outcomes.commit_is_newest_up_to(self.unwitnessed)
     }
 
     /// The newest session whose commit a former incarnation may have acted on with no neighbour recalling it.

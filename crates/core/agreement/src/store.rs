@@ -47,8 +47,6 @@ pub struct CommitRecord<S, V, O> {
     pub applied: SessionId,
     /// The [revision](crate::Boot::revision) of its site at the time.
     pub revision: u64,
-    /// The newest commit since which it has seen its tree with other buses.
-    pub parted: SessionId,
     /// The newest failure that this bus has reported.
     pub failure: Option<Failure<O>>,
 }
@@ -63,14 +61,6 @@ impl<S, V, O> CommitRecord<S, V, O> {
 
 impl<S, V, O> Default for CommitRecord<S, V, O> {
     fn default() -> Self {
-        Self {
-            commit: None,
-            tree: None,
-            chosen: None,
-            applied: SessionId(0),
-            revision: 0,
-            parted: SessionId(0),
-            failure: None,
-        }
+        Self { commit: None, tree: None, chosen: None, applied: SessionId(0), revision: 0, failure: None }
     }
 }

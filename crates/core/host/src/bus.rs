@@ -39,6 +39,8 @@ pub(crate) struct Bus {
     /// Whether a reload has given it a new neighbour as it applied a session, and it has not caught up since. Its setpoints are then
     /// surely for the former network, and that neighbour's host may get power only once they have gone.
     pub has_new_line: bool,
+    /// Whether a reload has stopped its controller for a later revision of its site, and the next has yet to be told.
+    pub has_new_site: bool,
     /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
     pub former_caps: Vec<(DeviceId, f64, Capability)>,
     /// The timings that the host last drove devices with, before a reload.
@@ -84,6 +86,7 @@ impl Bus {
             held_over: None,
             was_sole_holder: false,
             has_new_line: false,
+            has_new_site: false,
             former_caps: Vec::new(),
             former_timing: None,
             found: Default::default(),
@@ -183,6 +186,9 @@ impl Bus {
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
+        if std::mem::take(&mut self.has_new_site) {
+            controller.on_site_changed();
+        }
         for (position, device) in self.config.site.devices.iter().enumerate() {
             let earlier = self.config.earlier_caps.iter().filter(|(id, _)| *id == device.id);
             earlier.for_each(|&(_, cap_mw)| controller.on_earlier_cap(position, cap_mw));

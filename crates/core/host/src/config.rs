@@ -186,6 +186,7 @@ impl Bus {
         let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
         let has_new_neighbour =
             config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
+        self.has_new_site |= config.revision > self.config.revision && self.running.is_some();
         self.has_new_line |= has_new_neighbour
             && config.revision > self.config.revision
             && self.running.as_ref().is_some_and(|running| running.controller.is_applying());

@@ -34,7 +34,7 @@ impl<P: Payload> Agreement<P> {
         if self.was_blank && self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX)) {
             self.home.get_or_insert(self.view);
         }
-        self.change_over(out);
+        self.change_over(now, out);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
             self.save(Record::Commit(self.commit_record.clone()), out);
         }
@@ -56,6 +56,7 @@ impl<P: Payload> Agreement<P> {
             self.give_up_at(),
             self.open_sessions.next_deadline(now),
             self.report_blocker_at(),
+            self.doubt_ends_at(),
         ];
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
@@ -84,12 +85,10 @@ impl<P: Payload> Agreement<P> {
             return;
         }
         (self.watermark, self.first_view) = (Some(watermark), Some(self.view));
-        if self.may_join_two_sessions() {
-            self.switch.release(None, out);
-        }
         let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
         // A neighbour with an old disk can name a commit before it has taken that itself.
-        self.switch.doubt(foreign.fold(self.outcomes.committed().max(self.foretold.session), SessionId::max));
+        self.switch
+            .doubt(foreign.fold(self.outcomes.committed().max(self.known_commits.newest.0), SessionId::max));
         // The former incarnation may have ended between saving its last vote and putting it on record.
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();
@@ -210,7 +209,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Of the current session, as exactly as that is known.
-    fn issued(&self) -> UnixTime {
+    pub(super) fn issued(&self) -> UnixTime {
         self.open_sessions.issued(self.session).unwrap_or(self.session.issued())
     }
 

@@ -7,8 +7,8 @@ use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
 use crate::{
-    Arrival, Commit, Intake, Link, Message, MessageTiming, NamedCommit, OfferedVote, Outcomes, Payload,
-    Receipt, RecoveryReply, Subtree, Versions, Vote, VoteId, VoteRef,
+    Arrival, Commit, Intake, Link, Message, MessageTiming, OfferedVote, Outcomes, Payload, Receipt,
+    RecoveryReply, Subtree, Versions, Vote, VoteId, VoteRef,
 };
 use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
 use std::time::Duration;
@@ -167,12 +167,8 @@ impl<P: Payload> Agreement<P> {
             peer.side_released = peer.side_released.max((message.outcomes.committed(), tree));
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
-        self.peers[port].has_chosen_vote = reply.has_chosen_vote;
         self.switch.recall(reply);
-        let [newest, rival] = [reply.newest_commit, reply.rival_commit].map(|it| it.passed_to(self.revision));
-        (self.foretold, self.rival) =
-            NamedCommit::newest_and_rival(&[self.foretold, self.rival, newest, rival]);
-        self.voted_in = self.voted_in.or_newer_own(reply.own_commit.passed_to(self.revision));
+        self.known_commits = self.known_commits.and(reply.commits);
         self.peak = self.peak.max(reply.peak);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);

@@ -6,6 +6,7 @@ mod hear;
 mod invariants;
 mod namesakes;
 mod refuted;
+mod rewiring;
 mod status;
 mod tell;
 mod timekeeper;
@@ -21,7 +22,7 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, Informant, MachineId, NamedCommit, Outcomes,
+    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, Informant, KnownCommits, MachineId, Outcomes,
     Output, Payload, Receipt, Record, Request, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
@@ -96,12 +97,12 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
-    /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
-    foretold: NamedCommit,
-    /// And its [rival](crate::RecoveryReply::rival_commit).
-    rival: NamedCommit,
-    /// The newest in the answers that this bus is known to have voted in.
-    voted_in: NamedCommit,
+    /// Those in the answers.
+    known_commits: KnownCommits,
+    /// See [`on_site_changed`](Self::on_site_changed).
+    has_seen_change: bool,
+    /// Whether a forecast from after the boot has named the tree that the bus saw.
+    is_in_service: bool,
     /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
     peak: (SessionId, u64),
 
@@ -188,9 +189,9 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
-            foretold: Default::default(),
-            rival: Default::default(),
-            voted_in: Default::default(),
+            known_commits: KnownCommits::default(),
+            has_seen_change: false,
+            is_in_service: false,
             peak: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,

@@ -4,8 +4,8 @@ use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::{
-    Commit, Informant, Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree,
-    Vote, VoteRef,
+    Informant, KnownCommits, Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Subtree, Vote,
+    VoteRef,
 };
 use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
@@ -152,39 +152,13 @@ impl<P: Payload> Agreement<P> {
         // The buses behind one that has been changed may have been in another tree with it.
         let is_changed = self.saved_commit.is_some() && self.commit_record.is_before(self.revision);
         let side_released = if is_changed { Default::default() } else { side_released };
-        let (newest_commit, rival_commit) = self.named_commits();
+        let own = self.outcomes.commit.zip(self.commit_record.tree);
+        let own = own
+            .map(|(commit, tree)| KnownCommits { newest: (commit.session, tree), revision: commit.revision });
+        let commits = self.known_commits.and(own.unwrap_or_default());
         let reply = self.reply_on_votes(port);
         let joined = reply.joined.max(self.revision);
-        RecoveryReply {
-            released,
-            side_released,
-            newest_commit,
-            rival_commit,
-            own_commit: self.voted_in.or_newer_own(self.named_commit()),
-            has_chosen_vote: self.commit_record.chosen.is_some(),
-            peak: self.peak,
-            joined,
-            ..reply
-        }
-    }
-
-    /// The newest commit that this bus has or was told of as it caught up, and the newest that other buses have made.
-    pub(super) fn named_commits(&self) -> (NamedCommit, NamedCommit) {
-        NamedCommit::newest_and_rival(&[self.foretold, self.rival, self.named_commit()])
-    }
-
-    /// The commit that this bus has.
-    fn named_commit(&self) -> NamedCommit {
-        let is_own = self.commit_record.chosen.is_some();
-        let is_parted = self.commit_record.parted == self.outcomes.committed();
-        let name = |(Commit { session, revision, .. }, tree)| NamedCommit {
-            session,
-            tree,
-            revision,
-            is_own,
-            is_parted,
-        };
-        self.outcomes.commit.zip(self.commit_record.tree).map(name).unwrap_or_default()
+        RecoveryReply { released, side_released, commits, peak: self.peak, joined, ..reply }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

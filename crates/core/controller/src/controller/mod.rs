@@ -235,6 +235,12 @@ impl Controller {
         self.voting.agreement.set_sole(until);
     }
 
+    /// Says, just after the boot, that its host ran the bus with an earlier revision of its site until now. The setpoints
+    /// in its devices are then surely from before that change.
+    pub fn on_site_changed(&mut self) {
+        self.voting.agreement.on_site_changed();
+    }
+
     /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
     pub fn set_hindrance(&mut self, hindrance: Option<Hindrance>) {
         if std::mem::replace(&mut self.hindrance, hindrance) != hindrance {

@@ -26,10 +26,12 @@ use feederwide_solver::{Method, Solver};
 tagged! {
     enum Record { 0 Commit(record), 1 Vote(vote) };
 
+    // 5 and 6 are retired.
     struct CommitRecord<(Premises, Summary), Plan, Objection> {
-        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 6 parted, 7 failure,
+        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 7 failure,
     };
 
+    // 3 is retired.
     struct Commit { 0 session, 1 candidate, 2 unproved, 4 revision };
 
     struct Failure<Objection> { 0 session, 1 reason };

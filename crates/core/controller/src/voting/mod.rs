@@ -390,7 +390,7 @@ mod tests {
         fn reply(message: &mut Message) -> &mut RecoveryReply {
             message.recovery_reply.insert(RecoveryReply { border: SessionId::MAX, ..Default::default() })
         }
-        let claims: [fn(&mut Message, SessionId); 17] = [
+        let claims: [fn(&mut Message, SessionId); 15] = [
             |message, session| message.outcomes.commit = Some(commit(session)),
             |message, session| message.outcomes.closed = session,
             |message, session| message.outcomes.forgotten = session,
@@ -405,9 +405,7 @@ mod tests {
             |message, session| reply(message).unwitnessed = Some(session),
             |message, session| reply(message).released = session,
             |message, session| reply(message).side_released.0 = session,
-            |message, session| reply(message).newest_commit.session = session,
-            |message, session| reply(message).rival_commit.session = session,
-            |message, session| reply(message).own_commit.session = session,
+            |message, session| reply(message).commits.newest.0 = session,
             |message, session| reply(message).peak.0 = session,
             |message, session| {
                 let (commit, tree) = (commit(session), Fingerprint(1));

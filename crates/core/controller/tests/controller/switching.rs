@@ -9,6 +9,9 @@ use std::ops::Range;
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
 const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
 
+/// A bus that cannot tell whether it has been rewired releases within this time, unless a forecast names its tree.
+const PATIENCE_S: f64 = 361.0;
+
 /// Changes what a bus starts with the next time. A link's key is named after the bus that it feeds.
 fn rewire(feeder: &mut Feeder, (bus, neighbours): (usize, &[u64])) {
     let last = feeder.buses.iter().map(|bus| bus.config.revision).max().unwrap();
@@ -139,6 +142,7 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_network_has_chang
         feeder.buses[2].config.site.devices[0].s_max_mva *= 2.0;
         rewire(&mut feeder, (2, &[1, 3]));
         (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.buses[2].controller.on_site_changed();
         feeder.run(70.0);
         let released = [1, 2].map(|session| feeder.reporters(EventKind::Release, session)).concat();
         assert_eq!(released, [2], "bus {current} has the commit");
@@ -159,6 +163,7 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_b
     feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
     rewire(&mut feeder, (4, &[0]));
     (0..5).for_each(|bus| feeder.restart(bus));
+    feeder.buses[4].controller.on_site_changed();
     feeder.run(70.0);
     let released = [1, 2].map(|session| feeder.reporters(EventKind::Release, session)).concat();
     assert_eq!(released, [4], "only bus 4 has changed since the commit");
@@ -200,6 +205,7 @@ fn a_later_commit_keeps_the_setpoints_although_moved_buses_tell_of_two_newer_one
     feeder.run(70.0);
     assert_eq!(feeder.reporters(EventKind::Apply, 4), [0, 1]);
     switch(&mut feeder, &[(0, &[]), (1, &[2]), (2, &[5, 1])]);
+    feeder.buses[0].controller.on_site_changed();
     feeder.run(2.0);
     feeder.buses[4].disk = disk;
     // Bus 5 alone has session 2 then, and it hears of both the others.
@@ -324,19 +330,56 @@ fn so_does_a_branch_that_comes_back_because_every_bundle_is_restored() {
     assert_one_session_after_any_return(true);
 }
 
+/// The rewired buses cannot tell whether session 2 was committed. The next forecast fails, if there is one.
 #[test]
-#[should_panic(expected = "released for an older session")]
-fn known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change() {
-    let mut feeder = Feeder::after(1);
-    let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
-    switch(&mut feeder, &REWIRED);
-    assert!(feeder.commits(2));
-    for (bus, disk) in feeder.buses.iter_mut().zip(disks) {
-        (bus.disk, bus.events) = (disk, Vec::new());
+fn rewired_buses_that_have_lost_the_commit_keep_their_setpoints_unless_no_forecast_comes() {
+    for (is_empty, is_published) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut feeder = Feeder::after(1);
+        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+        switch(&mut feeder, &REWIRED);
+        assert!(feeder.commits(2));
+        for (bus, disk) in feeder.buses.iter_mut().zip(disks) {
+            bus.disk = if is_empty { Default::default() } else { disk };
+        }
+        (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.run(300.0);
+        assert_eq!(under_local_control(&feeder), []);
+        if is_published {
+            feeder.offer_to_all_but(3, 5);
+        }
+        feeder.run(600.0);
+        assert_eq!(under_local_control(&feeder), if is_published { &[][..] } else { &[0, 3, 4] });
+        assert!(feeder.commits(4));
     }
+}
+
+/// The client still names the former network, so the operator may be waiting for a release.
+#[test]
+fn a_forecast_for_another_network_does_not_keep_a_rewired_bus_from_releasing() {
+    let mut feeder = Feeder::after(1);
+    feeder.named_trees = Some(vec![feeder.provisioned()]);
+    REWIRED.into_iter().for_each(|change| rewire(&mut feeder, change));
+    (0..BUSES).for_each(|bus| feeder.restart(bus));
+    feeder.run(100.0);
+    feeder.run_session(2, PATIENCE_S - 100.0);
+    assert_eq!(under_local_control(&feeder), [0, 3, 4]);
+}
+
+#[test]
+fn a_bus_whose_host_has_seen_the_change_releases_at_once_without_a_survivor() {
+    let mut feeder = Feeder::after(1);
     (0..BUSES).for_each(|bus| feeder.restart(bus));
     feeder.run(5.0);
-    assert_eq!(feeder.reporters(EventKind::Release, 1), [], "they have released for an older session");
+    for change @ (bus, _) in REWIRED {
+        switch(&mut feeder, &[change]);
+        feeder.buses[bus].controller.on_site_changed();
+    }
+    feeder.run(1.0);
+    assert_eq!(under_local_control(&feeder), [0, 3, 4]);
+}
+
+fn under_local_control(feeder: &Feeder) -> Vec<usize> {
+    Vec::from_iter((0..BUSES).filter(|&bus| feeder.buses[bus].following.is_none()))
 }
 
 /// Bus 2 is moved to the other tree. Then come the bundles from before that, as on a standby that has missed the change.
@@ -392,7 +435,7 @@ fn held_after_old_bundles_join_two_sessions(
         }
         feeder.restart(bus);
     }
-    feeder.run(70.0);
+    feeder.run(PATIENCE_S);
     let held = Vec::from_iter(feeder.buses[..4].iter().map(|bus| bus.following.map(|session| session.0)));
     assert!(feeder.commits(4));
     held
@@ -407,8 +450,7 @@ fn old_bundles_join_no_sessions_although_one_is_on_no_disk_if_the_other_end_has_
 }
 
 #[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs() {
+fn old_bundles_join_no_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs() {
     let disks = ["empty", "empty", "empty", "sound"];
     assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false, true), &disks);
 }
@@ -431,8 +473,7 @@ fn a_later_change_does_not_hide_that_old_bundles_join_two_sessions_of_one_revisi
 }
 
 #[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_disks() {
+fn two_later_changes_do_not_hide_old_bundles_if_both_ends_have_lost_their_disks() {
     let disks = ["sound", "empty", "empty", "sound"];
     assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true, true), &disks);
 }
@@ -463,7 +504,7 @@ fn assert_one_session_after_three_trees_are_joined(has_third_commit: bool) {
     feeder.buses[5].config.revision = 4;
     [2, 3].into_iter().for_each(|bus| feeder.buses[bus].disk.clear());
     [0, 1, 2, 3, 5].into_iter().for_each(|bus| feeder.restart(bus));
-    feeder.run(70.0);
+    feeder.run(PATIENCE_S);
     let held = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
     assert!(feeder.commits(5));
     assert_one_session(&held, &["sound", "sound", "empty", "empty", "sound", "sound"]);
@@ -475,8 +516,7 @@ fn old_bundles_that_join_three_trees_join_no_sessions_if_only_two_have_committed
 }
 
 #[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_a_third_commit_hides_that_old_bundles_join_two_sessions() {
+fn a_third_commit_does_not_hide_that_old_bundles_join_two_sessions() {
     assert_one_session_after_three_trees_are_joined(true);
 }
 
@@ -510,7 +550,7 @@ fn held_after_two_restores(restarts: bool, is_wiped: bool) -> [Option<u32>; 2] {
         feeder.buses[bus].config = config;
         feeder.restart(bus);
     }
-    feeder.run(70.0);
+    feeder.run(PATIENCE_S);
     let held = [5, 2].map(|bus| feeder.buses[bus].following.map(|session| session.0));
     assert!(feeder.commits(4));
     held
@@ -1332,7 +1372,7 @@ fn a_new_line_joins_no_sessions_although_every_disk_is_lost() {
     feeder.buses.iter_mut().for_each(|bus| bus.disk.clear());
     switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
     [0, 3, 4].into_iter().for_each(|bus| feeder.restart(bus));
-    feeder.run(5.0);
+    feeder.run(PATIENCE_S);
     let following = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
     // Bus 3 was rewired when the trees were made, and cannot tell when that was.
     assert_eq!(following, [Some(2), None, None, None, Some(1), None]);
@@ -1351,5 +1391,33 @@ fn a_saved_cap_is_not_believed_after_a_later_revision() {
         feeder.restart(bus);
         feeder.buses[bus].controller.on_earlier_cap(0, 0.036);
         assert_eq!(feeder.buses[bus].controller.device_caps().count(), usize::from(revision == 1));
+    }
+}
+
+/// Bus 5 votes in session 2 and misses its commit. It is switched out for session 3, which hides that commit, and in again.
+#[test]
+fn a_bus_that_is_switched_out_after_its_vote_and_in_again_does_not_fail_that_session() {
+    for restarts in [false, true] {
+        let mut feeder = Feeder::after(1);
+        feeder.offer(2, 0..BUSES);
+        while feeder.reported(2, EventKind::Converged, 2).is_none() {
+            feeder.run(0.001);
+        }
+        feeder.buses[5].deaf_to = Some(4);
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Release, 2), [0, 1, 2, 3, 4]);
+        switch(&mut feeder, &[(4, &[3])]);
+        feeder.offer(3, 0..5);
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Apply, 3), [0, 1, 2, 3, 4]);
+        feeder.buses[5].deaf_to = None;
+        switch(&mut feeder, &[(4, &[3, 5])]);
+        if restarts {
+            feeder.restart(5);
+        }
+        feeder.run(5.0);
+        assert!(feeder.commits(4));
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Failed, 2), [], "its tree has applied that session");
     }
 }

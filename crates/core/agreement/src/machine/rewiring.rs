@@ -1,0 +1,91 @@
+//! When a bus releases its devices for a change of the network, and not for a commit.
+//!
+//! The ends of a new line may hold different sessions, so the operator closes the real switch only once one of them has
+//! released. But a device does not say which session it follows, and a restarted bus may have forgotten a commit from
+//! *after* the change, whose setpoints must be kept. So a bus goes by the evidence that it has:
+//!
+//! | evidence | the bus |
+//! | --- | --- |
+//! | its site is that of the newest commit | keeps its setpoints |
+//! | its host has seen the site change, or a survivor knows of no commit since | releases at once |
+//! | neither | keeps them, and waits for a forecast |
+//!
+//! A client names the new tree only once the real switches are closed. So a new forecast that names it shows that no
+//! operator is waiting, and the setpoints stay until the next commit. If none comes in [`PATIENCE`], the bus releases.
+
+use super::Agreement;
+use crate::Payload;
+use crate::peer::Peer;
+use feederwide_model::timings::{DEADLINE, PERIOD};
+use feederwide_model::{Instant, SessionId};
+use std::time::Duration;
+
+/// From the boot until the next forecast is overdue.
+const PATIENCE: Duration = PERIOD.saturating_add(DEADLINE);
+
+/// Whether a bus's site has changed since its devices got their setpoints.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rewired {
+    No,
+    Perhaps,
+    Yes,
+}
+
+impl<P: Payload> Agreement<P> {
+    /// Says, just after the boot, that the host ran this bus with an earlier revision of its site until now.
+    pub fn on_site_changed(&mut self) {
+        self.has_seen_change = true;
+    }
+
+    /// Whether the bus keeps setpoints that may be for another network, until it can tell.
+    pub fn doubts_its_setpoints(&self) -> bool {
+        !self.is_in_service
+            && self.switch.applying().is_none()
+            && self.is_caught_up()
+            && (self.rewired() == Rewired::Perhaps || self.may_be_put_back())
+    }
+
+    /// When it gives up waiting for a forecast.
+    pub(super) fn doubt_ends_at(&self) -> Option<Instant> {
+        self.doubts_its_setpoints().then(|| self.booted_at.after(PATIENCE))
+    }
+
+    pub(super) fn note_service(&mut self, now: Instant) {
+        let is_fresh = self.calendar.is_fresh(self.issued(), now);
+        self.is_in_service |=
+            is_fresh && self.view().is_some_and(|view| self.forecasts.name(self.session, view));
+    }
+
+    pub(super) fn rewired(&self) -> Rewired {
+        let committed = self.outcomes.committed();
+        if self.commit_record.is_before(self.revision) {
+            let has_survivor = self.watermark.is_some_and(|watermark| watermark.covers_all_after(committed));
+            let is_witnessed = has_survivor && self.known_commits.revision < self.revision;
+            return if self.has_seen_change || is_witnessed { Rewired::Yes } else { Rewired::Perhaps };
+        }
+        let Some((commit, vote)) = self.outcomes.commit.zip(self.commit_record.chosen.as_ref()) else {
+            return Rewired::No;
+        };
+        // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
+        let is_outdated = self.revision < commit.revision;
+        let has_other_session = |peer: &Peer<P>| ![SessionId(0), committed].contains(&peer.committed);
+        if self.applicable_vote().is_some() {
+            Rewired::No
+        } else if !is_outdated || self.peers.iter().any(has_other_session) {
+            Rewired::Yes
+        } else if self.peers.iter().all(|peer| vote.was_next_to(peer.bus)) {
+            Rewired::No
+        } else {
+            Rewired::Perhaps
+        }
+    }
+
+    /// Old bundles can bring a line back, and no revision shows where. Any bus may be at its end, if the newest commit
+    /// in its tree was made by other buses, and it cannot show a vote in that.
+    fn may_be_put_back(&self) -> bool {
+        let (newest, tree) = self.known_commits.newest;
+        self.applicable_vote().map_or(SessionId(0), |vote| vote.session) < newest
+            && self.outcomes.committed() <= newest
+            && self.first_view.is_some_and(|view| !view.has_buses_of(tree))
+    }
+}
