@@ -17,7 +17,7 @@
 use super::Agreement;
 use crate::topology::ENDLESS;
 use crate::{Commit, CommitRecord, Outcomes, Payload, Reason, Versions, Vote, VoteRef};
-use feederwide_model::{Fingerprint, Port};
+use feederwide_model::{Fingerprint, Port, SessionId};
 
 impl<P: Payload> Agreement<P> {
     /// The fingerprint of the whole tree as this bus sees it, once it has caught up.
@@ -171,6 +171,11 @@ impl<P: Payload> Agreement<P> {
             && ((is_blank && !is_new) || own.contains(&Some(tree)))
         {
             self.add_commit(commit, tree, chosen);
+        }
+        // A commit of another tree hides those that the neighbour had before, of which this bus may have missed one.
+        if theirs.committed() > self.outcomes.committed() && versions.commit != self.version {
+            let forgotten = SessionId(theirs.committed().0 - 1);
+            self.add_outcomes(&Outcomes { forgotten, ..Outcomes::default() }, None);
         }
         // "Closed" means failed only above their commit. So it must wait while a commit of this same version does.
         let lacks_commit = theirs.committed() > self.outcomes.committed() && versions.commit == self.version;
