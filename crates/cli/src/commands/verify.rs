@@ -72,6 +72,7 @@ impl Circumstances {
     pub fn allowances(&self, record: &Path) -> Result<Allowances> {
         let recorded = Allowances::read(record)?;
         Ok(Allowances {
+            undatable: recorded.undatable,
             by_tree: recorded.by_tree,
             fault_times: recorded.fault_times.filter(|_| !self.faults),
             first_issue_s: recorded.first_issue_s,

@@ -139,7 +139,7 @@ fn a_bad_bundle_is_named_with_its_value() {
     let host = bench.one_host();
     for (file, from, to, expected) in [
         ("node.toml", "data_dir", "data_folder", "unknown field `data_folder`"),
-        ("node.toml", "version = 3", "version = 7\nnovelty = 1", "has version 7"),
+        ("node.toml", "version = 4", "version = 7\nnovelty = 1", "has version 7"),
         ("sites.json", r#""r_pu":"#, r#""r_pu":-"#, "r_pu is negative: -"),
         ("sites.json", r#""s_max_mva":"#, r#""s_max_mva":1000"#, "is absurd"),
         ("keys.json", r#""current":""#, r#""current":"zz"#, "64 hexadecimal digits"),

@@ -32,6 +32,9 @@ pub struct Site {
     /// another site, so hosts that disagree about a serial number, an address or a timer commit nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub registered_at: Option<u64>,
+    /// Whether its [fingerprint](crate::Fingerprint::of_hosted) leaves out its shard, as that of bundle 2 did.
+    #[serde(skip)]
+    pub omits_shard: bool,
 }
 
 impl Site {
@@ -49,6 +52,7 @@ impl Site {
             wiring,
             jumps,
             registered_at,
+            omits_shard: false,
         }
     }
 
@@ -119,7 +123,7 @@ pub enum ControlMode {
 }
 
 impl ControlMode {
-    fn is_fixed(&self) -> bool {
+    pub(crate) fn is_fixed(&self) -> bool {
         *self == Self::Fixed
     }
 }

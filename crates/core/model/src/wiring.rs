@@ -88,7 +88,7 @@ pub enum TapSide {
 }
 
 impl TapSide {
-    fn is_primary(&self) -> bool {
+    pub(crate) fn is_primary(&self) -> bool {
         *self == Self::Primary
     }
 }

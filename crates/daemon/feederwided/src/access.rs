@@ -38,10 +38,10 @@ impl Access {
     pub fn clients(&self, bundles: Option<&Path>, addresses: &[String]) -> Result<Vec<Client>> {
         let transport = Transport::trusting(self.trust.as_deref()).map_err(bad_input)?;
         let transport = transport.allowing_plain_http(self.plain_http);
-        let usual = bundles.unwrap_or("bundles".as_ref()).join(READ_TOKENS_FILE);
+        let bundles = bundles.unwrap_or("bundles".as_ref());
         let tokens: BTreeMap<String, String> = match &self.tokens {
             Some(path) => files::read_json(path).map_err(bad_input)?,
-            None => files::read_json(&usual).unwrap_or_default(),
+            None => files::read_json(&bundles.join(READ_TOKENS_FILE)).unwrap_or_else(|_| derived(bundles)),
         };
         let installed =
             NodeConfig::read(INSTALLED.as_ref()).ok().zip(Bundle::read_token(INSTALLED.as_ref()).ok());
@@ -52,6 +52,16 @@ impl Access {
         };
         Ok(addresses.iter().map(client).collect())
     }
+}
+
+/// The tokens for reading, from the `bundles` themselves. Those of version 2 have no file of them.
+fn derived(bundles: &Path) -> BTreeMap<String, String> {
+    let roster: serde_json::Value = files::read_json(&bundles.join("roster.json")).unwrap_or_default();
+    let token = |host: &serde_json::Value| {
+        let own = Bundle::read_token(&bundles.join(host["name"].as_str()?)).ok()?;
+        Some((host["address"].as_str()?.to_owned(), Role::Reader.token(&own)))
+    };
+    roster["hosts"].as_array().into_iter().flatten().filter_map(token).collect()
 }
 
 /// Whether an address means the node of this machine. `provision` names a node after its address.

@@ -47,6 +47,9 @@ pub struct Allowances {
     /// What the faults did to the sessions of each tree, by its source.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub by_tree: BTreeMap<BusId, TreeAllowances>,
+    /// In a record of 0.2.0: the sessions that are [undatable](TreeAllowances::undatable) in every tree.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub undatable: Vec<Session>,
     /// When clocks stood still. [`due_s`](Self::due_s) is all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
     /// When they jumped forward, which can cut short the wait of a bus that is out of touch.
@@ -158,6 +161,7 @@ impl Default for Allowances {
             started_s: None,
             withheld: Vec::new(),
             by_tree: BTreeMap::new(),
+            undatable: Vec::new(),
             stopped_clocks: Vec::new(),
             clock_leaps: Vec::new(),
         }
@@ -165,6 +169,13 @@ impl Default for Allowances {
 }
 
 impl Allowances {
+    /// What holds in the tree of this `source`.
+    pub(crate) fn in_tree(&self, source: BusId) -> TreeAllowances {
+        let mut own = self.by_tree.get(&source).cloned().unwrap_or_default();
+        own.undatable.extend(&self.undatable);
+        own
+    }
+
     /// When a timer of `bus` runs out that is set at `from_s` for `span_s`. It cannot count while its clock stands still.
     pub fn due_s(&self, bus: BusId, from_s: f64, span_s: f64) -> f64 {
         self.stopped_clocks.iter().filter(|stop| stop.bus == bus).fold(from_s + span_s, |due_s, stop| {

@@ -56,6 +56,7 @@ impl Summary {
     pub fn allowances(&self, options: &Options) -> Allowances {
         let withheld = self.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
         Allowances {
+            undatable: Vec::new(),
             best_effort: options.policy == Policy::BestEffort,
             strict: options.policy == Policy::Strict,
             disturbed: options.weather.is_some() || options.meters == Meters::Erratic,

@@ -160,6 +160,7 @@ impl Network {
             wiring: wiring.map(Box::new),
             jumps: spec.jumps.clone(),
             registered_at: None,
+            omits_shard: false,
         });
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! From a case and a list of hosts to one bundle for each host.
 
 mod broker;
+mod earlier;
 mod failover;
 mod fleet;
 mod hosts;

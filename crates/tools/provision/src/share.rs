@@ -70,7 +70,8 @@ impl Division<'_> {
         let Moves { shrunk_at, moved_in, timers } = self.moves(old, this);
         let revisions =
             Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
-        let fleet = old.values().next().map_or_else(|| generator.random(), |share| share.part.fleet);
+        let fleet =
+            old.values().next().map_or_else(|| generator.random::<u32>().max(1), |share| share.part.fleet);
         let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));

@@ -170,7 +170,7 @@ impl<'a> Division<'a> {
         }
         let division = Self::new(case, place_buses(case, listed, placed)?)?.after(past);
         let groups = next_groups(&division, old, are_retired_off)?;
-        Ok(division.with_groups(groups))
+        Ok(division.with_groups(groups).keeping_identities(old))
     }
 }
 

@@ -11,7 +11,7 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
 use crate::store::Records;
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
-use crate::voting::{Basis, Record, Voting};
+use crate::voting::{Basis, Voting};
 use crate::{
     Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
     Slot, Status, Ticket,
@@ -342,10 +342,7 @@ impl Controller {
 
     /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
     pub fn standby_copy(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
-        let agreed = slot.is_of_agreement().then(|| self.records.open::<Record>(slot, record));
-        let Some(mut agreed) = agreed.flatten() else { return record.to_vec() };
-        agreed.drop_summary();
-        self.records.seal(slot, &agreed)
+        self.records.for_standby(slot, record)
     }
 
     /// Whether it hears all its neighbours and has no session under way, so that a restart now would cost nothing.

@@ -10,6 +10,7 @@ pub mod tagged;
 
 pub use slot::Slot;
 
+use crate::voting::Record;
 use feederwide_model::BusId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,6 +49,14 @@ impl Records {
     pub fn open<T: Tagged>(&self, slot: Slot, record: &[u8]) -> Option<T> {
         let content = self.content(RECORD_VERSION, slot.number(), record)?;
         T::read(ciborium::from_reader(content).ok()?)
+    }
+
+    /// What a standby needs of a record: a vote without its summary.
+    pub fn for_standby(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
+        let agreed = slot.is_of_agreement().then(|| self.open::<Record>(slot, record));
+        let Some(mut agreed) = agreed.flatten() else { return record.to_vec() };
+        agreed.drop_summary();
+        self.seal(slot, &agreed)
     }
 
     /// The content of an undamaged record of any `version`, from the slot with this `number`.

@@ -3,7 +3,7 @@
 use super::Load;
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
-use feederwide_node::{DevicesConfig, StoreError, check_store};
+use feederwide_node::{DevicesConfig, StoreError, read_store};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -59,9 +59,9 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
                 folder.display()
             )?;
         }
-        let finding = match check_store(&data_dir, bundle.part.fleet) {
-            Ok(true) => "the store can be read".to_owned(),
-            Ok(false) => "there is no store. The node would start with an empty one".to_owned(),
+        let finding = match read_store(&data_dir, bundle.store_owner()) {
+            Ok(Some(_)) => "the store can be read".to_owned(),
+            Ok(None) => "there is no store. The node would start with an empty one".to_owned(),
             Err(StoreError::InUse) => "a running node is too busy with the store for a check".to_owned(),
             Err(StoreError::OtherFleet) => {
                 "the store is of another fleet. The node would set it aside, and start with an empty one"

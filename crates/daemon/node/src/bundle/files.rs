@@ -1,6 +1,6 @@
 //! Reading and writing a bundle's files, with errors that name the file.
 
-use super::{BUNDLE_VERSION, NodeConfig};
+use super::{BUNDLE_VERSION, NodeConfig, OLDEST_BUNDLE_VERSION};
 use crate::Trust;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -59,9 +59,9 @@ pub(super) fn check_version(path: &Path, text: &str) -> Result<(), BundleError> 
         version: u32,
     }
     let Versioned { version } = toml::from_str(text).map_err(|error| BundleError::new(path, error))?;
-    if version != BUNDLE_VERSION {
+    if !(OLDEST_BUNDLE_VERSION..=BUNDLE_VERSION).contains(&version) {
         let problem = format!(
-            "the bundle has version {version}, and this build reads {BUNDLE_VERSION}. \
+            "the bundle has version {version}, and this build reads {OLDEST_BUNDLE_VERSION} to {BUNDLE_VERSION}. \
              Provision again, with a `feederwide` of the same version as the daemon"
         );
         return Err(BundleError::new(path, problem));

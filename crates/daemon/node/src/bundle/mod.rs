@@ -12,16 +12,19 @@
 
 mod config;
 mod devices;
+mod earlier;
 mod endpoint;
 mod failover;
 pub mod files;
 
 pub use config::*;
 pub use devices::*;
+pub use earlier::OLDEST_BUNDLE_VERSION;
 pub use endpoint::Endpoint;
 pub use failover::FailoverPlan;
 pub use files::BundleError;
 
+use crate::StoreOwner;
 use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
 use feederwide_controller::{Address, ClockId, LinkKeys, Serials};
@@ -31,8 +34,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-/// The version of the bundle format that this build reads and writes.
-pub const BUNDLE_VERSION: u32 = 3;
+/// The version of the bundle format that this build writes.
+pub const BUNDLE_VERSION: u32 = 4;
 
 /// The file of a bundle that holds its settings.
 pub const CONFIG_FILE: &str = "node.toml";
@@ -160,7 +163,11 @@ impl Keys {
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
         let links = files::read_json(&dir.join(KEYS_FILE))?;
         let path = dir.join(HOST_KEYS_FILE);
-        let hosts = if path.exists() { files::read_json(&path)? } else { Keyring::new() };
+        let hosts = if path.exists() {
+            files::read_json(&path)?
+        } else {
+            earlier::host_keys(&Part::read(dir)?, &links)
+        };
         Ok(Self { links, hosts })
     }
 
@@ -213,7 +220,7 @@ impl Bundle {
         Ok(bundle)
     }
 
-    /// Refuses the bundle in `dir` if it is of another version. Its other files do not say, so whoever rewrites one asks this.
+    /// Refuses the bundle in `dir` if this build cannot read its version. Its other files do not say, so whoever rewrites one asks this.
     pub fn check_version(dir: &Path) -> Result<(), BundleError> {
         let path = dir.join(CONFIG_FILE);
         files::check_version(&path, &files::read_text(&path)?)
@@ -262,10 +269,16 @@ impl Bundle {
         self.dir.join(path)
     }
 
+    /// Its node, as its store knows it.
+    pub fn store_owner(&self) -> StoreOwner<'_> {
+        let is_advisory = matches!(self.config.devices, DevicesConfig::Advisory {});
+        StoreOwner { fleet: self.part.fleet, sites: &self.part.sites, is_advisory }
+    }
+
     /// The file of its history, if it keeps one.
     pub fn history_file(&self) -> Option<PathBuf> {
         let file = self.config.history.as_ref()?.file.as_deref().unwrap_or("history.db".as_ref());
-        Some(self.resolve(&self.config.data_dir.join(file)))
+        Some(self.resolve(&self.history_base().join(file)))
     }
 
     /// The buses whose meters are not read, since they are fed over other lines.
@@ -298,7 +311,7 @@ impl Bundle {
         };
         let bus = |site: &Site| {
             Ok(BusConfig {
-                site: site.clone(),
+                site: self.part.with_identity(site),
                 revision: self.part.revisions.get(&site.bus).copied().unwrap_or(0),
                 keys: self.keys.of_site(site)?,
                 home: shard_of[&site.bus],
@@ -376,7 +389,7 @@ impl Bundle {
 impl Part {
     /// Reads that of the bundle in `dir`, without checking it.
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
-        files::read_json(&dir.join(SITES_FILE))
+        earlier::read_part(&dir.join(SITES_FILE))
     }
 
     /// Replaces that of the bundle in `dir`, atomically.

@@ -48,7 +48,7 @@ impl Engine {
     /// Boots the bundle's host from its store. Nothing is sent before [`run`](Self::run).
     pub fn boot(bundle: Bundle, extensions: Extensions, commit: &'static str) -> Result<(Self, Handle)> {
         let wire = Wire::bind(&bundle, extensions.scheduler)?;
-        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir), bundle.part.fleet)?;
+        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir), bundle.store_owner())?;
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
@@ -285,7 +285,8 @@ mod tests {
         let bundle = Bundle { dir: dir.path().into(), ..Bundle::for_test(part) };
         let data_dir = bundle.resolve(&bundle.config.data_dir);
         let _node = Engine::boot(bundle, Extensions::default(), "").unwrap();
-        let is_readable_by = |fleet| crate::check_store(&data_dir, fleet).is_ok();
+        let is_readable_by =
+            |fleet| crate::read_store(&data_dir, crate::StoreOwner { fleet, ..Default::default() }).is_ok();
         assert_eq!([0, 2].map(is_readable_by), [false, true]);
     }
 

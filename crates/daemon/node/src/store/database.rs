@@ -7,6 +7,7 @@
 //! so they are added to the end of the table, where they share one. A slot's last row counts, and the others are
 //! swept out whenever the table has doubled.
 
+use super::upgrade::{self, Owner};
 use anyhow::{Context, Result};
 use feederwide_controller::{RECORD_VERSION, Slot};
 use feederwide_model::BusId;
@@ -44,7 +45,7 @@ pub(super) type Changes = BTreeMap<(BusId, Slot), Vec<u8>>;
 pub enum StoreError {
     /// Another build wrote it.
     #[error(
-        "the store has version {0}, and this build reads {STORE_VERSION}. \
+        "the store has version {0}, and this build reads 4 to {STORE_VERSION}. \
          The node will not start until {FILE} and {LOG_FILE} have been moved aside"
     )]
     Version(u32),
@@ -92,12 +93,12 @@ pub(super) struct Database {
 }
 
 impl Database {
-    /// Opens the store in `dir` and reads all of it. One that is damaged or not of this `fleet` is set aside, and an
-    /// empty one takes its place.
-    pub fn open(dir: &Path, fleet: u32) -> Result<(Self, Saved)> {
+    /// Opens the store in `dir` and reads all of it. One that is damaged or of another fleet is set aside, and an
+    /// empty one takes its place. One of an earlier release is upgraded.
+    pub fn open(dir: &Path, owner: Owner) -> Result<(Self, Saved)> {
         let path = dir.join(FILE);
         fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
-        let prefix = match Self::load(&path, fleet) {
+        let prefix = match Self::load(&path, owner) {
             Err(StoreError::Damaged(damage)) => {
                 tracing::error!(path = %path.display(), damage, "setting a damaged store aside");
                 "damaged"
@@ -109,10 +110,10 @@ impl Database {
             opened => return opened.with_context(|| path.display().to_string()),
         };
         set_aside(dir, prefix).with_context(|| dir.display().to_string())?;
-        Self::load(&path, fleet).with_context(|| path.display().to_string())
+        Self::load(&path, owner).with_context(|| path.display().to_string())
     }
 
-    fn load(path: &Path, fleet: u32) -> Result<(Self, Saved), StoreError> {
+    fn load(path: &Path, owner: Owner) -> Result<(Self, Saved), StoreError> {
         if has_garbled_write_version(path) {
             return Err(StoreError::Damaged("its header forbids writing".to_owned()));
         }
@@ -121,19 +122,46 @@ impl Database {
         if verdict != "ok" {
             return Err(StoreError::Damaged(verdict));
         }
-        match database.ask("PRAGMA user_version")? {
-            0 => database.create_tables(fleet)?,
-            STORE_VERSION => {}
-            found if database.ask::<i32>("PRAGMA application_id")? == VERSION_ECHO => {
-                return Err(StoreError::Damaged(format!("its version has become {found}")));
-            }
-            found => return Err(StoreError::Version(found)),
-        }
-        if database.ask::<u32>("SELECT number FROM fleet")? != fleet {
+        let version = database.version(owner.fleet)?;
+        // Store 4 knew of no fleets, and nor did its bundles.
+        let fleet = if version == 4 { 0 } else { database.ask::<u32>("SELECT number FROM fleet")? };
+        if fleet != owner.fleet {
             return Err(StoreError::OtherFleet);
+        }
+        if version != STORE_VERSION {
+            database.upgrade(version, owner, &path.with_file_name(format!("state-{version}.db")))?;
         }
         let saved = database.read_all()?;
         Ok((database, saved))
+    }
+
+    /// A version that this build reads. An empty file becomes a store of this `fleet`.
+    fn version(&self, fleet: u32) -> Result<u32, StoreError> {
+        let is_known = |version| version == STORE_VERSION || upgrade::VERSIONS.contains(&version);
+        let echoed = (!self.ask::<i32>("PRAGMA application_id")?).cast_unsigned();
+        match self.ask("PRAGMA user_version")? {
+            0 => Ok(self.create_tables(fleet).map(|()| STORE_VERSION)?),
+            found if found != echoed && is_known(echoed) => {
+                Err(StoreError::Damaged(format!("its version has become {found}")))
+            }
+            found if is_known(found) => Ok(found),
+            found => Err(StoreError::Version(found)),
+        }
+    }
+
+    /// Rewrites every record in one transaction, so an interruption leaves the store as it was. A `copy` of that stays for
+    /// the release that wrote it.
+    fn upgrade(&mut self, version: u32, owner: Owner, copy: &Path) -> Result<(), StoreError> {
+        // SQLite fills only an empty file, and an interrupted upgrade may have left a part.
+        let file = fs::File::create(copy)?;
+        self.connection.execute("VACUUM INTO ?", [copy.to_string_lossy()])?;
+        file.sync_all()?;
+        let changes = upgrade::upgraded(version, &self.read_rows()?, owner);
+        let transaction = self.connection.transaction()?;
+        transaction.execute_batch("DROP TABLE records; DROP TABLE IF EXISTS fleet")?;
+        transaction.execute_batch(&new_tables(owner.fleet))?;
+        append(&transaction, &changes)?;
+        Ok(transaction.commit()?)
     }
 
     fn connect(path: &Path) -> rusqlite::Result<Self> {
@@ -153,32 +181,28 @@ impl Database {
     }
 
     fn create_tables(&self, fleet: u32) -> rusqlite::Result<()> {
-        self.connection.execute_batch(&format!(
-            "BEGIN;
-             CREATE TABLE records (bus INTEGER, slot INTEGER, content BLOB);
-             CREATE TABLE fleet AS SELECT {fleet} AS number;
-             PRAGMA user_version = {STORE_VERSION};
-             PRAGMA application_id = {VERSION_ECHO};
-             COMMIT;"
-        ))
+        self.connection.execute_batch(&format!("BEGIN; {} COMMIT;", new_tables(fleet)))
     }
 
-    fn read_all(&mut self) -> rusqlite::Result<Saved> {
-        (self.rows, self.live_rows) = (0, 0);
-        let mut newest = Changes::new();
+    /// The newest content of each bus's slots, by their numbers.
+    fn read_rows(&mut self) -> rusqlite::Result<BTreeMap<(BusId, u32), Vec<u8>>> {
+        self.rows = 0;
+        let mut newest = BTreeMap::new();
         let mut query = self.connection.prepare("SELECT bus, slot, content FROM records ORDER BY rowid")?;
         let mut rows = query.query([])?;
         while let Some(row) = rows.next()? {
-            // A slot that only another release has stays in the file for that.
-            if let Some(slot) = Slot::numbered(row.get(1)?) {
-                newest.insert((BusId(row.get::<_, i64>(0)?.cast_unsigned()), slot), row.get(2)?);
-            }
+            newest.insert((BusId(row.get::<_, i64>(0)?.cast_unsigned()), row.get(1)?), row.get(2)?);
             self.rows += 1;
         }
+        self.live_rows = newest.len();
+        Ok(newest)
+    }
+
+    /// A slot that only another release has stays in the file for that.
+    fn read_all(&mut self) -> rusqlite::Result<Saved> {
         let mut saved = Saved::new();
-        for ((bus, slot), content) in newest {
-            saved.entry(bus).or_default().push((slot, content));
-            self.live_rows += 1;
+        for ((bus, number), content) in self.read_rows()? {
+            saved.entry(bus).or_default().extend(Slot::numbered(number).map(|slot| (slot, content)));
         }
         Ok(saved)
     }
@@ -186,11 +210,7 @@ impl Database {
     /// Makes all the changes durable, or none.
     pub fn commit(&mut self, changes: &Changes) -> rusqlite::Result<()> {
         let transaction = self.connection.transaction()?;
-        let mut append = transaction.prepare_cached("INSERT INTO records VALUES (?, ?, ?)")?;
-        for ((bus, slot), content) in changes {
-            append.execute((bus.0.cast_signed(), slot.number(), content))?;
-        }
-        drop(append);
+        append(&transaction, changes)?;
         transaction.commit()?;
         self.rows += changes.len();
         Ok(())
@@ -208,6 +228,23 @@ impl Database {
         }
         Ok(())
     }
+}
+
+fn new_tables(fleet: u32) -> String {
+    format!(
+        "CREATE TABLE records (bus INTEGER, slot INTEGER, content BLOB);
+         CREATE TABLE fleet AS SELECT {fleet} AS number;
+         PRAGMA user_version = {STORE_VERSION};
+         PRAGMA application_id = {VERSION_ECHO};"
+    )
+}
+
+fn append(connection: &Connection, changes: &Changes) -> rusqlite::Result<()> {
+    let mut insert = connection.prepare_cached("INSERT INTO records VALUES (?, ?, ?)")?;
+    for ((bus, slot), content) in changes {
+        insert.execute((bus.0.cast_signed(), slot.number(), content))?;
+    }
+    Ok(())
 }
 
 /// SQLite takes a garbled "write version" for a format of the future, and opens the file but never saves to it.
@@ -228,14 +265,14 @@ fn files_in(dir: &Path) -> impl Iterator<Item = &'static str> {
     [LOG_FILE, FILE].into_iter().filter(|name| dir.join(name).exists())
 }
 
-/// Says whether there is a store in `dir`, or why a node of this `fleet` could not read it.
+/// What its `owner` would find in the store in `dir`, if there is one, or why it could not read it.
 ///
 /// SQLite writes to the files that it opens, and a running node has locked them. So this tries a copy. If the files
 /// keep changing, every copy may be torn, and the answer is [`StoreError::InUse`].
-pub fn check_store(dir: &Path, fleet: u32) -> Result<bool, StoreError> {
+pub fn read_store(dir: &Path, owner: Owner) -> Result<Option<Saved>, StoreError> {
     const TRIES: usize = 10;
     if !dir.join(FILE).try_exists()? {
-        return Ok(false);
+        return Ok(None);
     }
     let blame = |error: io::Error| match Errno::from_io_error(&error) {
         Some(Errno::IO) => StoreError::Damaged(error.to_string()),
@@ -250,7 +287,7 @@ pub fn check_store(dir: &Path, fleet: u32) -> Result<bool, StoreError> {
             let private = fs::Permissions::from_mode(0o700);
             let copy = tempfile::Builder::new().permissions(private).tempdir()?;
             files.iter().try_for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes))?;
-            return Database::load(&copy.path().join(FILE), fleet).map(|_| true);
+            return Database::load(&copy.path().join(FILE), owner).map(|(_, saved)| Some(saved));
         }
     }
     Err(StoreError::InUse)
@@ -265,13 +302,13 @@ mod tests {
     }
 
     fn refusal(dir: &Path) -> StoreError {
-        Database::open(dir, 0).map(drop).unwrap_err().downcast().unwrap()
+        Database::open(dir, Default::default()).map(drop).unwrap_err().downcast().unwrap()
     }
 
     #[test]
     fn what_was_committed_is_read_back() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
+        let (mut database, _) = Database::open(dir.path(), Default::default()).unwrap();
         for changes in [put(u64::MAX, 1, b"old"), put(u64::MAX, 1, b"new"), put(3, 2, b"other")] {
             database.commit(&changes).unwrap();
         }
@@ -280,13 +317,13 @@ mod tests {
             (BusId(3), vec![(Slot::Vote(2), b"other".to_vec())]),
             (BusId(u64::MAX), vec![(Slot::Vote(1), b"new".to_vec())]),
         ]);
-        assert_eq!(Database::open(dir.path(), 0).unwrap().1, expected);
+        assert_eq!(Database::open(dir.path(), Default::default()).unwrap().1, expected);
     }
 
     #[test]
     fn a_sweep_keeps_what_counts_and_revives_nothing() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
+        let (mut database, _) = Database::open(dir.path(), Default::default()).unwrap();
         let all = |content: &[u8]| -> Changes {
             (1..=600).map(|bus| ((BusId(bus), Slot::Iterate), content.to_vec())).collect()
         };
@@ -304,12 +341,12 @@ mod tests {
     fn a_damaged_store_is_set_aside() {
         for damaged in [0..100, 4096..4200] {
             let dir = tempfile::tempdir().unwrap();
-            Database::open(dir.path(), 0).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
+            Database::open(dir.path(), Default::default()).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
             let mut bytes = fs::read(dir.path().join(FILE)).unwrap();
             bytes[damaged].fill(0xa5);
             fs::write(dir.path().join(FILE), &bytes).unwrap();
 
-            let (mut database, saved) = Database::open(dir.path(), 0).unwrap();
+            let (mut database, saved) = Database::open(dir.path(), Default::default()).unwrap();
             assert!(saved.is_empty());
             assert_eq!(fs::read(dir.path().join("damaged-state.db")).unwrap(), bytes);
             database.commit(&put(1, 1, b"vote")).unwrap();
@@ -319,23 +356,36 @@ mod tests {
     #[test]
     fn the_store_of_another_fleet_is_set_aside() {
         let dir = tempfile::tempdir().unwrap();
-        Database::open(dir.path(), 7).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
-        assert_eq!(Database::open(dir.path(), 7).unwrap().1.len(), 1);
-        assert!(matches!(check_store(dir.path(), 8), Err(StoreError::OtherFleet)));
-        assert!(Database::open(dir.path(), 8).unwrap().1.is_empty());
-        assert_eq!(Database::load(&dir.path().join("foreign-state.db"), 7).unwrap().1.len(), 1);
+        Database::open(dir.path(), Owner { fleet: 7, ..Owner::default() })
+            .unwrap()
+            .0
+            .commit(&put(1, 1, b"vote"))
+            .unwrap();
+        assert_eq!(Database::open(dir.path(), Owner { fleet: 7, ..Owner::default() }).unwrap().1.len(), 1);
+        assert!(matches!(
+            read_store(dir.path(), Owner { fleet: 8, ..Owner::default() }),
+            Err(StoreError::OtherFleet)
+        ));
+        assert!(Database::open(dir.path(), Owner { fleet: 8, ..Owner::default() }).unwrap().1.is_empty());
+        assert_eq!(
+            Database::load(&dir.path().join("foreign-state.db"), Owner { fleet: 7, ..Owner::default() })
+                .unwrap()
+                .1
+                .len(),
+            1
+        );
     }
 
     #[test]
     fn no_flipped_bit_in_the_header_keeps_a_node_from_starting_and_saving() {
         let dir = tempfile::tempdir().unwrap();
-        Database::open(dir.path(), 0).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
+        Database::open(dir.path(), Default::default()).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
         let sound = fs::read(dir.path().join(FILE)).unwrap();
         let is_fatal = |bit: &usize| {
             let mut bytes = sound.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             fs::write(dir.path().join(FILE), bytes).unwrap();
-            !Database::open(dir.path(), 0)
+            !Database::open(dir.path(), Default::default())
                 .is_ok_and(|(mut database, _)| database.commit(&put(1, 2, b"")).is_ok())
         };
         assert_eq!((0..8 * 100).filter(is_fatal).collect::<Vec<_>>(), [0; 0]);
@@ -345,7 +395,7 @@ mod tests {
     fn another_version_is_refused_and_left_alone() {
         let dir = tempfile::tempdir().unwrap();
         let relabel = "PRAGMA user_version = 9; PRAGMA application_id = -10";
-        Database::open(dir.path(), 0).unwrap().0.connection.execute_batch(relabel).unwrap();
+        Database::open(dir.path(), Default::default()).unwrap().0.connection.execute_batch(relabel).unwrap();
         for _ in 0..2 {
             assert!(matches!(refusal(dir.path()), StoreError::Version(9)));
         }
@@ -354,7 +404,7 @@ mod tests {
     #[test]
     fn a_second_node_is_refused() {
         let dir = tempfile::tempdir().unwrap();
-        let _first = Database::open(dir.path(), 0).unwrap();
+        let _first = Database::open(dir.path(), Default::default()).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::InUse));
     }
 
@@ -362,7 +412,7 @@ mod tests {
     fn ten_thousand_sessions_take_no_more_room_than_two_thousand() {
         let dir = tempfile::tempdir().unwrap();
         let size = |name: &str| fs::metadata(dir.path().join(name)).unwrap().len();
-        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
+        let (mut database, _) = Database::open(dir.path(), Default::default()).unwrap();
         database.connection.execute_batch("PRAGMA synchronous = OFF").unwrap();
         let mut early = 0;
         for session in 1..=10_000_u32 {
@@ -394,8 +444,8 @@ mod tests {
 
         // Reading a process's memory at address 0 gives the error of a bad sector.
         let dir = tempfile::tempdir().unwrap();
-        drop(Database::open(dir.path(), 0).unwrap());
+        drop(Database::open(dir.path(), Default::default()).unwrap());
         std::os::unix::fs::symlink("/proc/self/mem", dir.path().join(LOG_FILE)).unwrap();
-        assert!(matches!(check_store(dir.path(), 0), Err(StoreError::Damaged(_))));
+        assert!(matches!(read_store(dir.path(), Default::default()), Err(StoreError::Damaged(_))));
     }
 }

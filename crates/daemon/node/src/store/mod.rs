@@ -6,9 +6,11 @@
 mod database;
 #[cfg(test)]
 mod power_loss;
+mod upgrade;
 
 pub(crate) use database::Saved;
-pub use database::{STORE_VERSION, StoreError, check_store};
+pub use database::{STORE_VERSION, StoreError, read_store};
+pub use upgrade::Owner as StoreOwner;
 
 use anyhow::{Context, Result};
 use database::{Changes, Database};
@@ -70,9 +72,9 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Opens the store in `dir`, and returns what it holds for this `fleet`.
-    pub fn open(dir: &Path, fleet: u32) -> Result<(Self, Saved)> {
-        let (database, saved) = Database::open(dir, fleet)?;
+    /// Opens the store in `dir`, and returns what it holds for its `owner`.
+    pub fn open(dir: &Path, owner: StoreOwner) -> Result<(Self, Saved)> {
+        let (database, saved) = Database::open(dir, owner)?;
         let ((wake, woken), waiting) = (mpsc::sync_channel(1), Arc::<Mutex<Batch>>::default());
         let shared = Arc::clone(&waiting);
         let (report, progress) = watch::channel(Progress::default());
@@ -174,7 +176,7 @@ mod tests {
     #[tokio::test]
     async fn writes_count_as_synced_only_once_they_are_in_the_file() {
         let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (mut store, _) = Store::open(dir.path(), 0).unwrap();
+        let (mut store, _) = Store::open(dir.path(), Default::default()).unwrap();
         for number in 0..100_u8 {
             store.write(BusId(1), Slot::Commit, vec![number]);
             store.submit();
@@ -185,7 +187,10 @@ mod tests {
         for file in std::fs::read_dir(&dir).unwrap().map(Result::unwrap) {
             std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
         }
-        assert_eq!(Database::open(copy.path(), 0).unwrap().1[&BusId(1)], [(Slot::Commit, vec![99])]);
+        assert_eq!(
+            Database::open(copy.path(), Default::default()).unwrap().1[&BusId(1)],
+            [(Slot::Commit, vec![99])]
+        );
     }
 
     #[test]

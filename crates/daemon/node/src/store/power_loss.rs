@@ -67,7 +67,7 @@ fn restart_from(image: &Image) -> Saved {
     for (path, content) in image {
         fs::write(dir.path().join(path.file_name().unwrap()), content).unwrap();
     }
-    Database::open(dir.path(), 0).unwrap().1
+    Database::open(dir.path(), Default::default()).unwrap().1
 }
 
 /// There are enough records for the log to be folded into the main file, and for the table to be swept.
@@ -76,7 +76,7 @@ async fn a_power_loss_keeps_every_confirmed_record_and_tears_no_batch() {
     const SLOTS: u32 = 40;
     let dir = tempfile::tempdir().unwrap();
     vfs::watch(&dir.path().canonicalize().unwrap());
-    let (mut store, mut confirmed) = Store::open(dir.path(), 0).unwrap();
+    let (mut store, mut confirmed) = Store::open(dir.path(), Default::default()).unwrap();
     for batch in 0..60_u8 {
         let records: Vec<_> =
             (0..SLOTS).map(|slot| (Slot::numbered(slot).unwrap(), vec![batch; 200])).collect();

@@ -45,7 +45,7 @@ pub fn judge(
     let has_assumptions = !(own.left_out.is_empty() && own.provisional.is_empty());
     let unassumed =
         if has_assumptions && !is_exact(&optimum) { central::optimum(&whole).ok().flatten() } else { None };
-    let in_tree = &allowances.by_tree.get(&source).cloned().unwrap_or_default();
+    let in_tree = &allowances.in_tree(source);
     let mut check =
         SessionCheck { history, own, problem, session, allowances, in_tree, faults, breaches: Vec::new() };
     let mut row = SessionRow {

@@ -1,6 +1,9 @@
 //! Names one version of one tree.
 
+mod fields;
+
 use crate::{BusId, Site};
+use fields::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -20,7 +23,13 @@ fn low_bits(value: u64, bits: u32) -> u64 {
 }
 
 fn hash(data: &impl Serialize) -> u64 {
-    let hash = blake3::hash(&postcard::to_allocvec(data).expect("plain data always serialises"));
+    hash_of(|bytes| bytes.add(data))
+}
+
+fn hash_of(add: impl FnOnce(&mut Bytes)) -> u64 {
+    let mut bytes = Bytes::default();
+    add(&mut bytes);
+    let hash = blake3::hash(&bytes.0);
     u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])).into()
 }
 
@@ -29,14 +38,15 @@ impl Fingerprint {
     pub fn of(site: &Site) -> Self {
         // A limit that is not given is left out, so a lone upper one has the bytes of a lone lower one.
         let lone = site.devices.iter().filter(|it| it.q_min_mvar.is_none() && it.q_max_mvar.is_some());
-        let whole = lone.fold(hash(site), |so_far, device| hash(&(so_far, device.id)));
+        let whole =
+            lone.fold(hash_of(|bytes| bytes.add_site(site)), |so_far, device| hash(&(so_far, device.id)));
         Self(whole << MEMBER_BITS | low_bits(hash(&site.bus), MEMBER_BITS))
     }
 
     /// The same, with those of its neighbours that are `in_shard` with it. A restarted centre does not ask such buses what
     /// became of its decision, so a tree in which they differ must be another version.
     pub fn of_hosted(site: &Site, in_shard: impl Fn(BusId) -> bool) -> Self {
-        let inner_links = site.neighbours.iter().filter(|&&other| in_shard(other));
+        let inner_links = site.neighbours.iter().filter(|&&other| !site.omits_shard && in_shard(other));
         inner_links
             .map(|other| Self(hash(&(site.bus, other)) << MEMBER_BITS))
             .fold(Self::of(site), Self::plus)
