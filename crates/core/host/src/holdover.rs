@@ -9,15 +9,13 @@ use crate::bus::Bus;
 use crate::shard::{Guard, Shard};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
-use feederwide_failover::Failover;
-use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER, LONGEST_HOLDOVER};
+use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
 use feederwide_model::{Instant, SessionId};
-use feederwide_supervisor::Terms;
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
 pub(crate) struct Holdover {
-    confirmed_at: Instant,
+    pub confirmed_at: Instant,
     /// Whether the supervisors still run.
     is_renewing: bool,
 }
@@ -31,29 +29,6 @@ impl Holdover {
 impl Shard {
     pub fn is_holding_over(&self) -> bool {
         self.holdover.is_some_and(|holdover| holdover.is_renewing)
-    }
-
-    /// `terms` as holdovers change them: this host's own, or those of the hosts that may have held the lease before it.
-    pub fn with_holdovers(&self, terms: Terms, failover: &Failover, now: Instant) -> Terms {
-        match (self.holdover, terms.former_until) {
-            (Some(Holdover { confirmed_at, .. }), _) => Terms {
-                renew_until: confirmed_at + HOLDOVER,
-                confirmed_at,
-                is_holdover: true,
-                rank: failover.rank(self.home),
-                ..Terms::RENEW_ONLY
-            },
-            (None, Some(gained)) if self.guard == Guard::Standbys => {
-                let heard_by = failover.all_deferred_at(self.home, now).unwrap_or(Instant::NEVER);
-                Terms {
-                    formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER),
-                    others_timing: failover.others_device_timing(self.home),
-                    rank: failover.rank(self.home),
-                    ..terms
-                }
-            }
-            (None, _) => terms,
-        }
     }
 }
 

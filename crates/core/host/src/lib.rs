@@ -9,7 +9,8 @@
 //! | `host` | its state, and its inputs |
 //! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
-//! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
+//! | `shard` | when a shard runs |
+//! | `authority` | what its lease lets it do to its devices: the fence |
 //! | `piece` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
 //! | `parting` | releasing the buses that have been switched out, and telling those on other hosts |
@@ -25,6 +26,7 @@
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
+mod authority;
 mod bus;
 mod config;
 mod copies;

@@ -8,13 +8,12 @@
 //!
 //! A farewell is an incarnation of the former parent, so it has that shard's epoch and is said only by the host that runs the shard.
 
-use crate::piece::OWN_LEASE;
+use crate::authority::Authority;
 use crate::shard::{YOUTH, clock_epoch};
 use crate::{Asker, BusConfig, FormerLink, FormerSite, Host, Now, Output, Tap};
 use feederwide_controller::{Address, Farewell, Identity, Order, Ticket, Transmission};
-use feederwide_failover::Lease;
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Train};
-use feederwide_supervisor::{Answer, Output as Supervised, Supervisor, Terms};
+use feederwide_supervisor::{Answer, Output as Supervised, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -42,14 +41,15 @@ struct Release {
     supervisor: Supervisor,
     epoch: Epoch,
     equipment: Vec<DeviceId>,
-    authority: Authority,
+    source: Source,
     until: Instant,
 }
 
+/// Where a release gets its authority.
 #[derive(Clone, Copy)]
-enum Authority {
-    /// The terms as they were at the reload.
-    Left(Terms),
+enum Source {
+    /// The authority as it was at the reload.
+    Left(Authority),
     /// The lease for a [`FormerSite`] with this home.
     Lease(Option<HostId>),
 }
@@ -158,11 +158,12 @@ impl<T: Tap> Host<T> {
             self.release_former_sites(now, out);
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
-        for (&bus, Release { supervisor, epoch, equipment, authority, until }) in &mut releases {
-            let terms = match *authority {
-                Authority::Left(terms) => terms,
-                Authority::Lease(home) => self.terms_for_former(home, now),
+        for (&bus, Release { supervisor, epoch, equipment, source, until }) in &mut releases {
+            let authority = match *source {
+                Source::Left(authority) => authority,
+                Source::Lease(home) => self.authority_over_former(home, now),
             };
+            let Some(terms) = authority.terms() else { continue };
             let mut outputs = Vec::new();
             let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
             self.review_due = self.review_due.min(wake).min(*until);
@@ -183,42 +184,21 @@ impl<T: Tap> Host<T> {
     fn release_former_sites(&mut self, now: Instant, out: &mut Vec<Output>) {
         let Some(timing) = self.settings.devices else { return };
         let mut sites = std::mem::take(&mut self.partings.sites);
-        let has_lease = |former: &mut FormerSite| now < self.terms_for_former(former.home, now).change_until;
+        let has_lease = |former: &mut FormerSite| matches!(self.authority_over_former(former.home, now), Authority::Releasing { lease, .. } if now < lease.expires);
         for FormerSite { site, home } in Vec::from_iter(sites.extract_if(.., has_lease)) {
             let is_emptied = home.is_some_and(|home| self.shards.iter().all(|shard| shard.home != home));
             out.extend(is_emptied.then_some(Output::LeasedUnsupplied(site.bus)));
             let mut supervisor = Supervisor::new(&site.devices, &[], timing, now);
             supervisor.command(Ticket(0), &Order::Release, &[]);
             let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
-            let (epoch, authority) = (Asker::OF_FORMER_SITE, Authority::Lease(home));
-            self.partings
-                .releases
-                .insert(site.bus, Release { supervisor, epoch, equipment, authority, until });
+            let (epoch, source) = (Asker::OF_FORMER_SITE, Source::Lease(home));
+            self.partings.releases.insert(site.bus, Release { supervisor, epoch, equipment, source, until });
         }
         self.partings.sites = sites;
     }
 
-    /// Without standbys, the section's witnesses are gone. Those of any buses that are left take their place.
-    fn terms_for_former(&self, home: Option<HostId>, now: Instant) -> Terms {
-        let lease = match (home, self.shards.first()) {
-            (Some(home), _) => self.failover.lease(home, now),
-            (None, Some(shard)) => {
-                let leases = shard.pieces.iter().filter_map(|piece| Some(piece.lease?.0));
-                leases.max_by_key(|lease| lease.expires).filter(|_| shard.may_act(now))
-            }
-            (None, None) => Some(OWN_LEASE),
-        };
-        let is_fresh = |lease: &Lease| self.woke_at.is_none_or(|at| at < lease.confirmed_at());
-        lease.filter(is_fresh).map_or(Terms::RENEW_ONLY, |lease| Terms {
-            change_until: lease.expires,
-            confirmed_at: lease.confirmed_at(),
-            rank: home.and_then(|home| self.failover.rank(home)),
-            ..Terms::RENEW_ONLY
-        })
-    }
-
     fn release_for_good(&mut self, place: usize, now: Instant) {
-        let authority = Authority::Left(self.terms(place, now));
+        let source = Source::Left(self.authority(place, now));
         let bus = &mut self.buses[place];
         let Some(own) = bus.supervising.take() else { return };
         let (mut supervisor, site) = (own.supervisor, &bus.config.site);
@@ -226,6 +206,6 @@ impl<T: Tap> Host<T> {
         let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
         self.partings
             .releases
-            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, authority, until });
+            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, source, until });
     }
 }

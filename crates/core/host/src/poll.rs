@@ -8,7 +8,7 @@ use crate::{Asker, Host, Now, Output, Record, Tap};
 use feederwide_controller::{Action, Address, Cause, ERASED_RECORD, EventKind, Hindrance, Slot, Ticket};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, SessionId, Train};
-use feederwide_supervisor::{Output as Supervised, Supervisor, Terms};
+use feederwide_supervisor::{Output as Supervised, Supervisor};
 
 impl<T: Tap> Host<T> {
     /// Returns when it wants to be polled again.
@@ -177,23 +177,6 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// What may be done to a bus's devices.
-    pub(crate) fn terms(&self, place: usize, now: Instant) -> Terms {
-        let bus = &self.buses[place];
-        let shard = &self.shards[bus.shard];
-        let is_caught_up = bus.running.as_ref().is_some_and(|running| running.is_caught_up);
-        let mut terms = shard.terms(bus.piece, is_caught_up, self.failover.all_heard_since(shard.home, now));
-        terms.former_until = terms.former_until.zip(bus.since).map(|(until, since)| until.max(since));
-        // A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
-        if self.woke_at.is_some_and(|at| terms.confirmed_at <= at) {
-            terms.change_until = Instant::default();
-        }
-        if bus.has_new_line {
-            terms.renew_until = Instant::default();
-        }
-        shard.with_holdovers(terms, &self.failover, now)
-    }
-
     /// Returns when it wants to be polled again.
     pub(crate) fn poll_supervisor(
         &mut self,
@@ -202,11 +185,10 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
         self.buses[place].supervising.as_ref()?;
-        let terms = self.terms(place, now);
+        let terms = self.authority(place, now).terms()?;
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        let Supervising { supervisor, epoch } =
-            bus.supervising.as_mut().filter(|_| shard.may_act(now) || shard.is_holding_over())?;
+        let Supervising { supervisor, epoch } = bus.supervising.as_mut()?;
         let mut outputs = Vec::new();
         let was_held_over = supervisor.may_be_held_over();
         let timer = supervisor.poll(now, terms, &mut outputs);

@@ -14,7 +14,6 @@ use crate::piece::Piece;
 use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Epoch, HostId, Instant};
-use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -206,25 +205,6 @@ impl Shard {
         };
         self.state = State::Running(epoch);
         Some(epoch)
-    }
-
-    /// What may be done to a bus's devices. Until its controller has caught up, it gives them no orders.
-    pub fn terms(&self, piece: usize, is_caught_up: bool, all_heard_since: Instant) -> Terms {
-        let lease = self.pieces[piece].lease;
-        let expires = lease.map(|(lease, _)| lease.expires).unwrap_or_default();
-        let renew_until = if self.guard == Guard::Standbys { expires } else { Instant::NEVER };
-        match lease {
-            // A standby marks them at once, so that a paused predecessor finds them changed even if it never catches up.
-            Some((lease, gained)) if is_caught_up || self.guard == Guard::Standbys => Terms {
-                change_until: expires,
-                renew_until,
-                confirmed_at: lease.confirmed_at(),
-                former_until: Some(gained),
-                all_heard_since,
-                ..Terms::RENEW_ONLY
-            },
-            _ => Terms { renew_until, ..Terms::RENEW_ONLY },
-        }
     }
 }
 
