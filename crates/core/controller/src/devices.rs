@@ -343,7 +343,7 @@ impl Devices {
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
-                let (device, range) = resolution.capability.confine(*device, *range)?;
+                let (device, range) = resolution.confine(*device, *range)?;
                 Some((resolution, (device, range), resolution.narrow(&device, range)?))
             });
             let as_seen = Device { fallback_mw: state.cap_mw, ..*device };

@@ -3,7 +3,7 @@
 //! A register holds a whole number of steps. With steps of 100 W, a device can be told 1.2 kW or 1.3 kW, and nothing
 //! between. So controllers round *before* they vote, and the proof is about what the device will really be told.
 
-use crate::{Corner, Curve, Device, DeviceRange, Power, tolerance};
+use crate::{Cone, Corner, Curve, Device, DeviceRange, Power, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// A value this close to a level, in steps, differs from it only by floating-point error.
@@ -40,6 +40,9 @@ pub struct Resolution {
     pub keeps_other_curve: bool,
     /// What the device can really give, which may be less than its registers take and its case says.
     pub capability: Capability,
+    /// The least power factor that it publishes.
+    #[serde(default)]
+    pub cone: Option<Cone>,
 }
 
 /// The limits that a device publishes, in MW, Mvar and MVA. Each pair encloses 0.
@@ -127,6 +130,17 @@ impl Resolution {
         Self { p: levels, q: levels, ..Self::default() }
     }
 
+    /// `device` and its `range` within all that it publishes, unless that leaves it nothing.
+    pub fn confine(self, device: Device, range: DeviceRange) -> Option<(Device, DeviceRange)> {
+        let Some(cone) = self.cone.filter(|_| device.q_per_p.is_none()) else {
+            return self.capability.confine(device, range);
+        };
+        let (able, (least, most)) = (self.capability, cone.q_range(range.p_max));
+        let able =
+            Capability { p_min: 0.0, q_min: able.q_min.max(least), q_max: able.q_max.min(most), ..able };
+        able.confine(Device { cone: Some(cone), ..device }, range)
+    }
+
     /// `range` with both ends moved inwards to the nearest level in the device's circle, unless it holds none.
     /// A device whose cap can be [lifted](Self::lifted_cap) keeps the upper end.
     pub fn narrow(self, device: &Device, range: DeviceRange) -> Option<DeviceRange> {
@@ -176,7 +190,7 @@ impl Resolution {
     /// Moves `q` to the nearest level that keeps the setpoint in the circle and the limits.
     fn with_level_q(self, device: &Device, Power { p, q }: Power) -> Power {
         let Some(levels) = self.q.filter(|_| device.q_per_p.is_none()) else { return Power { p, q } };
-        let (least, most) = device.q_range(p);
+        let (least, most) = device.q_range_at(p);
         let (least, most) = levels.within(least, most).unwrap_or_default();
         Power { p, q: ((q / levels.step).round() * levels.step).clamp(least, most) }
     }

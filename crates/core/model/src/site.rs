@@ -145,6 +145,9 @@ pub struct Device {
     /// Likewise the greatest; at least 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub q_max_mvar: Option<f64>,
+    /// If `q` is free, a least power factor. Only a device publishes one, so no case has it.
+    #[serde(skip)]
+    pub cone: Option<crate::Cone>,
     /// The linear cost of leaving the preferred injection.
     pub cost_p: f64,
     /// The quadratic cost of leaving the preferred injection; at least 0.
@@ -177,6 +180,7 @@ impl Device {
             q_per_p: None,
             q_min_mvar: None,
             q_max_mvar: None,
+            cone: None,
             cost_p: 0.0,
             cost_pp: 0.0,
             cost_qq: 0.0,
@@ -203,9 +207,15 @@ impl Device {
         (-within(self.q_min_mvar), within(self.q_max_mvar))
     }
 
+    /// The same, within its least power factor. Unlike those, these do not hold at a lower real power too.
+    pub fn q_range_at(&self, p: f64) -> (f64, f64) {
+        self.cone.map_or(self.q_range(p), |cone| cone.narrow(self.q_range(p), p))
+    }
+
     /// How far `q` is from what its power factor or its limits on reactive power allow. At most 0 if they allow it.
     pub fn q_excess(&self, Power { p, q }: Power) -> f64 {
         let (least, most) = self.q_per_p.map_or(self.q_range(0.0), |ratio| (ratio * p, ratio * p));
+        let (least, most) = self.cone.map_or((least, most), |cone| cone.narrow((least, most), p));
         (least - q).max(q - most)
     }
 
@@ -243,7 +253,7 @@ impl Device {
     /// The nearest that it can come to `wanted` within `range`, with real power first.
     pub fn nearest(&self, range: DeviceRange, wanted: Power) -> Power {
         let p = wanted.p.min(range.p_max).max(range.p_min);
-        let (least, most) = self.q_range(p);
+        let (least, most) = self.q_range_at(p);
         Power { p, q: self.q_per_p.map_or(wanted.q.min(most).max(least), |ratio| ratio * p) }
     }
 }

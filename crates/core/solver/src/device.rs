@@ -6,7 +6,7 @@
 
 use crate::response::{Matrix, Response, Vector, closed_loop};
 use crate::search::first_crossing;
-use feederwide_model::{Device, DeviceRange, Power};
+use feederwide_model::{Cone, Device, DeviceRange, Power};
 use nalgebra::{Matrix2, Vector2};
 
 /// A device's problem in one session: minimise `Σ curvature x² - (linear + price)·x` over `x = (p, q)`.
@@ -20,6 +20,7 @@ pub struct DeviceProblem {
     q_max: f64,
     s_max: f64,
     q_per_p: Option<f64>,
+    cone: Option<Cone>,
 }
 
 /// An injection, and its derivative in the prices.
@@ -39,7 +40,17 @@ impl DeviceProblem {
         let p_min = range.p_min.max(-reach).min(reach);
         let p_max = range.p_max.min(reach).max(p_min);
         let (q_min, q_max) = (device.q_min_mvar.unwrap_or(f64::MIN), device.q_max_mvar.unwrap_or(f64::MAX));
-        Self { curvature: own + proximal, linear, p_min, p_max, q_min, q_max, s_max, q_per_p: device.q_per_p }
+        Self {
+            curvature: own + proximal,
+            linear,
+            p_min,
+            p_max,
+            q_min,
+            q_max,
+            s_max,
+            q_per_p: device.q_per_p,
+            cone: device.cone,
+        }
     }
 
     /// Whether `injection` is within the device's range and circle, up to rounding.
@@ -57,7 +68,7 @@ impl DeviceProblem {
         let half_linear = (self.linear + price) / 2.0;
         match self.q_per_p {
             Some(ratio) => self.best_along(Vector2::new(1.0, ratio), &half_linear),
-            None => self.best_within_q_limits(&half_linear),
+            None => self.best_within_cone(&half_linear),
         }
     }
 
@@ -74,6 +85,17 @@ impl DeviceProblem {
         let p = free.clamp(self.p_min, self.p_max);
         let slope = if p == free { ray * ray.transpose() / (2.0 * curvature) } else { Matrix2::zeros() };
         BestResponse { injection: p * ray, slope }
+    }
+
+    fn best_within_cone(&self, half_linear: &Vector2<f64>) -> BestResponse {
+        let free = self.best_within_q_limits(half_linear);
+        let edge =
+            self.cone.and_then(|cone| cone.edge_before(Power { p: free.injection.x, q: free.injection.y }));
+        let Some(ratio) = edge else { return free };
+        let most_q = if free.injection.y > 0.0 { self.q_max } else { -self.q_min };
+        let reach = (self.s_max / ratio.hypot(1.0)).min((most_q / ratio.abs()).next_down());
+        Self { p_max: self.p_max.min(reach).max(self.p_min), ..*self }
+            .best_along(Vector2::new(1.0, ratio), half_linear)
     }
 
     /// The problem is convex, so a limit that the best answer without it exceeds holds with equality.
@@ -248,11 +270,13 @@ mod tests {
             cost_p in -200.0..200.0,
             wear in prop::sample::select(vec![0.0, 1.0, 80.0]),
             ends in (-1.2..0.5, 0.0..1.5),
+            cone in prop::option::of((0.0..1.0, 0.0..1.0)),
         ) -> DeviceProblem {
             let (cost_pp, cost_qq) = (wear / s_max_mva, wear / 30.0 / s_max_mva);
             let device = Device { q_per_p, cost_p, cost_pp, cost_qq, ..Device::new(DeviceId(0), DeviceKind::Battery, s_max_mva) };
             let [q_min_mvar, q_max_mvar] = [q_limits.0, q_limits.1].map(|share| share.map(|share: f64| share * s_max_mva));
-            let device = Device { q_min_mvar, q_max_mvar, ..device };
+            let cone = cone.filter(|_| ends.0 >= 0.0).map(|(injecting, absorbing)| Cone { injecting, absorbing });
+            let device = Device { q_min_mvar, q_max_mvar, cone, ..device };
             let range = DeviceRange { p_ref: 0.0, p_min: ends.0 * s_max_mva, p_max: (ends.0 + ends.1) * s_max_mva };
             DeviceProblem::new(&device, &range, 0.1, &Vector2::zeros())
         }
@@ -269,6 +293,8 @@ mod tests {
             let (answer, rival) = (problem.best_response(&price).injection, problem.best_response(&other).injection);
             prop_assert!(problem.allows(&answer) && answer.norm() <= problem.s_max + 1e-12);
             prop_assert!(problem.q_per_p.is_some() || (problem.q_min..=problem.q_max).contains(&answer.y));
+            let (least, most) = problem.cone.map_or((f64::MIN, f64::MAX), |cone| cone.q_range(answer.x));
+            prop_assert!(problem.q_per_p.is_some() || (least..=most).contains(&answer.y));
             for share in [1.0, 0.01] {
                 prop_assert!(net_cost(answer) <= net_cost(answer.lerp(&rival, share)) + 1e-6 * problem.s_max);
             }

@@ -8,7 +8,7 @@
 use super::algebra::{Affine, Quadratic};
 use crate::plane::{Vec2, outer};
 use crate::tuning::BISECTIONS;
-use feederwide_model::{Device, DeviceRange};
+use feederwide_model::{Device, DeviceRange, Power};
 
 /// A quantity `y` between two limits, at a cost of `linear * y + square * y²`.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +55,7 @@ impl BoxQuadratic {
 }
 
 /// The bound for one device, as a function of the price's offset from `estimated`.
-pub fn bound(device: &Device, range: &DeviceRange, estimated: Vec2, smoothing: f64) -> Quadratic {
+pub fn bound(device: &Device, range: &DeviceRange, mut estimated: Vec2, smoothing: f64) -> Quadratic {
     let direction = Vec2::new(1.0, device.q_per_p.unwrap_or(0.0));
     let p_max = device.s_max_mva / direction.norm();
     let mut real = BoxQuadratic {
@@ -70,6 +70,18 @@ pub fn bound(device: &Device, range: &DeviceRange, estimated: Vec2, smoothing: f
         let least_p = real.low.max(0.0).max(-real.high);
         let (low, high) = device.q_range(least_p);
         let mut reactive = BoxQuadratic { low, high, linear: 0.0, square: device.cost_qq };
+        if let Some(cone) = device.cone {
+            let shift = cone.price_shift(|shift| {
+                let price = estimated + Vec2::new(shift.p, shift.q);
+                response(
+                    &real,
+                    &reactive,
+                    price,
+                    circle_multiplier(&real, &reactive, price, device.s_max_mva),
+                )
+            });
+            estimated += Vec2::new(shift.p, shift.q);
+        }
         let multiplier = circle_multiplier(&real, &reactive, estimated, device.s_max_mva);
         real.square += multiplier;
         reactive.square += multiplier;
@@ -80,11 +92,18 @@ pub fn bound(device: &Device, range: &DeviceRange, estimated: Vec2, smoothing: f
     rest + real.bound(Affine { value: price, slope: direction }, price, smoothing)
 }
 
+/// The best answer to `price`, with this multiple of `p² + q²` added to the cost.
+fn response(real: &BoxQuadratic, reactive: &BoxQuadratic, price: Vec2, multiplier: f64) -> Power {
+    let best = |part: &BoxQuadratic, price| {
+        BoxQuadratic { square: part.square + multiplier, ..*part }.response(price)
+    };
+    Power { p: best(real, price.x), q: best(reactive, price.y) }
+}
+
 /// The least multiple of `p² + q²` that, added to the cost, keeps the response to `price` in the circle.
 fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: Vec2, s_max: f64) -> f64 {
     let is_outside = |multiplier: f64| {
-        let p = BoxQuadratic { square: real.square + multiplier, ..*real }.response(price.x);
-        let q = BoxQuadratic { square: reactive.square + multiplier, ..*reactive }.response(price.y);
+        let Power { p, q } = response(real, reactive, price, multiplier);
         p * p + q * q > s_max * s_max
     };
     if !is_outside(0.0) {
@@ -101,7 +120,7 @@ fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: Vec2, 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{DeviceId, DeviceKind, Power};
+    use feederwide_model::{Cone, DeviceId, DeviceKind};
     use proptest::prelude::*;
     use std::f64::consts::FRAC_PI_2;
 
@@ -109,11 +128,14 @@ mod tests {
         let maybe = |most: f64| prop_oneof![Just(0.0), 0.0..most];
         let costs = (-100.0..100.0, maybe(60.0), maybe(5.0));
         let limits = (prop::option::of(maybe(1.0).prop_map(|q: f64| -q)), prop::option::of(maybe(1.0)));
-        (costs, prop::option::of(-1.0..1.0), limits, -0.7..0.7, maybe(2.0), -1.0..1.0).prop_map(
-            |((cost_p, cost_pp, cost_qq), q_per_p, (q_min_mvar, q_max_mvar), p_min, width, p_ref)| {
+        let cone = prop::option::of(
+            (maybe(1.0), maybe(1.0)).prop_map(|(injecting, absorbing)| Cone { injecting, absorbing }),
+        );
+        (costs, prop::option::of(-1.0..1.0), limits, cone, -0.7..0.7, maybe(2.0), -1.0..1.0).prop_map(
+            |((cost_p, cost_pp, cost_qq), q_per_p, (q_min_mvar, q_max_mvar), cone, p_min, width, p_ref)| {
                 let (id, kind) = (DeviceId(0), DeviceKind::Battery);
                 let device = Device { q_per_p, cost_p, cost_pp, cost_qq, ..Device::new(id, kind, 1.0) };
-                let device = Device { q_min_mvar, q_max_mvar, ..device };
+                let device = Device { q_min_mvar, q_max_mvar, cone: cone.filter(|_| p_min >= 0.0), ..device };
                 (device, DeviceRange { p_ref, p_min, p_max: p_min + width })
             },
         )
@@ -127,6 +149,8 @@ mod tests {
             let room = (1.0 - p * p).max(0.0).sqrt();
             let free_q = (price.y / (2.0 * device.cost_qq + 1e-300)).clamp(-room, room);
             let free_q = free_q.clamp(device.q_min_mvar.unwrap_or(-1.0), device.q_max_mvar.unwrap_or(1.0));
+            let free_q =
+                device.cone.map_or(free_q, |cone| free_q.clamp(cone.q_range(p).0, cone.q_range(p).1));
             let q = device.q_per_p.map_or(free_q, |ratio| ratio * p);
             device.cost(range.p_ref, Power { p, q }) - price.dot(&Vec2::new(p, q))
         };

@@ -71,6 +71,8 @@ impl Bytes {
             cost_qq,
             fallback_mw,
             control,
+            // Only a device publishes that, and no bundle has it.
+            cone: _,
         } = *device;
         self.add((id, kind, s_max_mva, q_per_p));
         self.add_some(q_min_mvar);

@@ -16,6 +16,7 @@ mod meters;
 mod obedience;
 mod planted_bugs;
 mod policy;
+mod power_factor;
 mod provisional;
 mod restarts;
 mod scenarios;

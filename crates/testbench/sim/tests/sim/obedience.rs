@@ -23,7 +23,7 @@ pub fn case_of(files: [&str; 4]) -> Case {
 }
 
 /// A chain of two weak lines, or of these `buses`, with the same `forecast` rows in each of three sessions.
-fn small_case(buses: Option<&str>, devices: &str, forecast: &str) -> Case {
+pub fn small_case(buses: Option<&str>, devices: &str, forecast: &str) -> Case {
     let weak = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
                 0,,,,,1.02,1.02
                 1,0,0.3,0.15,0.2,0.95,1.05
@@ -73,7 +73,7 @@ fn a_lost_inverter_with_more_sun_than_its_rating_stops_no_session() {
 }
 
 /// One inverter of 5 MVA on a three-phase feeder, with these cells on `reactive` power, this much sun, and this load beside it.
-fn large_plant(reactive: &str, sun_kw: f64, load_kw: f64) -> Case {
+pub fn large_plant(reactive: &str, sun_kw: f64, load_kw: f64) -> Case {
     let matrix = |[a, b, c, ab, ac, bc]: [f64; 6], times: f64| {
         [a, ab, ac, ab, b, bc, ac, bc, c].map(|z| (times * z).to_string()).join(" ")
     };

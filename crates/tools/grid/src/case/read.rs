@@ -258,6 +258,7 @@ fn read_devices(
     {
         let [fallback, capacity, soc, control, q_min, q_max, connection] = optional;
         let device = Device {
+            cone: None,
             id: DeviceId(id.integer()?),
             kind: match kind.text()? {
                 "solar" => DeviceKind::Solar,

@@ -36,7 +36,16 @@ impl DeviceTerm<'_> {
         let Device { cost_qq, s_max_mva, q_min_mvar, q_max_mvar, .. } = *self.device;
         let gradient = 2.0 * cost_qq * self.frozen.q - self.price.im;
         let limit = if gradient > 0.0 { q_min_mvar } else { q_max_mvar };
-        let is_held = limit.is_some_and(|limit| (self.frozen.q - limit).abs() <= SPENT_SHARE * s_max_mva);
+
+        let edge = self
+            .device
+            .cone
+            .map(|cone| cone.q_range(self.frozen.p))
+            .map(|(least, most)| if gradient > 0.0 { least } else { most });
+        let is_held = [limit, edge]
+            .into_iter()
+            .flatten()
+            .any(|limit| (self.frozen.q - limit).abs() <= SPENT_SHARE * s_max_mva);
         let (least, most) = self.device.q_range(0.0);
         if is_held { gradient.abs() / (most - least).max(1e-3 * s_max_mva) } else { 0.0 }
     }
@@ -64,7 +73,7 @@ impl DeviceTerm<'_> {
         own - self.price + 2.0 * lent * Complex::from(self.frozen)
     }
 
-    /// Where the term plus `multiplier (p² + q²)` is least, within a rectangle that holds all that the device may do.
+    /// Where the term plus `multiplier (p² + q²)` is least, within a rectangle that holds all that the device may do, and any cone.
     fn minimiser(&self, lent: f64, multiplier: f64) -> Power {
         let (slopes, (low, high)) = (self.slopes(lent), self.real_range());
         let [in_p, in_q] = [self.device.cost_pp, self.device.cost_qq].map(|own| own - lent + multiplier);
@@ -73,10 +82,23 @@ impl DeviceTerm<'_> {
             return Power { p, q: ratio * p };
         }
         let (least_q, most_q) = self.device.q_range(low.max(-high).max(0.0));
-        Power {
-            p: least_on_interval(in_p, slopes.re, low, high),
-            q: least_on_interval(in_q, slopes.im, least_q, most_q),
-        }
+        let q = least_on_interval(in_q, slopes.im, least_q, most_q);
+        let Some(cone) = self.device.cone else {
+            return Power { p: least_on_interval(in_p, slopes.re, low, high), q };
+        };
+        // For each `p`, the best `q` is on an edge of the cone, at a limit, or where it would be without the cone.
+        let on_edges = [(-cone.absorbing, least_q), (cone.injecting, most_q)].map(|(ratio, limit)| {
+            let last = if ratio == 0.0 { high } else { high.min(limit / ratio) };
+            let p = least_on_interval(in_p + ratio * ratio * in_q, slopes.re + ratio * slopes.im, low, last);
+            (low <= last).then_some(Power { p, q: ratio * p })
+        });
+        let level = [least_q, q, most_q].map(|q| {
+            let first = low.max(q.abs() / if q < 0.0 { cone.absorbing } else { cone.injecting });
+            (first <= high).then(|| Power { p: least_on_interval(in_p, slopes.re, first, high), q })
+        });
+        let term = |at: &Power| (in_p * at.p + slopes.re) * at.p + (in_q * at.q + slopes.im) * at.q;
+        let best = on_edges.into_iter().chain(level).flatten().min_by(|a, b| term(a).total_cmp(&term(b)));
+        best.unwrap_or(Power { p: least_on_interval(in_p, slopes.re, low, high), q })
     }
 
     /// About the least multiplier that keeps the minimiser within the circle.
@@ -102,5 +124,34 @@ fn least_on_interval(square: f64, linear: f64, low: f64, high: f64) -> f64 {
         true => (-linear / (2.0 * square)).max(low).min(high),
         false if square * (low + high) + linear > 0.0 => low,
         false => high,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{Cone, DeviceId, DeviceKind};
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn no_point_within_a_least_power_factor_is_below_the_bound(
+            [injecting, absorbing, p_min, width, most_q] in [(); 5].map(|()| prop_oneof![Just(0.0), 0.0..0.7]),
+            [cost_pp, cost_qq, lent] in [0.0..5.0, 0.0..5.0, 0.0..5.0],
+            [re, im] in [-5.0..5.0, -5.0..5.0],
+        ) {
+            let (cone, plain) = (Some(Cone { injecting, absorbing }), Device::new(DeviceId(0), DeviceKind::Solar, 1.0));
+            let device = &Device { cone, cost_pp, cost_qq, q_max_mvar: Some(most_q), ..plain };
+            let range = DeviceRange { p_ref: 0.5, p_min, p_max: (p_min + width).min(1.0) };
+            let frozen = Power { p: p_min, q: 0.0 };
+            let least = DeviceTerm { device, range, frozen, price: Complex::new(re, im) }.least(lent);
+            for (across, up) in (0..=20).flat_map(|across| (0..=20).map(move |up| (f64::from(across), f64::from(up)))) {
+                let p = p_min + (range.p_max - p_min) * across / 20.0;
+                let (low, high) = device.q_range_at(p);
+                let q = low + (high - low) * up / 20.0;
+                let term = device.cost(0.5, Power { p, q }) - re * p - im * q - lent * ((p - p_min).powi(2) + q * q);
+                prop_assert!(least <= term + 1e-9);
+            }
+        }
     }
 }
