@@ -3,10 +3,13 @@
 use crate::Fault;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED};
+use crate::older::{Mirroring, OlderLimit};
+use crate::quirks::Latch;
 use crate::ratings::PowerLimit;
+use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
-use feederwide_model::{Capability, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
+use feederwide_model::{Capability, Cone, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
 use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
@@ -28,12 +31,15 @@ pub(crate) struct Controls {
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
+    pub rivals: Rivals,
     pub capability: Capability,
+    pub cone: Option<Cone>,
     /// The most that it injects under no `power_limit`, also once a derating has passed.
     pub lasting_mw: f64,
     pub power_limit: Option<PowerLimit>,
     /// Whether that is none of this driver's, so that it also holds under a setpoint.
     pub is_limit_foreign: bool,
+    pub older_limit: Option<OlderLimit>,
 }
 
 /// Why a device would not keep the cap that the case gives it.
@@ -46,7 +52,7 @@ pub(crate) enum CapProblem {
 }
 
 impl Controls {
-    pub async fn read(&self, device: &mut Connection) -> Result<Reading, Fault> {
+    pub async fn read(&self, device: &mut Connection, mirroring: &mut Mirroring) -> Result<Reading, Fault> {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
         let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
@@ -89,6 +95,8 @@ impl Controls {
             (is_whole, lacks_cap) = (false, true);
             keeps_other_curve |= self.volt_var.is_none();
         }
+        let has_rivals = !device.holds(&self.rivals.switches).await?;
+        is_whole &= !has_rivals;
         timers_s.retain(|&timer_s| timer_s != real.timer_s);
         timers_s.dedup();
         let partial_claim = (is_whole && timers_s.len() == 1).then(|| Claim(timers_s[0].cast_unsigned()));
@@ -108,14 +116,33 @@ impl Controls {
                 capability.p_max = capability.p_max.min(limit);
             }
         }
+        if let Some(limit) = &self.older_limit {
+            let mut own = Vec::new();
+            for control in self.separate_cap.iter().chain([&self.real]) {
+                let found = control.read(device).await?;
+                own.extend(found.is_set_up.then_some((found.value, found.timer_s)));
+            }
+            capability.p_max = limit
+                .read(device, &own, mirroring)
+                .await?
+                .map_or(capability.p_max, |limit| limit.min(capability.p_max));
+        }
         Ok(Reading {
             cap_mw: Some(cap_mw),
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
-            resolution: Resolution { p, q, lacks_curves: curved.is_none(), keeps_other_curve, capability },
-            lacks_fallback: lacks_cap || lacks_curve,
+            resolution: Resolution {
+                p,
+                q,
+                lacks_curves: curved.is_none(),
+                keeps_other_curve,
+                capability,
+                cone: self.cone,
+            },
+            lacks_fallback: lacks_cap || lacks_curve || has_rivals,
             lacks_cap,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
+            conflict: self.rivals.conflict.clone(),
             ..Reading::default()
         })
     }
@@ -135,7 +162,15 @@ impl Controls {
             }
             Change::Hold(_, setpoint, shed_mw) => self.hold(writer, setpoint, shed_mw).await,
             Change::Shed(setpoint, shed_mw) => {
-                writer.set(self.real.value, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?).await
+                writer
+                    .set(self.real.value, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?)
+                    .await?;
+                // A limit that keeps the fallback cap is never off, since the node might die just then.
+                if writer.quirks.latch == Latch::Seen && self.real.cap.is_none() {
+                    self.real.release(writer).await?;
+                    self.real.enable(writer).await?;
+                }
+                Ok(())
             }
             Change::Renew => {
                 // Never in one write, which would carry a value.
@@ -151,7 +186,8 @@ impl Controls {
             Change::Release => self.release(writer).await,
             Change::Fallback => {
                 self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await?;
-                self.clear_leftovers(writer).await?;
+                writer.ensure_all(&self.leftovers).await?;
+                writer.ensure_all(&self.rivals.switches).await?;
                 self.fallback_curve(writer).await
             }
         }
@@ -162,6 +198,14 @@ impl Controls {
         let controls = self.of_setpoint().chain(&self.separate_cap);
         let registers = controls.flat_map(|control| [control.timer, control.value, control.enable]);
         registers.chain(self.volt_var.iter().flat_map(VoltVar::watched)).collect()
+    }
+
+    /// Whether the driver sets, or at least switches off, the function with this switch.
+    pub fn drives(&self, switch: Register) -> bool {
+        let switches = self.of_setpoint().chain(&self.displaced).map(|control| control.enable);
+        switches
+            .chain(self.leftovers.iter().map(|&(register, _)| register))
+            .any(|own| own.address == switch.address)
     }
 
     /// Those of real and of reactive power.
@@ -204,14 +248,15 @@ impl Controls {
             writer.ensure(control.enable, DISABLED).await?;
         }
         writer.confirm_lease().await?;
+        writer.ensure_all(&self.rivals.switches).await?;
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;
         }
         // A device might carry out only the first part of a write that it refuses. So the first try changes nothing.
-        if writer.takes_spans.is_none() && !self.real.read(writer.device).await?.is_in_force {
+        if writer.quirks.takes_spans.is_none() && !self.real.read(writer.device).await?.is_in_force {
             self.switch_both(writer, DISABLED).await?;
         }
-        if *writer.takes_spans != Some(true) || !self.switch_both(writer, ENABLED).await? {
+        if writer.quirks.takes_spans != Some(true) || !self.switch_both(writer, ENABLED).await? {
             if let Some(control) = &self.reactive {
                 control.enable(writer).await?;
             }
@@ -228,7 +273,7 @@ impl Controls {
             control.prepare(writer, control.counts_of(control.levels.most)?).await?;
             control.enable(writer).await?;
         }
-        self.clear_leftovers(writer).await
+        writer.ensure_all(&self.leftovers).await
     }
 
     /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.
@@ -237,13 +282,6 @@ impl Controls {
             return Ok(false);
         };
         writer.try_span([self.real.enable, reactive.enable], to).await
-    }
-
-    async fn clear_leftovers(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        for &(register, value) in &self.leftovers {
-            writer.ensure(register, value).await?;
-        }
-        Ok(())
     }
 
     /// The cap comes back before the setpoint goes. A control that fails does not keep the others in force.

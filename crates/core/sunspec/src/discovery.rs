@@ -9,10 +9,12 @@
 //! A fallback cap is kept by `WMaxLimPct` of model 704, the only limit that can revert to a value.
 
 use crate::connection::{Connection, Register, Snapshot};
-use crate::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
+use crate::control::{Control, DISABLED, ENABLED, WATTS_PER_MEGAWATT, absolute, limit, per_cent};
 use crate::controls::{CapProblem, Controls, FREE_RAMP};
 use crate::models::Models;
+use crate::older::{OlderLimit, OlderRatings};
 use crate::ratings::{self, PowerLimit};
+use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
@@ -26,10 +28,11 @@ pub(crate) async fn discover(
     models: &Models,
     target: &Target,
 ) -> Result<Controls, Fault> {
-    match models.read::<Model704>(unit).await? {
-        Some(model) => controls_704(unit, models, &model, target).await,
-        None => controls_123(unit, models, &target.device).await,
-    }
+    let controls = match models.read::<Model704>(unit).await? {
+        Some(model) => controls_704(unit, models, &model, target).await?,
+        None => controls_123(unit, models, &target.device).await?,
+    };
+    Ok(Controls { rivals: Rivals::find(unit, models, &target.device, &controls).await?, ..controls })
 }
 
 async fn controls_704(
@@ -42,13 +45,19 @@ async fn controls_704(
     let watts = watts_704(model, at);
     let needs_limit = watts.is_none() || device.fallback_mw.is_some();
     let ratings = models.read::<Model702>(unit).await?;
-    let capability = ratings.as_ref().map(|model| ratings::of_702(model, device)).unwrap_or_default();
-    let power_limit = ratings.as_ref().and_then(|ratings| PowerLimit::of(model, at, ratings));
-    let mut limit =
-        ratings.as_ref().filter(|_| needs_limit).and_then(|ratings| limit_704(model, at, ratings));
+    models.fetch::<Model121>(unit).await?;
+    models.fetch::<Model123>(unit).await?;
+    let older = OlderRatings::read(unit, models, device).await?;
+    let newer = ratings.as_ref().map(|model| ratings::of_702(model, device)).unwrap_or_default();
+    let capability = ratings::narrower(newer, older.capability);
+    let w_max = ratings.as_ref().and_then(ratings::w_max);
+    // Nothing but its case may tell what a limit in per cent is a share of.
+    let rating_w = device.s_max_mva * WATTS_PER_MEGAWATT;
+    let power_limit = PowerLimit::of(model, at, w_max.or(older.w_max).unwrap_or(rating_w));
+    let mut limit = w_max.filter(|_| needs_limit).and_then(|w_max| limit_704(model, at, w_max));
     let curves = if device.has_curve() { models.read::<Model705>(unit).await? } else { None };
     let volt_var = curves.zip(ratings.as_ref()).and_then(|(curves, ratings)| {
-        let va_max = scaled(ratings.va_max.or(ratings.va_max_rtg)?, ratings.va_sf?);
+        let va_max = scaled(ratings.va_max.filter(|&va| va > 0).or(ratings.va_max_rtg)?, ratings.va_sf?);
         VoltVar::new(curves, models.at::<Model705>(), va_max, *fallback_curve)
     });
     let has_ramp = device.control == ControlMode::Curve && model.w_rmp.is_some();
@@ -57,7 +66,8 @@ async fn controls_704(
     let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
     let had_free_q = device.q_per_p.is_some() && model.var_set_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
     let separate_cap = limit.filter(|limit| limit.cap.is_some());
-    let mut leftovers = if volt_var.is_none() { former_curve(unit, models, model).await } else { Vec::new() };
+    let mut leftovers =
+        if volt_var.is_none() { former_curve(unit, models, model).await? } else { Vec::new() };
     let is_limit_idle = separate_cap.is_none() && watts_704(model, at).is_some();
     if is_limit_idle {
         leftovers.extend(former_cap(model, at));
@@ -71,10 +81,16 @@ async fn controls_704(
         separate_cap,
         cap_problem,
         leftovers,
+        rivals: Rivals::default(),
         capability,
+        cone: older.cone,
         lasting_mw: ratings::lasting_mw(device, capability, ratings.as_ref()),
         power_limit,
         is_limit_foreign: is_limit_idle && former_cap(model, at).is_empty(),
+        older_limit: Some(OlderLimit::of(
+            models,
+            older.w_max.or(w_max).unwrap_or(rating_w) / WATTS_PER_MEGAWATT,
+        )),
     })
 }
 
@@ -84,7 +100,7 @@ async fn controls_123(unit: &mut Connection, models: &Models, device: &Device) -
     }
     let model = models.read::<Model123>(unit).await?.ok_or(Fault::Lacks("both model 704 and model 123"))?;
     let ratings = models.read::<Model121>(unit).await?.ok_or(Fault::Lacks("model 121"))?;
-    let at = models.at::<Model123>();
+    let (at, older) = (models.at::<Model123>(), OlderRatings::read(unit, models, device).await?);
     let reactive =
         || vars_123(&model, at, &ratings).ok_or(Fault::Lacks("VArPct with a revert timer in model 123"));
     let had_free_q = device.q_per_p.is_some() && model.v_ar_pct_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
@@ -97,10 +113,13 @@ async fn controls_123(unit: &mut Connection, models: &Models, device: &Device) -
         separate_cap: None,
         cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),
         leftovers: Vec::new(),
-        capability: ratings::of_121(&ratings),
-        lasting_mw: ratings::lasting_mw(device, ratings::of_121(&ratings), None),
+        rivals: Rivals::default(),
+        capability: older.capability,
+        cone: older.cone,
+        lasting_mw: ratings::lasting_mw(device, older.capability, None),
         power_limit: None,
         is_limit_foreign: false,
+        older_limit: None,
     })
 }
 
@@ -116,14 +135,11 @@ fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
 }
 
 /// Likewise a fallback curve, and the slow ramp that goes with it. A device without a curve does not depend on model 705.
-async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) -> Snapshot {
-    let curves = models.read::<Model705>(unit).await.ok().flatten();
-    let Some(switch) = curves.and_then(|curves| VoltVar::left_on(&curves, models.at::<Model705>())) else {
-        return Vec::new();
-    };
+async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) -> Result<Snapshot, Fault> {
+    let Some(switch) = VoltVar::left_on(unit, models.at()).await? else { return Ok(Vec::new()) };
     let ramp =
         model.w_rmp.map(|_| (Register::of("WRmp", models.at::<Model704>(), Model704::W_RMP), FREE_RAMP));
-    ramp.into_iter().chain([(switch, DISABLED)]).collect()
+    Ok(ramp.into_iter().chain([(switch, DISABLED)]).collect())
 }
 
 /// Has `limit` revert to the cap. One that lies between two levels is rounded down, and is still a problem.
@@ -167,9 +183,9 @@ fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
     })
 }
 
-fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> Option<Control> {
+fn limit_704(model: &Model704, at: ModelAddr<Model704>, w_max: f64) -> Option<Control> {
     model.w_max_lim_pct_ena.and(model.w_max_lim_pct).and(model.w_max_lim_pct_rvrt_tms)?;
-    let w_max = scaled(ratings.w_max.or(ratings.w_max_rtg)?, ratings.w_sf?);
+
     let afterwards = (Register::of("WMaxLimPctEnaRvrt", at, Model704::W_MAX_LIM_PCT_ENA_RVRT), DISABLED);
     Some(Control {
         settings: model.w_max_lim_pct_ena_rvrt.and(Some(afterwards)).into_iter().collect(),

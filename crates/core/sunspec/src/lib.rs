@@ -15,7 +15,9 @@
 //! | `control` | setting, reading and releasing one quantity |
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
-//! | `ratings` | the limits that a device publishes |
+//! | `ratings`, `older` | the limits that a device publishes |
+//! | `rivals` | functions that may override a setpoint |
+//! | `quirks` | how one device departs from the standard |
 //! | `quantity` | a number with its scale factor |
 //! | `measuring` | what a device measures |
 //! | `service` | whether a device has tripped, or is asleep |
@@ -32,9 +34,12 @@ mod line;
 mod measuring;
 mod meter;
 mod models;
+mod older;
 mod permission;
 mod quantity;
+mod quirks;
 mod ratings;
+mod rivals;
 mod service;
 mod stepper;
 mod unit;
@@ -46,4 +51,4 @@ pub use line::{Call, CallError, Line, Pending, Table};
 pub use meter::{Meter, MeterSetup};
 pub use permission::Permission;
 pub use stepper::{Point, StepperPoints};
-pub use unit::{Opened, Target, Unit};
+pub use unit::{Opened, REQUEST_TIME, Target, Unit};

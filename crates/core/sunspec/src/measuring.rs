@@ -10,8 +10,9 @@ use crate::connection::Connection;
 use crate::control::WATTS_PER_MEGAWATT;
 use crate::models::Models;
 use crate::quantity::{self, Quantity};
-use crate::service::State;
-use feederwide_model::{Power, Terminals};
+use crate::service::{KnownPoints, State};
+use feederwide_model::{DeviceKind, Power, Terminals};
+use feederwide_supervisor::Service;
 use std::ops::RangeInclusive;
 use sunspec::models::{model101::Model101, model111::Model111, model121::Model121};
 use sunspec::models::{model123::Model123, model701::Model701, model702::Model702};
@@ -21,9 +22,18 @@ const PLAUSIBLE_PU: RangeInclusive<f64> = 0.7..=1.35;
 
 /// Where a device keeps what it measures, and its [`State`].
 pub(crate) struct Sensors {
-    quantities: [Option<Quantity>; 13],
+    quantities: [Option<Quantity>; 12],
     /// By the number of an older model.
     phases: Option<u16>,
+    has_switch: bool,
+}
+
+/// As in a [`Reading`](feederwide_supervisor::Reading).
+#[derive(Default)]
+pub(crate) struct Measured {
+    pub terminals: Option<Terminals>,
+    pub lacks_q_meter: bool,
+    pub service: Service,
 }
 
 impl Sensors {
@@ -48,20 +58,27 @@ impl Sensors {
             Quantity::unsigned(models.at(), Model121::V_REF, Model121::V_REF_SF),
             Quantity::state(new, New::AC_TYPE),
             Quantity::state(new, New::INV_ST),
-            connection,
+            connection.or(Quantity::state(models.at(), Model123::CONN)),
             Quantity::state(old, Old::ST).or(Quantity::state(floats, Floats::ST)),
             Quantity::state(new, New::ST),
-            Quantity::state(models.at(), Model123::CONN).filter(|_| connection.is_none()),
         ];
-        Self { quantities, phases: models.first_of(&[101, 102, 103, 111, 112, 113]).map(|id| id % 10) }
+        Self {
+            quantities,
+            phases: models.first_of(&[101, 102, 103, 111, 112, 113]).map(|id| id % 10),
+            has_switch: connection.is_none(),
+        }
     }
 
     /// A device need not have any of these points. But one that has them and cannot be read may have tripped unseen.
-    pub async fn read(&self, device: &mut Connection) -> Result<(Option<Terminals>, State), Fault> {
+    pub async fn read(
+        &self,
+        device: &mut Connection,
+        kind: DeviceKind,
+        known: &mut KnownPoints,
+    ) -> Result<Measured, Fault> {
         let [watts, vars, to_neutral, between, set, rated, older, wiring, states @ ..] =
             quantity::read(device, self.quantities).await?;
-        let [inverter, connection, older_state, is_on, switch] =
-            states.map(|state| state.map(|state| state as u16));
+        let [inverter, connection, older_state, is_on] = states.map(|state| state.map(|state| state as u16));
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,
             q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,
@@ -69,8 +86,12 @@ impl Sensors {
         let nominal = [set, rated, older].into_iter().flatten().find(|&volts| volts > 0.0);
         let phases = wiring.map(|ac_type| ac_type as u16 + 1).or(self.phases);
         let v_pu = nominal.and_then(|nominal| per_unit(to_neutral, between, nominal, phases));
-        let state = State { inverter, connection, older: older_state, is_on, switch };
-        Ok((power.map(|power| Terminals { power, v_pu }), state))
+        let state = State { inverter, connection, is_switch: self.has_switch, older: older_state, is_on };
+        Ok(Measured {
+            terminals: power.map(|power| Terminals { power, v_pu }),
+            lacks_q_meter: vars.is_none(),
+            service: state.service(kind, known),
+        })
     }
 }
 

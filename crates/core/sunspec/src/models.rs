@@ -103,6 +103,13 @@ impl Models {
         M::parse(&words).map(Some).map_err(|error| failed(error.to_string()))
     }
 
+    /// Has a model remembered, so that its points cost no further requests.
+    pub async fn fetch<M: Model>(&self, unit: &mut Connection) -> Result<(), Fault> {
+        let ModelAddr { addr, len, .. } = self.at::<M>();
+        let words = unit.read_span(addr..addr + len).await;
+        words.map(drop).map_err(|error| Fault::Discovery(format!("model {}: {error}", M::ID)))
+    }
+
     /// The device's serial number, unless it gives none and none is expected. One that is not text counts as none.
     pub async fn identify(
         &self,

@@ -2,7 +2,9 @@
 
 use crate::Fault;
 use crate::connection::{Connection, Register};
-use sunspec::{Model, ModelAddr, Point, Value};
+use sunspec::{Group, Model, ModelAddr, Point, Value};
+
+const NAME: &str = "its state, settings or measurements";
 
 /// A point and its scale factor. One that has none stands in both places.
 #[derive(Clone, Copy)]
@@ -41,6 +43,18 @@ impl Quantity {
         Some(Self { registers: [inside(at, point)?; 2], format: Format::Unsigned })
     }
 
+    /// An unsigned point of a group that begins this far into the model.
+    pub fn in_group<M: Model>(
+        at: ModelAddr<M>,
+        start: u16,
+        value: Point<impl Group, impl Value>,
+        factor: Option<Point<M, Option<i16>>>,
+    ) -> Option<Self> {
+        let value = (start + value.offset < at.len).then(|| Register::within(NAME, at, start, value))?;
+        let factor = factor.map_or(Some(value), |factor| inside(at, factor))?;
+        Some(Self { registers: [value, factor], format: Format::Unsigned })
+    }
+
     pub fn float<M: Model>(at: ModelAddr<M>, point: Point<M, impl Value>) -> Option<Self> {
         Some(Self { registers: [inside(at, point)?; 2], format: Format::Float })
     }
@@ -60,8 +74,7 @@ impl Quantity {
 }
 
 fn inside<M: Model>(at: ModelAddr<M>, point: Point<M, impl Value>) -> Option<Register> {
-    (point.offset + point.length <= at.len)
-        .then(|| Register::of("its state, limits or measurements", at, point))
+    (point.offset + point.length <= at.len).then(|| Register::of(NAME, at, point))
 }
 
 /// In one round trip for each model, if the device allows, since scale factors can change from one to the next.

@@ -6,7 +6,7 @@ use crate::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
 use feederwide_model::{Capability, Device, DeviceKind, tolerance};
 use std::f64::consts::FRAC_1_SQRT_2;
 use sunspec::ModelAddr;
-use sunspec::models::{model121::Model121, model702::Model702, model704::Model704};
+use sunspec::models::{model702::Model702, model704::Model704};
 
 /// The least of a rating and its setting, in MW, Mvar or MVA. Without either there is no bound.
 fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
@@ -16,14 +16,30 @@ fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
     })
 }
 
+/// No device has a size of 0, so some makes give that for a point that they lack.
+fn sized(value: Option<u16>) -> Option<u16> {
+    value.filter(|&value| value > 0)
+}
+
+/// `WMax` and its nameplate. A `WMax` of 0 is a limit, unless the nameplate shows that the make gives 0 for what it lacks.
+fn real_size(model: &Model702) -> [Option<u16>; 2] {
+    if model.w_max_rtg == Some(0) { [sized(model.w_max), None] } else { [model.w_max, model.w_max_rtg] }
+}
+
+/// What `WMaxLimPct` is a share of, in W.
+pub(crate) fn w_max(model: &Model702) -> Option<f64> {
+    let [setting, nameplate] = real_size(model);
+    Some(f64::from(setting.or(nameplate)?) * 10_f64.powi(model.w_sf?.into()))
+}
+
 pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
     let kind = device.kind;
-    let mut p_max = least([model.w_max, model.w_max_rtg], model.w_sf);
+    let mut p_max = least(real_size(model), model.w_sf);
     let mut most_taken = f64::MAX;
     let charge = [model.w_cha_rte_max, model.w_cha_rte_max_rtg];
     if kind == DeviceKind::Flex {
         // A `WMax` of 0 says only that it injects nothing.
-        let size = [model.w_max, model.w_max_rtg].map(|most| most.filter(|&most| most > 0));
+        let size = [model.w_max, model.w_max_rtg].map(sized);
         // And a nameplate of 0 for charging only that it is no storage.
         let charge = if model.w_cha_rte_max_rtg == Some(0) { [None; 2] } else { charge };
         most_taken = least(charge, model.w_sf).min(least(size, model.w_sf));
@@ -36,10 +52,10 @@ pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
         p_max,
         q_min: -least([model.var_max_abs, model.var_max_abs_rtg], model.var_sf),
         q_max: least([model.var_max_inj, model.var_max_inj_rtg], model.var_sf),
-        s_max: least([model.va_max, model.va_max_rtg], model.va_sf),
+        s_max: least([model.va_max, model.va_max_rtg].map(sized), model.va_sf),
     };
-    // Some makes give 0 for a point that they lack. One that is full or empty shows that in its rates in W.
-    let rate = |rates: [Option<u16>; 2]| least(rates.map(|it| it.filter(|&va| va > 0)), model.va_sf);
+    // One that is full or empty shows that in its rates in W.
+    let rate = |rates: [Option<u16>; 2]| least(rates.map(sized), model.va_sf);
     let charge_mva = rate([model.va_cha_rte_max, model.va_cha_rte_max_rtg]);
     match kind {
         DeviceKind::Battery => {
@@ -84,15 +100,14 @@ fn usable_mvar(device: &Device) -> f64 {
     (share * device.s_max_mva).min(bounded(device.q_min_mvar).max(bounded(device.q_max_mvar)))
 }
 
-/// Only a solar inverter is driven by this, and that works in the first and the fourth quadrant.
-pub(crate) fn of_121(model: &Model121) -> Capability {
-    let vars = |most: Option<i16>| least([most.map(i16::unsigned_abs), None], model.v_ar_max_sf);
+/// What is within both.
+pub(crate) fn narrower(one: Capability, other: Capability) -> Capability {
     Capability {
-        p_min: f64::MIN,
-        p_max: least([Some(model.w_max), None], Some(model.w_max_sf)),
-        q_min: -vars(model.v_ar_max_q4),
-        q_max: vars(model.v_ar_max_q1),
-        s_max: least([model.va_max, None], model.va_max_sf),
+        p_min: one.p_min.max(other.p_min),
+        p_max: one.p_max.min(other.p_max),
+        q_min: one.q_min.max(other.q_min),
+        q_max: one.q_max.min(other.q_max),
+        s_max: one.s_max.min(other.s_max),
     }
 }
 
@@ -106,7 +121,8 @@ pub(crate) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model
     }
     model.map_or(f64::MAX, |model| {
         let discharge = model.w_dis_cha_rte_max_rtg.filter(|_| device.kind == DeviceKind::Battery);
-        least([model.w_max_rtg, discharge], model.w_sf).min(least([model.va_max_rtg, None], model.va_sf))
+        least([model.w_max_rtg, discharge].map(sized), model.w_sf)
+            .min(least([sized(model.va_max_rtg), None], model.va_sf))
     })
 }
 
@@ -121,9 +137,9 @@ pub(crate) struct PowerLimit {
 }
 
 impl PowerLimit {
-    pub fn of(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> Option<Self> {
+    pub fn of(model: &Model704, at: ModelAddr<Model704>, w_max: f64) -> Option<Self> {
         model.w_max_lim_pct_ena.and(model.w_max_lim_pct)?;
-        let w_max = least([ratings.w_max.or(ratings.w_max_rtg), None], ratings.w_sf) * WATTS_PER_MEGAWATT;
+
         Some(Self {
             enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
             value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),

@@ -1,16 +1,22 @@
 //! The visits to one device.
 
-use crate::connection::{Connection, MOST_WORDS, Snapshot};
+use crate::connection::{Connection, Snapshot};
 use crate::controls::Controls;
-use crate::measuring::Sensors;
+use crate::measuring::{Measured, Sensors};
 use crate::models::Models;
-use crate::service::Service;
+use crate::older::Mirroring;
+use crate::quirks::Quirks;
+use crate::service::KnownPoints;
 use crate::writer::Writer;
 use crate::{Fault, Line, Permission, discovery};
-use feederwide_controller::ShownStates;
+
 use feederwide_host::Now;
-use feederwide_model::{Curve, Device, Instant};
+use feederwide_model::{Curve, Device, Instant, Site};
 use feederwide_supervisor::{Reading, Request, Writes};
+use std::time::Duration;
+
+/// The caller gives up a discovery after this time, and likewise all the reads and writes of a request.
+pub const REQUEST_TIME: Duration = Duration::from_secs(20);
 
 /// One device to drive.
 #[derive(Clone, Copy)]
@@ -19,6 +25,13 @@ pub struct Target {
     pub device: Device,
     /// What it is to follow without a setpoint, if it has a curve.
     pub fallback_curve: Curve,
+}
+
+impl Target {
+    /// For one of the devices of `site`.
+    pub fn of(site: &Site, device: Device) -> Self {
+        Self { device, fallback_curve: Curve::fallback(site, &device) }
+    }
 }
 
 /// What the driver remembers of one device.
@@ -31,10 +44,9 @@ pub struct Unit {
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
     expected: Snapshot,
-    most_words: u16,
-    needs_function_6: Option<bool>,
-    takes_spans: Option<bool>,
-    service: Service,
+    quirks: Quirks,
+    mirroring: Mirroring,
+    known_points: KnownPoints,
 }
 
 /// A connection, and what has been discovered over it.
@@ -45,13 +57,6 @@ pub struct Opened {
     serial: Option<String>,
 }
 
-impl Opened {
-    /// The serial number that the device gave.
-    pub fn serial(&self) -> Option<&str> {
-        self.serial.as_deref()
-    }
-}
-
 impl Unit {
     /// Nothing is known of the device yet.
     pub fn new(target: Target, now: Now) -> Self {
@@ -59,10 +64,9 @@ impl Unit {
             target,
             began: now,
             expected: Snapshot::new(),
-            most_words: MOST_WORDS,
-            needs_function_6: None,
-            takes_spans: None,
-            service: Service::default(),
+            quirks: Quirks::default(),
+            mirroring: Mirroring::default(),
+            known_points: KnownPoints::default(),
         }
     }
 
@@ -76,19 +80,9 @@ impl Unit {
         self.began
     }
 
-    /// Takes up what the same device has shown to former drivers.
-    pub fn recall(&mut self, shown: ShownStates) {
-        self.service.recall(shown);
-    }
-
-    /// Whether it was last found with a fault, off or disconnected.
-    pub fn is_out(&self) -> bool {
-        self.service.is_out()
-    }
-
     /// Finds the device's registers, and checks any `serial`. It only reads, so it may be tried again over another line.
     pub async fn discover(&self, line: Box<dyn Line>, serial: Option<&str>) -> Result<Opened, Fault> {
-        let mut connection = Connection::new(line, self.most_words);
+        let mut connection = Connection::new(line, self.quirks.most_words);
         let models = Models::list(&mut connection).await?.of_device()?;
         let serial = models.identify(&mut connection, serial).await?;
         let controls = discovery::discover(&mut connection, &models, &self.target).await?;
@@ -105,7 +99,7 @@ impl Unit {
         unpaused_since: Instant,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
-        let mut terminals = None;
+        let mut measured = Measured::default();
         if let Request::Write { change, holder, until } = request {
             connection.forget();
             let writer = &mut Writer {
@@ -117,19 +111,20 @@ impl Unit {
                 permission,
                 unpaused_since,
                 writes,
-                needs_function_6: &mut self.needs_function_6,
-                takes_spans: &mut self.takes_spans,
+                quirks: &mut self.quirks,
             };
             controls.write(writer, change).await?;
         } else {
-            let state;
-            (terminals, state) = sensors.read(connection).await?;
-            self.service.note(&self.target.device, state, terminals);
+            measured = sensors.read(connection, self.target.device.kind, &mut self.known_points).await?;
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
-        let mut reading = controls.read(connection).await?;
-        self.service.confine(&self.target.device, &mut reading, self.began.instant);
-        self.most_words = connection.most_words;
-        Ok(Reading { terminals, serial: serial.clone(), shown: self.service.shown, ..reading })
+        let Measured { terminals, lacks_q_meter, service } = measured;
+        let reading = controls.read(connection, &mut self.mirroring).await?;
+        if let Some(terminals) = terminals {
+            self.quirks.latch.note(&self.target.device, reading.contents, terminals, self.began.instant);
+        }
+
+        self.quirks.most_words = connection.most_words;
+        Ok(Reading { terminals, lacks_q_meter, service, serial: serial.clone(), ..reading })
     }
 }

@@ -39,9 +39,21 @@ impl VoltVar {
     }
 
     /// The switch of a function that is on, and reverts as only this driver has it do.
-    pub fn left_on(model: &Model705, at: ModelAddr<Model705>) -> Option<Register> {
-        let is_ours = model.rvrt_crv == Some(FALLBACK) && model.rvrt_tms.is_some_and(|timer_s| timer_s > 0);
-        (is_ours && i32::from(model.ena.to_repr()) == ENABLED).then(|| Register::of("Ena", at, Model705::ENA))
+    pub async fn left_on(
+        device: &mut Connection,
+        at: ModelAddr<Model705>,
+    ) -> Result<Option<Register>, Fault> {
+        if at.len < Model705::LEN {
+            return Ok(None);
+        }
+        let switch = Register::of("Ena", at, Model705::ENA);
+        let points = [
+            switch,
+            Register::of("RvrtCrv", at, Model705::RVRT_CRV),
+            Register::of("RvrtTms", at, Model705::RVRT_TMS),
+        ];
+        let found = device.excerpt(&points).await?;
+        Ok((found[0].1 == ENABLED && found[1].1 == i32::from(FALLBACK) && found[2].1 > 0).then_some(switch))
     }
 
     /// Also tells whether the fallback is stored, and would be adopted when the timer runs out.

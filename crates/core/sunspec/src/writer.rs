@@ -1,6 +1,7 @@
 //! Writing registers. Every write goes through a [`Writer`], which checks that it is permitted, and reads it back.
 
 use crate::connection::{Connection, Register, Snapshot};
+use crate::quirks::Quirks;
 use crate::{Call, Fault, Line, Permission};
 use feederwide_host::Now;
 use feederwide_model::{DeviceTiming, Instant};
@@ -20,10 +21,7 @@ pub(crate) struct Writer<'a> {
     /// A setpoint waits for the lease to be confirmed after this time.
     pub unpaused_since: Instant,
     pub writes: &'a mut Writes,
-    /// Whether the device takes single registers only by function 6, once it has taken one either way.
-    pub needs_function_6: &'a mut Option<bool>,
-    /// Whether the device has taken a write that spans points which it may not let be written, once that has been tried.
-    pub takes_spans: &'a mut Option<bool>,
+    pub quirks: &'a mut Quirks,
 }
 
 impl Writer<'_> {
@@ -48,6 +46,13 @@ impl Writer<'_> {
         if self.device.read(register).await? == value { Ok(()) } else { self.set(register, value).await }
     }
 
+    pub async fn ensure_all(&mut self, values: &[(Register, i32)]) -> Result<(), Fault> {
+        for &(register, value) in values {
+            self.ensure(register, value).await?;
+        }
+        Ok(())
+    }
+
     /// Writes a value, and reads it back.
     pub async fn set(&mut self, register: Register, value: i32) -> Result<(), Fault> {
         self.set_adjacent(&[(register, value)]).await
@@ -68,7 +73,7 @@ impl Writer<'_> {
 
     /// Gives two registers of one model a value in one write, with all between them as it was. Returns whether the device took it.
     pub async fn try_span(&mut self, ends @ [first, last]: [Register; 2], value: i32) -> Result<bool, Fault> {
-        if *self.takes_spans == Some(false) {
+        if self.quirks.takes_spans == Some(false) {
             return Ok(false);
         }
         let word = |address| first.word_at(address);
@@ -82,7 +87,7 @@ impl Writer<'_> {
         if let Err(Fault::Outdated) = sent {
             return Err(Fault::Outdated);
         }
-        *self.takes_spans = Some(false);
+        self.quirks.takes_spans = Some(false);
         let (before, is_accepted) = match sent {
             Err(fault) if *self.writes == Writes::InDoubt => return Err(fault),
             Err(_) => (*self.writes, false),
@@ -91,8 +96,8 @@ impl Writer<'_> {
         // It may have carried out a part.
         let found = self.device.snapshot(&ends).await?;
         self.settle(&Vec::from_iter(found.iter().copied().filter(|&(_, found)| found == value)), before);
-        *self.takes_spans = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
-        Ok(*self.takes_spans == Some(true))
+        self.quirks.takes_spans = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
+        Ok(self.quirks.takes_spans == Some(true))
     }
 
     /// Makes a write, which is in doubt until it is [settled](Self::settle). Returns how the earlier ones stood.
@@ -103,19 +108,19 @@ impl Writer<'_> {
             return self.send_call(name, Call::WriteMany { address, words }).await;
         };
         let one = Call::WriteOne { address, word };
-        if *self.needs_function_6 == Some(true) {
+        if self.quirks.needs_function_6 == Some(true) {
             return self.send_call(name, one).await;
         }
         let first = self.send_call(name, Call::WriteMany { address, words }).await;
         let is_refused =
             matches!(&first, Err(Fault::Modbus { verb: "write", error, .. }) if error.is_illegal());
-        let sent = if is_refused && self.needs_function_6.is_none() {
+        let sent = if is_refused && self.quirks.needs_function_6.is_none() {
             self.send_call(name, one).await
         } else {
             first
         };
         if sent.is_ok() {
-            *self.needs_function_6 = Some(is_refused);
+            self.quirks.needs_function_6 = Some(is_refused);
         }
         sent
     }

@@ -8,7 +8,7 @@ mod sunspec;
 pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};
-use feederwide_controller::ShownStates;
+
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
 use feederwide_sunspec::Permission;
 use feederwide_supervisor::{Answer, Request};
@@ -52,17 +52,11 @@ pub struct Extension {
     permission: Permission,
     /// The serial number that its device has given before.
     serial: Option<String>,
-    /// And the points of state that it has shown.
-    shown: ShownStates,
 }
 
 impl Extension {
     pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
-        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), ..Self::default() }
-    }
-
-    pub(crate) fn with_shown(self, shown: ShownStates) -> Self {
-        Self { shown, ..self }
+        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into) }
     }
 
     #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use crate::Bundle;
 use crate::devices::{Answers, Driver, Extension, News};
-use feederwide_controller::ShownStates;
+
 use feederwide_host::Asker;
 use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
 use feederwide_supervisor::{Answer, Failure, Request};
@@ -123,14 +123,7 @@ impl Devices {
         [UNSUPPLIED, FORMER].into_iter().for_each(|home| self.stop(home));
     }
 
-    pub fn request(
-        &mut self,
-        asker: Asker,
-        device: DeviceId,
-        request: Request,
-        serial: Option<&str>,
-        shown: ShownStates,
-    ) {
+    pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, serial: Option<&str>) {
         let home = if asker.is_of_former_site() { FORMER } else { self.shard_of[&device] };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
             self.running.insert(home, Some(Running::new(&*driver, &sites)));
@@ -140,7 +133,7 @@ impl Devices {
         }
         let running = self.running.get_mut(&home).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
-        let extension = Extension::new(self.has_standbys, serial).with_shown(shown);
+        let extension = Extension::new(self.has_standbys, serial);
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }

@@ -143,9 +143,8 @@ impl Engine {
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => {
-                let (serial, shown) =
-                    (self.host.serial_of(asker, device), self.host.states_shown_by(asker, device));
-                self.devices.request(asker, device, request, serial, shown)
+                let serial = self.host.serial_of(asker, device);
+                self.devices.request(asker, device, request, serial)
             }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {

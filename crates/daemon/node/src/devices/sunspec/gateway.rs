@@ -10,7 +10,7 @@
 use super::modbus::{Connection, Witness};
 use crate::clock;
 use feederwide_model::{DeviceTiming, Instant};
-use feederwide_sunspec::Fault;
+use feederwide_sunspec::{Fault, REQUEST_TIME};
 use rustix::process::{Resource, getrlimit};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -18,9 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
-
-/// For connecting and discovery, and again for all the reads and writes of a request.
-pub(super) const REQUEST_TIME: Duration = Duration::from_secs(20);
 
 /// For the connections of one request.
 const ATTEMPTS: u32 = 5;

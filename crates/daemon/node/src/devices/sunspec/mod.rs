@@ -17,10 +17,10 @@ mod tests;
 
 use super::{Answers, Driver, Extension, Requests};
 use crate::{SunSpecConfig, clock};
-use feederwide_model::{Curve, DeviceId, DeviceTiming, Site};
-use feederwide_sunspec::{Fault, Opened, Target, Unit};
-use feederwide_supervisor::{Answer, Failure, Reading, Request, Writes};
-use gateway::{Gateways, REQUEST_TIME, Route};
+use feederwide_model::{DeviceId, DeviceTiming, Site};
+use feederwide_sunspec::{Fault, Opened, REQUEST_TIME, Target, Unit};
+use feederwide_supervisor::{Answer, Failure, Reading, Request, Service, Writes};
+use gateway::{Gateways, Route};
 use modbus::Connection;
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -57,8 +57,8 @@ impl Driver for SunSpec {
         for site in sites {
             for &device in &site.devices {
                 let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
-                let target = Target { device, fallback_curve: Curve::fallback(site, &device) };
-                let visits = Visits::new(target, gateways.route(unit.address, unit.unit));
+
+                let visits = Visits::new(Target::of(site, device), gateways.route(unit.address, unit.unit));
                 let visits = Visits { serial: unit.serial.clone(), ..visits };
                 tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
             }
@@ -92,6 +92,8 @@ struct Visits {
     /// The one in the bundle, which counts before any that it has given.
     serial: Option<String>,
     open: Option<Open>,
+    /// As it was last read, for the log.
+    service: Service,
 }
 
 struct Open {
@@ -109,6 +111,7 @@ impl Visits {
             route,
             serial: None,
             open: None,
+            service: Service::default(),
         }
     }
 
@@ -125,9 +128,12 @@ impl Visits {
             self.open = None;
             self.unit.begin_visit(clock::read());
         }
-        let (mut writes, was_out) = (Writes::None, self.unit.is_out());
+        let mut writes = Writes::None;
         let outcome = self.carry_out(request, extension, &mut writes).await;
-        if self.unit.is_out() && !was_out {
+        if let (Request::Read, Ok(reading)) = (request, &outcome)
+            && std::mem::replace(&mut self.service, reading.service) != Service::Out
+            && reading.service == Service::Out
+        {
             tracing::warn!(
                 device = self.device.0,
                 "a device has a fault, or is off or disconnected, and no new session counts on it until it is back"
@@ -147,9 +153,7 @@ impl Visits {
             Some(open) => open,
             None => self.connect(extension.serial.as_deref()).await?,
         };
-        if open.opened.serial() == extension.serial.as_deref() {
-            self.unit.recall(extension.shown);
-        }
+
         let since = self.route.unpaused_since(self.unit.visited_at().instant);
         let work = self.unit.carry_out(&mut open.opened, request, &extension.permission, since, writes);
         let outcome = timeout(REQUEST_TIME, work).await.unwrap_or(Err(Fault::Silent));

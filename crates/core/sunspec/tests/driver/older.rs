@@ -1,0 +1,92 @@
+//! Limits that a device publishes outside models 702 and 704.
+
+use crate::*;
+use sunspec::models::{model120::Model120, model124::Model124, model802::Model802};
+
+fn kw(megawatts: f64) -> f64 {
+    (megawatts * 1e6).round() / 1e3
+}
+
+#[test]
+fn a_device_with_model_704_is_kept_to_the_limits_of_model_121() {
+    for has_702 in [false, true] {
+        let rig = Rig::new();
+        // No such model is known.
+        rig.served().words[RATINGS - 2] = if has_702 { 702 } else { 60_000 };
+        let (settings, mut unit) = (rig.add(121, 30), rig.unit(DEVICE));
+        let able = unit.capability();
+        assert!(able.p_max >= 0.01 && able.q_max >= 0.01, "a blank model limits nothing");
+        rig.put(settings, Model121::W_MAX, 2500);
+        rig.put(settings, Model121::V_AR_MAX_Q4, -1000);
+        let able = unit.capability();
+        assert_eq!([kw(able.p_max), kw(able.q_min)], [2.5, -1.0]);
+    }
+}
+
+#[test]
+fn a_nameplate_counts_where_the_settings_lack_a_point() {
+    let (rig, settings, _) = Rig::of_model_123();
+    rig.put(settings, Model121::V_AR_MAX_Q1, i16::MIN.into());
+    rig.put(rig.add(120, 26), Model120::V_AR_RTG_Q1, 3000);
+    assert_eq!(kw(rig.unit(DEVICE).capability().q_max), 3.0);
+}
+
+#[test]
+fn a_battery_keeps_to_the_rates_of_models_124_and_802() {
+    let rig = Rig::new();
+    let (storage, bank, mut unit) = (rig.add(124, 24), rig.add(802, 62), rig.unit(BATTERY));
+    let mut ends = || [kw(unit.capability().p_min), kw(unit.capability().p_max)];
+    assert_eq!(ends(), [-10.0, 10.0]);
+    rig.put(storage, Model124::W_CHA_MAX, 8000);
+    rig.put(storage, Model124::OUT_W_RTE, 25);
+    rig.put(bank, Model802::W_DIS_CHA_RTE_MAX, 6000);
+    assert_eq!(ends(), [-8.0, 6.0]);
+    rig.put(storage, Model124::STOR_CTL_MOD, 3);
+    assert_eq!(ends(), [0.0, 2.0]);
+}
+
+#[test]
+fn the_least_power_factor_is_reported() {
+    let (rig, settings, _) = Rig::of_model_123();
+    assert_eq!(rig.unit(DEVICE).read().unwrap().resolution.cone, None);
+    rig.put(settings, Model121::PF_MIN_Q1, -800);
+    rig.put(settings, Model121::PF_MIN_Q4, 600);
+    rig.put(settings, Model121::PF_MIN_SF, -3);
+    let cone = rig.unit(DEVICE).read().unwrap().resolution.cone.unwrap();
+    assert!((cone.injecting - 0.75).abs() < 1e-9 && (cone.absorbing - 4.0 / 3.0).abs() < 1e-9, "{cone:?}");
+}
+
+#[test]
+fn a_limit_in_model_123_counts_even_while_the_setpoint_is_just_that() {
+    let rig = Rig::new();
+    let (controls, mut unit) = (rig.add(123, 24), rig.unit(DEVICE));
+    rig.put(controls, Model123::W_MAX_LIM_PCT, 25);
+    rig.put(controls, Model123::W_MAX_LIM_ENA, 1);
+    unit.visit(Change::Hold(Session(1), Power { p: 0.0025, q: 0.0 }.into(), None));
+    assert_eq!([kw(unit.capability().p_max), kw(rig.unit(DEVICE).capability().p_max)], [2.5; 2]);
+}
+
+#[test]
+fn one_that_mirrors_the_driver_s_own_holds_no_later_session_down() {
+    let rig = Rig::new();
+    rig.put(CONTROLS, Model704::W_SET_ENA, ABSENT.into());
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 30);
+    let (controls, mut unit) = (rig.add(123, 24), rig.unit(DEVICE));
+    for change in [hold(), Change::Release, hold()] {
+        unit.visit(change);
+        rig.put(controls, Model123::W_MAX_LIM_PCT, rig.word(Model704::W_MAX_LIM_PCT).into());
+        rig.put(controls, Model123::W_MAX_LIM_ENA, rig.word(Model704::W_MAX_LIM_PCT_ENA).into());
+        assert_eq!([kw(unit.capability().p_max), kw(unit.capability().p_max)], [10.0; 2], "{change:?}");
+    }
+    rig.put(controls, Model123::W_MAX_LIM_PCT_RVRT_TMS, 30);
+    assert_eq!(kw(rig.unit(DEVICE).capability().p_max), 10.0, "after a restart its timer shows it");
+}
+
+#[test]
+fn a_limit_in_model_704_counts_without_model_702() {
+    let rig = Rig::new();
+    rig.served().words[RATINGS - 2] = 60_000;
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_ENA, 1);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, 40);
+    assert_eq!(kw(rig.unit(DEVICE).capability().p_max), 4.0);
+}
