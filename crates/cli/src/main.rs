@@ -10,7 +10,6 @@ macro_rules! say {
 mod commands;
 mod folders;
 mod hosts;
-mod names;
 mod numbers;
 mod scenario;
 

@@ -1,14 +1,18 @@
 //! `feederwide change`
 
 use crate::exit::{Exit, bad_input};
+use crate::folders;
 use crate::scenario::unsupplied_note;
-use crate::{folders, names};
 use anyhow::{Context, Result};
+use feederwide_client::{Client, ask_all};
 use feederwide_grid::{Case, Change, DraftError, Fields, Switch};
-use feederwide_model::{BusId, DeviceId};
-use feederwide_provision::{Division, Effect, Host, Update};
+use feederwide_model::{BusId, Device, DeviceId, KW_PER_MW};
+use feederwide_provision::{
+    Division, Effect, Host, Inquiry, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in,
+};
+use feederwided::access::Access;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,6 +23,19 @@ pub struct Args {
     // hosts. Off since a case need not have a fleet. Give it whenever it has one. See journal/switching.md.
     #[arg(long, value_name = "DIR")]
     bundles: Option<PathBuf>,
+    /// Make this file the fleet's register, and write each bundle's `[devices]` from it. By default that is any
+    /// `register.csv` beside the bundles.
+    // For its gain and when to give it, see `provision --register` and journal/register.md.
+    #[arg(long, value_name = "FILE", requires = "bundles")]
+    register: Option<PathBuf>,
+    /// These hosts run their newest bundles, or are off until they do. That counts only for those that cannot be asked.
+    // Gains moving a device from a host whose API is closed or which is down, so there is no gain to measure. Off since a
+    // former host that still runs its old bundle then undoes the new one's writes. Give it only when a refusal names it,
+    // and it is true. See journal/register.md.
+    #[arg(long, value_name = "HOST", num_args = 1.., requires = "bundles")]
+    vouch_for: Vec<String>,
+    #[command(flatten)]
+    access: Access,
     /// Open these switches.
     #[arg(long, value_name = "SWITCH", num_args = 1..)]
     open: Vec<u64>,
@@ -64,8 +81,8 @@ pub fn run(args: &Args) -> Result<Exit> {
     let dirs = Vec::from_iter([&*args.case].into_iter().chain(args.bundles.as_deref()));
     let mut transaction = None;
     if !args.dry_run {
-        let request = format!("{change:?} {placed:?} {}", args.refill_groups);
-        let is_named = change != Change::default() || args.refill_groups;
+        let request = format!("{change:?} {placed:?} {} {:?}", args.refill_groups, args.register);
+        let is_named = change != Change::default() || args.refill_groups || args.register.is_some();
         transaction = folders::begin("change", &request, &dirs)?;
         if transaction.as_ref().is_none_or(|begun| begun.has_finished_another() && !is_named) {
             return Ok(Exit::Success);
@@ -75,27 +92,55 @@ pub fn run(args: &Args) -> Result<Exit> {
         DraftError::Input(error) => bad_input(error),
         DraftError::Copy(_) => error.into(),
     })?;
-    let (names, mut warnings) = (draft.names(), Vec::new());
+    let (names, mut remarks) = (draft.names(), Vec::from_iter(unsupplied_note(&draft.case)));
+    let (mut register, mut update) = (None, None);
     if let Some(dir) = &args.bundles {
-        let old = names::read(dir).map_err(bad_input)?.without(&change.remove_devices);
-        names::refuse_renumbered_devices(&names, &old, dir).map_err(bad_input)?;
-        warnings = names::warnings(&names, &old, dir);
+        let own = Some(dir.join(REGISTER_FILE)).filter(|path| path.exists());
+        register = args
+            .register
+            .clone()
+            .or(own)
+            .map(|path| Register::read(&path, &draft.case, &names))
+            .transpose()?;
+        let numbering = Numbering::read(dir, &change.remove_devices, register.as_ref()).map_err(bad_input)?;
+        let asks = register.is_some() || args.access.is_given();
+        let inquiry = if asks { args.inquire(dir)? } else { Inquiry::default() };
+        let request =
+            Request { placed, are_retired_off: args.refill_groups, register: register.as_ref(), inquiry };
+        let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
+        // A register has each device's bus, so it has been checked for this.
+        let exchanged = if register.is_none() {
+            numbering.exchanged(&planned, &names, &change.remove_devices)
+        } else {
+            Vec::new()
+        };
+        numbering.refuse_renumbered(&names, &exchanged, register.is_some()).map_err(bad_input)?;
+        remarks.extend(numbering.warnings(&names, &exchanged));
+        remarks.extend(register.iter().flat_map(Register::remarks));
+        remarks.extend(remarks_on_hosts(&planned, &request.inquiry));
+        remarks.extend(warnings_of_groups(planned.division()));
+        remarks.extend(super::provision::warning_of_exposure(planned.division()));
+        update = Some(planned);
     }
-    let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed, args.refill_groups).map_err(bad_input);
-    let update = args.bundles.as_ref().map(plan).transpose()?;
-    let mut report = report(&draft.case, &change, update.as_ref());
-    report.extend(args.dry_run.then(|| "Nothing was written.".to_owned()));
-    report.extend(unsupplied_note(&draft.case));
-    report.extend(warnings);
-    if let Some(update) = &update {
-        report.extend(warnings_of_groups(update.division()));
-        report.extend(super::provision::warning_of_exposure(update.division()));
+    let mut report = report(&draft.case, &change, update.as_ref(), register.is_some());
+    if args.dry_run {
+        report.push("Nothing was written.".to_owned());
+    } else if let (Some(dir), Some(_)) = (&args.bundles, &args.register) {
+        report.push(super::provision::describe_register(dir));
     }
+    report.extend(remarks);
     if let Some(mut transaction) = transaction {
         let written = draft.write(&transaction.aside(&args.case)?);
         written.with_context(|| format!("writing {}", args.case.display()))?;
         update.iter().try_for_each(|update| update.write(&mut transaction))?;
-        args.bundles.iter().try_for_each(|dir| names::write(&names, &transaction.aside(dir)?))?;
+        if let Some(dir) = &args.bundles {
+            let aside = transaction.aside(dir)?;
+            Numbering::write(&names, &aside)?;
+            register
+                .filter(|_| args.register.is_some())
+                .map(|register| register.write(&aside))
+                .transpose()?;
+        }
         folders::commit(transaction, &report)?;
     } else {
         folders::tell(&report.join("\n"))?;
@@ -103,7 +148,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn report(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> {
+fn report(case: &Case, change: &Change, update: Option<&Update>, has_register: bool) -> Vec<String> {
     let network = case.network();
     let (buses, devices) = (network.sites().len(), network.devices().len());
     let depth = network.trees().iter().map(|tree| tree.depth).max().unwrap_or(0);
@@ -114,7 +159,10 @@ fn report(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> 
         let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
         let retired = update.effects().filter(|(_, effect)| matches!(effect, Effect::Retired(_))).count();
         lines.push(format!("{} of {} hosts are affected.", update.effects().count(), hosts + retired));
-        lines.extend(update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect))));
+        lines.extend(
+            update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect, has_register))),
+        );
+        lines.extend(update.removed_devices().into_iter().filter_map(describe_fallback));
     }
     lines.extend(order_of_switching(case, change, update));
     lines
@@ -168,6 +216,19 @@ fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> 
 }
 
 impl Args {
+    /// Asks the hosts of the bundles in `dir` which they run. Only those are asked whose answers nobody can forge.
+    fn inquire(&self, dir: &Path) -> Result<Inquiry> {
+        let hosts = hosts_in(dir).map_err(bad_input)?.into_iter().filter(|host| !host.is_retired());
+        let addresses = Vec::from_iter(hosts.map(|host| host.address));
+        let clients = addresses.iter().zip(self.access.clients(Some(dir), &addresses)?);
+        let (asked, clients): (Vec<_>, Vec<_>) = clients.filter(|(_, client)| client.has_token()).unzip();
+        let answers = ask_all(clients, |client: Client| async move { client.status().await })?;
+        let running = asked.into_iter().zip(answers);
+        let running =
+            running.filter_map(|(address, answer)| Some((address.clone(), answer.ok()?.bundle_revision?)));
+        Ok(Inquiry { running: running.collect(), vouched_for: self.vouch_for.iter().cloned().collect() })
+    }
+
     /// Also returns the hosts that were named for new buses.
     fn change(&self) -> Result<(Change, BTreeMap<BusId, Host>)> {
         let (mut add_buses, mut placed) = (self.add_bus.clone(), BTreeMap::new());
@@ -187,6 +248,35 @@ impl Args {
         };
         Ok((change, placed))
     }
+}
+
+/// Lifting it is the operator's to decide, since no session allows for that device any more.
+fn describe_fallback(device: &Device) -> Option<String> {
+    let cap = device.fallback_mw.map(|cap_mw| format!("cap of {} kW", (cap_mw * KW_PER_MW) as f32));
+    let kept =
+        Vec::from_iter(cap.into_iter().chain(device.has_curve().then(|| "curve".to_owned()))).join(" and ");
+    (!kept.is_empty()).then(|| {
+        format!(
+            "Device {} keeps its fallback {kept} for good. To end that, clear its `fallback_kw` and `control` in a change \
+             before the one that removes it, or reset it on site.",
+            device.id
+        )
+    })
+}
+
+fn remarks_on_hosts(update: &Update, inquiry: &Inquiry) -> Vec<String> {
+    let list = |hosts: &mut dyn Iterator<Item = &Host>| {
+        Some(Vec::from_iter(hosts.map(|host| host.name.as_str())).join(" ")).filter(|names| !names.is_empty())
+    };
+    let overtaken = list(&mut update.overtaken()).map(|names| {
+        format!(
+            "warning: these bundles are older than those that are running, as if from a backup. So all buses of these hosts \
+             count as changed: {names}. See that the case is as the network is."
+        )
+    });
+    let lagging = list(&mut update.lagging(inquiry))
+        .map(|names| format!("note: an earlier change is still to be installed on {names}."));
+    overtaken.into_iter().chain(lagging).collect()
 }
 
 fn warnings_of_groups(division: &Division) -> Vec<String> {
@@ -217,13 +307,15 @@ fn fields(row: &str) -> Result<Fields, String> {
     row.split(',').map(field).collect()
 }
 
-fn describe(effect: &Effect) -> String {
+fn describe(effect: &Effect, has_register: bool) -> String {
     match effect {
         Effect::Changed(buses) => {
             let buses: String = buses.iter().map(|bus| format!(" {bus}")).collect();
             let which = if buses.is_empty() { buses } else { format!(" (buses{buses})") };
-            format!("install its sites.json and keys, and reload{which}")
+            let settings = if has_register { "node.toml, " } else { "" };
+            format!("install its {settings}sites.json and keys, and reload{which}")
         }
+        Effect::New if has_register => "is new; install its bundle".to_owned(),
         Effect::New => {
             "is new; give it a driver in [devices] if the others have one, and install its bundle".to_owned()
         }

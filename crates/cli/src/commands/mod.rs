@@ -8,6 +8,7 @@ mod generate;
 mod many_machines;
 mod provision;
 mod publish;
+mod register;
 mod report;
 mod run;
 mod secrets;
@@ -54,6 +55,8 @@ pub enum Study {
 
 #[derive(Subcommand)]
 pub enum Operate {
+    /// Draft the register of a fleet's devices, from a case or from its bundles.
+    Register(register::Args),
     /// Divide a case among hosts, and write the bundle of settings and keys for each.
     Provision(provision::Args),
     /// Check bundles and their stores, without starting or changing anything.
@@ -101,6 +104,7 @@ impl Command {
             Self::Study(Study::Run(args)) => run::run(&args),
             Self::Study(Study::Verify(args)) => verify::run(&args),
             Self::Study(Study::Report(args)) => report::run(&args),
+            Self::Operate(Operate::Register(args)) => register::run(&args),
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
             Self::Operate(Operate::Validate(args)) => validate::run(&args, feederwide_testnode::load),
             Self::Operate(Operate::Publish(args)) => publish::run(&args),

@@ -3,7 +3,6 @@
 use crate::exit::{Exit, bad_input};
 use crate::folders;
 use crate::hosts::HostList;
-use crate::names;
 use crate::scenario::{PolicyFlags, read_case};
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
@@ -11,7 +10,9 @@ use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_grid::Names;
 use feederwide_node::{Bundle, Endpoint, mqtt};
-use feederwide_provision::{Division, Host, Past, Settings, provision_broker};
+use feederwide_provision::{
+    Division, Host, Numbering, Past, REGISTER_FILE, Register, Settings, provision_broker,
+};
 use feederwide_testnode::EmulationConfig;
 use std::collections::BTreeSet;
 use std::fs;
@@ -33,6 +34,12 @@ pub struct Args {
     replaces: Option<PathBuf>,
     #[command(flatten)]
     hosts: HostList,
+    /// Write each bundle's `[devices]` from this register, which `feederwide register` drafts. By default it is that of
+    /// the fleet which is replaced. Without one, the hosts only advise.
+    // Gains tables that nobody edits by hand, and hosts that commit nothing if they disagree about them. Off since a case
+    // does not have the devices' addresses. Give it for any fleet that drives devices. See journal/register.md.
+    #[arg(long, value_name = "FILE", conflicts_with = "bench")]
+    register: Option<PathBuf>,
     /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty or radio.
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
@@ -88,7 +95,18 @@ pub fn run(args: &Args) -> Result<Exit> {
     // The case is valid, but a column that nothing uses may be in another encoding.
     let names = Names::read(&args.case).unwrap_or_default();
     let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
-    let old = if replaced.is_dir() { names::read(replaced).map_err(bad_input)? } else { Names::default() };
+    let inherited = Some(replaced.join(REGISTER_FILE))
+        .filter(|path| path.exists() && replaced != args.out && !args.bench);
+    let register =
+        args.register.clone().or(inherited).map(|path| Register::read(&path, &case, &names)).transpose()?;
+    let numbering = Numbering::read(replaced, &[], register.as_ref()).map_err(bad_input)?;
+    let division = match &register {
+        Some(register) => {
+            numbering.refuse_renumbered(&names, &[], true).map_err(bad_input)?;
+            division.with_register(register).map_err(bad_input)?
+        }
+        None => division,
+    };
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
     if buses == case.sites().len() && !is_here && !args.whole_network {
@@ -126,7 +144,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
     }
     let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
-    names::write(&names, &transaction.aside(&args.out)?)?;
+    Numbering::write(&names, &transaction.aside(&args.out)?)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };
@@ -139,7 +157,12 @@ pub fn run(args: &Args) -> Result<Exit> {
     let mut report = vec![wrote, describe_exposure(&division)];
     report.extend(describe_earlier_caps(args, &bundles));
     report.extend(describe_refed_buses(args, &bundles));
-    report.extend(names::warnings(&names, &old, replaced));
+    report.extend(numbering.warnings(&names, &[]));
+    if let Some(register) = &register {
+        register.write(&transaction.aside(&args.out)?)?;
+        report.push(describe_register(&args.out));
+        report.extend(register.remarks());
+    }
     if let Some(address) = &args.broker {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
@@ -183,6 +206,14 @@ fn describe_refed_buses(args: &Args, bundles: &[Bundle]) -> Option<String> {
     Some(format!(
         "By {dir}, {count} of the buses had another parent at first, such as bus {first}. Their meters are not read unless they name the present one."
     ))
+}
+
+pub fn describe_register(bundles: &Path) -> String {
+    let path = bundles.join(REGISTER_FILE);
+    format!(
+        "The fleet's register is now {}. To change [devices], edit that and run `change`.",
+        path.display()
+    )
 }
 
 /// Says how much of the network an intruder could learn from one machine.

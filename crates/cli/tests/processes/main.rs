@@ -14,6 +14,7 @@ mod inverters;
 mod operating;
 mod provisional;
 mod publish;
+mod register;
 mod releases;
 mod run;
 mod steppers;

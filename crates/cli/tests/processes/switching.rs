@@ -521,17 +521,17 @@ fn an_import_that_renumbers_devices_is_refused() {
     bench.succeed(line);
 }
 
-/// As those of 0.2.0 have none.
+/// The bundles of 0.2.0 have no `names.json` at all, which looks as if the operator had deleted it.
 #[test]
-#[should_panic(expected = "renumbered in silence")]
-fn known_issue_bundles_without_names_do_not_show_that_an_import_has_renumbered_devices() {
+fn devices_without_names_that_exchange_their_numbers_are_noticed() {
     let (bench, _) = two_feeders("--links lan");
     let swapped = |text: String| text.replace("\n1,1,", "\n3,1,").replace("\n3,3,", "\n1,3,");
     let element = |number| format!("sgen,{number}");
     bench.edit("case/devices.csv", |text| swapped(name_rows(&text, "element_type,element", element)));
     bench.edit("case/forecast.csv", |text| text.replace(",1,1,0,", ",1,3,0,").replace(",3,3,0,", ",3,1,0,"));
-    let said = bench.succeed("change case --bundles bundles");
-    assert!(said.contains("units"), "they are renumbered in silence");
+    bench.refuses("change case --bundles bundles", "at bus 1 and is now");
+    fs::remove_file(bench.path("bundles/names.json")).unwrap();
+    assert_says(&bench.succeed("change case --bundles bundles"), "Renumber `units`");
 }
 
 #[test]

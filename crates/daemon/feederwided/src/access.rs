@@ -34,6 +34,11 @@ pub struct Access {
 }
 
 impl Access {
+    /// Whether any of them is given.
+    pub fn is_given(&self) -> bool {
+        self.trust.is_some() || self.plain_http || self.tokens.is_some()
+    }
+
     /// A client for each `host:port`. `bundles` is where the tokens are by default.
     pub fn clients(&self, bundles: Option<&Path>, addresses: &[String]) -> Result<Vec<Client>> {
         let transport = Transport::trusting(self.trust.as_deref()).map_err(bad_input)?;

@@ -23,9 +23,8 @@ pub struct NodeStatus {
     pub wire_version: u8,
     /// The version of the store that it reads and writes.
     pub store_version: u32,
-    /// The change of the fleet that its bundle is from, or 0.
-    #[serde(default)]
-    pub bundle_revision: u64,
+    /// The change of the fleet that its bundle is from, or 0. Older releases do not say.
+    pub bundle_revision: Option<u64>,
     /// The time since it started.
     pub uptime_s: f64,
     /// Whether every bus has found the centre of its tree and caught up with its neighbours, and no former copy of the

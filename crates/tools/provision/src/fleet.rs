@@ -38,11 +38,8 @@ impl Fleet {
         are_retired_off: bool,
         occasion: Occasion,
     ) -> Result<Vec<HostId>> {
-        let share = |bundle: &Bundle| Share {
-            part: bundle.part.clone(),
-            keys: bundle.keys.clone(),
-            timers: self.timers,
-        };
+        let share =
+            |it: &Bundle| Share { timers: self.timers, ..Share::new(it.part.clone(), it.keys.clone()) };
         let old: Shares = self.bundles.iter().map(|(&number, bundle)| (number, share(bundle))).collect();
         let division = Division::following(case, &self.hosts, &old, placed, are_retired_off)?.at(occasion);
         let like = self.bundles.values().next().expect("a fleet has a host").config.clone();

@@ -5,10 +5,13 @@ mod earlier;
 mod failover;
 mod fleet;
 mod hosts;
+mod inquiry;
 mod moves;
+mod numbering;
 mod occasion;
 mod partition;
 mod past;
+mod register;
 mod regroup;
 mod roster;
 mod rotation;
@@ -22,25 +25,29 @@ pub use broker::{
 };
 pub use fleet::Fleet;
 pub use hosts::Host;
+pub use inquiry::Inquiry;
+pub use numbering::Numbering;
 pub use occasion::Occasion;
 pub use partition::{failover_groups, partition};
 pub use past::Past;
+pub use register::{Draft, REGISTER_FILE, Register, draft_register};
 pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
-pub use update::{Effect, Update};
+pub use update::{Effect, Request, Update};
 
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{DeviceId, Fingerprint, Forecast, Policy, Session};
+use feederwide_model::{DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, HttpConfig, LinksConfig,
     NodeConfig, Row, Submission,
 };
 use rayon::prelude::*;
 use share::Shares;
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -70,6 +77,10 @@ pub struct Settings {
 pub struct Division<'a> {
     case: &'a Case,
     hosts: Vec<Host>,
+    /// Those of the case, each with when the register last changed for it.
+    sites: Cow<'a, [Site]>,
+    /// With a register, each host's `[devices]`.
+    tables: BTreeMap<HostId, DevicesConfig>,
     /// By bus index.
     host_of: Vec<usize>,
     /// Likewise.
@@ -101,6 +112,8 @@ impl<'a> Division<'a> {
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
         Ok(Self {
             case,
+            sites: case.sites().into(),
+            tables: BTreeMap::new(),
             hosts,
             trees: Fingerprint::of_hosted_trees(case.sites(), |bus| host_of[bus]),
             host_of,

@@ -3,7 +3,7 @@
 use crate::Division;
 use crate::share::{Share, Shares};
 use feederwide_model::{BusId, DeviceId, Site, UnixTime};
-use feederwide_node::Timers;
+use feederwide_node::{DevicesConfig, Timers};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -50,6 +50,7 @@ impl Division<'_> {
         let now = self.occasion.now;
         self.note_losses(&mut moves, old, now);
         self.note_arrivals(&mut moves, old, now, this);
+        self.note_lowered_timers(&mut moves, old, this);
         moves
     }
 
@@ -95,6 +96,19 @@ impl Division<'_> {
         let supplied = self.case.sites().iter().flat_map(placed_devices);
         for placed in supplied.filter(|placed| !old.is_empty() && !known.contains(placed)) {
             moves.suspect(placed, &losers, this);
+        }
+    }
+
+    /// A device that is out of reach as the register lowers the timers keeps the longer one, as if it came from another host.
+    fn note_lowered_timers(&self, moves: &mut Moves, old: &Shares, this: u64) {
+        let Some(DevicesConfig::Sunspec(table)) = self.tables.values().next() else { return };
+        let revision = if old.is_empty() { 0 } else { this };
+        for (bus, device) in self.case.sites().iter().flat_map(placed_devices) {
+            let (before, now) = (self.past.timers_of(device), table.timers());
+            if before.revert_s > now.revert_s || before.write_delay_s > now.write_delay_s {
+                moves.moved_in.insert(device, revision);
+                moves.raise_timers(bus, before);
+            }
         }
     }
 

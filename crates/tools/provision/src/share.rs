@@ -9,7 +9,7 @@ use crate::{Division, Past};
 use anyhow::Result;
 use feederwide_controller::{Key, LinkKeys};
 use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
-use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers};
+use feederwide_node::{Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rayon::prelude::*;
@@ -22,6 +22,10 @@ pub(crate) struct Share {
     pub keys: Keys,
     /// Those that its host has driven devices with so far.
     pub timers: Timers,
+    /// The `[devices]` in its `node.toml`, if that can be read.
+    pub written: Option<DevicesConfig>,
+    /// The revision of the bundle that its host runs, if that is newer. This share is then from a backup.
+    pub overtaken_by: Option<u64>,
 }
 
 /// By the numbers of the hosts that are not retired.
@@ -30,12 +34,22 @@ pub(crate) type Shares = BTreeMap<HostId, Share>;
 impl Share {
     pub fn read(dir: &Path) -> Result<Self> {
         Bundle::check_version(dir)?;
-        Ok(Self { part: Part::read(dir)?, keys: Keys::read(dir)?, timers: Timers::read(dir)? })
+        let (part, keys) = (Part::read(dir)?, Keys::read(dir)?);
+        let timers = match &part.registered {
+            Some(DevicesConfig::Sunspec(table)) => table.timers(),
+            _ => Timers::read(dir)?,
+        };
+        Ok(Self { timers, written: DevicesConfig::read(dir).ok(), ..Self::new(part, keys) })
+    }
+
+    pub fn new(part: Part, keys: Keys) -> Self {
+        Self { part, keys, timers: Timers::default(), written: None, overtaken_by: None }
     }
 
     /// A new bundle, in the folder of its name in `dir`.
     pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
         let Self { part, keys, .. } = self;
+        let config = NodeConfig { devices: part.registered.clone().unwrap_or(config.devices), ..config };
         Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
     }
 
@@ -50,22 +64,27 @@ impl Share {
         sites.iter().map(|site| &site.bus).chain(peers.keys()).chain(unsupplied).copied().collect()
     }
 
-    /// The order of a bundle's buses follows the tree, so it can change where nothing else does.
+    /// Whether its host need not be given the `other`.
     pub fn is_same(&self, other: &Self) -> bool {
+        let has_table = other.part.registered.is_none() || self.written == other.part.registered;
+        // The order of a bundle's buses follows the tree, so it can change where nothing else does.
         let sorted = |mut part: Part| {
             part.revision = 0;
             part.sites.sort_by_key(|site| site.bus);
             part.failover.iter_mut().flat_map(|plan| plan.shards.values_mut()).for_each(|buses| buses.sort());
             part
         };
-        self.keys == other.keys && sorted(self.part.clone()) == sorted(other.part.clone())
+        has_table
+            && self.overtaken_by.is_none()
+            && self.keys == other.keys
+            && sorted(self.part.clone()) == sorted(other.part.clone())
     }
 }
 
 impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
-        let this = next_revision(old, self.occasion.unix_ms());
+        let this = self.next_revision(old);
         let mut generator = self.occasion.generator();
         let Moves { shrunk_at, moved_in, timers } = self.moves(old, this);
         let revisions =
@@ -77,7 +96,7 @@ impl Division<'_> {
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
-        let site_revisions = site_revisions(old, self.case.sites(), this);
+        let site_revisions = site_revisions(old, &self.sites, this);
         let mut fleet_keys = FleetKeys::kept_from(old, generator);
         let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
@@ -141,7 +160,7 @@ impl Division<'_> {
                 let shared = plan.peers().into_iter().map(|peer| (peer, fleet_keys.of_hosts(host, peer)));
                 keys.hosts.insert(host, shared.collect());
             }
-            (host, Share { part, keys, timers: Timers::default() })
+            (host, Share::new(part, keys))
         };
         parts.into_iter().map(share).collect()
     }
@@ -197,7 +216,7 @@ impl Division<'_> {
     }
 
     fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, past: &Past) -> Part {
-        let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
+        let (sites, buses) = (&self.sites, &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         let peers = foreign.map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()));
@@ -216,8 +235,8 @@ impl Division<'_> {
         Part {
             fleet,
             revision: 0,
-            registered: None,
             differs_in: self.case.differs_in().map(str::to_owned),
+            registered: self.tables.get(&HostId(host as u32)).cloned(),
             earlier_caps: earlier_caps.collect(),
             earlier_bands: earlier_bands.collect(),
             sites: own.collect(),
@@ -236,7 +255,7 @@ impl Division<'_> {
     }
 
     /// The sites of an `old` part that are now switched out, and still have devices. Those of a removed one may be in other hands.
-    fn former_sites(&self, old: &Part) -> Vec<FormerSite> {
+    pub(crate) fn former_sites(&self, old: &Part) -> Vec<FormerSite> {
         let (shard_of, unsupplied) = (old.shard_of(), self.case.unsupplied());
         let former = |site: &Site| Some(FormerSite { site: site.clone(), home: *shard_of.get(&site.bus)? });
         let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
@@ -284,19 +303,22 @@ impl Division<'_> {
 
     /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.
     fn shard_revision(&self, old: &Shares, home: usize, this: u64) -> u64 {
-        let Some(Share { part, .. }) = old.get(&HostId(home as u32)) else { return 0 };
+        let Some(Share { part, overtaken_by, .. }) = old.get(&HostId(home as u32)) else { return 0 };
         let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
         let (before, now) = (part.home_buses().len(), &self.buses_of[home]);
         let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
         let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
-        let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
-        if is_same { revision.unwrap_or(0) } else { this }
+        let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.sites[bus]));
+        if is_same && overtaken_by.is_none() { revision.unwrap_or(0) } else { this }
     }
-}
 
-/// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.
-fn next_revision(old: &Shares, now_ms: u64) -> u64 {
-    old.values().map(|share| share.part.newest_revision().saturating_add(1)).fold(now_ms, u64::max)
+    /// The time in Unix milliseconds, unless the `old` shares or their hosts have a later one. A mere count would repeat itself
+    /// if they were from a backup.
+    pub(crate) fn next_revision(&self, old: &Shares) -> u64 {
+        let used =
+            old.values().map(|share| share.overtaken_by.unwrap_or_else(|| share.part.newest_revision()));
+        used.map(|last| last.saturating_add(1)).fold(self.occasion.unix_ms(), u64::max)
+    }
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
@@ -304,7 +326,11 @@ fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u6
     let parts = || old.values().map(|share| &share.part);
     let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
-    let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
+    // Nothing tells what the changes since a backup did to these.
+    let overtaken = old.values().filter(|share| share.overtaken_by.is_some());
+    let unknown = BTreeSet::from_iter(overtaken.flat_map(|share| share.part.home_buses()));
+    let is_altered = |site: &&Site| before.get(&site.bus) != Some(site) || unknown.contains(&site.bus);
+    let altered = sites.iter().filter(|site| !old.is_empty() && is_altered(site));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions
 }

@@ -135,7 +135,7 @@ fn change(dir: &Path) -> usize {
 }
 
 fn change_to(case: &Case, dir: &Path) -> usize {
-    let update = Update::plan(case, dir, &BTreeMap::new(), false).unwrap();
+    let update = Update::plan(case, dir, &Request::default()).unwrap();
     let mut transaction = Transaction::begin("change", "", &[dir], &|_| Ok(())).unwrap().unwrap();
     update.write(&mut transaction).unwrap();
     transaction.commit("", &|_| Ok(())).unwrap();

@@ -3,15 +3,18 @@
 //! Every bus stays on its host. `regroup` says what becomes of the groups, and `share` of the keys.
 
 use crate::failover::keep_a_shard_from_each;
+use crate::register::Departures;
 use crate::regroup::{refill, vacate};
 use crate::share::{Share, Shares};
-use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Past, hosts_in};
+use crate::{
+    BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, hosts_in,
+};
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
-use feederwide_model::{BusId, HostId};
-use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part};
+use feederwide_model::{BusId, Device, HostId, Site};
+use feederwide_node::{Bundle, CONFIG_FILE, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, files};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -29,6 +32,19 @@ pub enum Effect {
     Retired(String),
 }
 
+/// What a change is told besides its case.
+#[derive(Default)]
+pub struct Request<'a> {
+    /// A new bus goes to the host that this names, which may be new, or else to its parent's.
+    pub placed: BTreeMap<BusId, Host>,
+    /// Whether the operator vouches that every host that was retired by an earlier change is off for good.
+    pub are_retired_off: bool,
+    /// The fleet's register, if it has or is to get one.
+    pub register: Option<&'a Register>,
+    /// What the hosts are running.
+    pub inquiry: Inquiry,
+}
+
 /// All that must be written to bring the bundles in a folder into line with a case.
 pub struct Update<'a> {
     division: Division<'a>,
@@ -43,29 +59,42 @@ pub struct Update<'a> {
     /// Each bus's neighbours in the bundles as they are.
     neighbours: BTreeMap<BusId, Vec<BusId>>,
     shrunk: BTreeSet<BusId>,
+    /// Only with a register.
+    departures: Option<Departures>,
+    old: Shares,
 }
 
 impl<'a> Update<'a> {
-    /// Writes nothing yet. A new bus goes to the host that `placed` names, which may be new, or else to its parent's.
-    ///
-    /// With `are_retired_off`, the operator vouches that every host that was retired by an earlier change is off for good.
-    pub fn plan(
-        case: &'a Case,
-        dir: &Path,
-        placed: &BTreeMap<BusId, Host>,
-        are_retired_off: bool,
-    ) -> Result<Self> {
+    /// Writes nothing yet.
+    pub fn plan(case: &'a Case, dir: &Path, request: &Request) -> Result<Self> {
+        let Request { placed, are_retired_off, register, inquiry } = request;
         let listed = hosts_in(dir)?;
-        let read =
-            |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
+        let read = |(number, host): (usize, &Host)| {
+            let share = Share::read(&dir.join(&host.name))?;
+            let running = inquiry.running.get(&host.address).copied();
+            let overtaken_by = running.filter(|&running| running > share.part.newest_revision());
+            Ok((HostId(number as u32), Share { overtaken_by, ..share }))
+        };
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
         let old: Shares = present.map(read).collect::<Result<_>>()?;
-        let division = Division::following(case, &listed, &old, placed, are_retired_off)?;
+        let mut division = Division::following(case, &listed, &old, placed, *are_retired_off)?;
+        match register {
+            Some(register) => division = division.following_register(register, &old)?,
+            None => ensure!(
+                old.values().all(|share| share.part.registered.is_none()),
+                "the fleet has a register, but {} is missing. `feederwide register` makes it again from the bundles",
+                dir.join(REGISTER_FILE).display()
+            ),
+        }
+        let (new, this) = (division.shares(&old), division.next_revision(&old));
+        let departures = register
+            .map(|_| Departures::read(dir)?.after([&old, &new], &listed, this, inquiry))
+            .transpose()?;
         let like = listed.iter().find(|host| !host.is_retired()).context("the roster has no host")?;
         let like = dir.join(&like.name);
 
         let (mut effects, mut created, mut rewritten) = (Vec::new(), Vec::new(), Vec::new());
-        for (number, share) in division.shares(&old) {
+        for (number, share) in new {
             let host = &division.hosts[number.0 as usize];
             match old.get(&number) {
                 Some(own) if own.is_same(&share) => {}
@@ -84,14 +113,26 @@ impl<'a> Update<'a> {
                 }
             }
         }
-        let retired = zip(listed, &division.hosts).filter(|(old, new)| !old.is_retired() && new.is_retired());
+        let retired =
+            zip(&listed, &division.hosts).filter(|(old, new)| !old.is_retired() && new.is_retired());
         effects.extend(
             retired.map(|(old, _)| (old.name.clone(), Effect::Retired(retired_name(dir, &old.name)))),
         );
         let sites = old.values().flat_map(|share| &share.part.sites);
         let neighbours = sites.map(|site| (site.bus, site.neighbours.clone())).collect();
         let shrunk = division.lost(&old).map(|(bus, _)| bus).collect();
-        Ok(Self { division, dir: dir.to_owned(), like, effects, created, rewritten, neighbours, shrunk })
+        Ok(Self {
+            division,
+            dir: dir.to_owned(),
+            like,
+            effects,
+            created,
+            rewritten,
+            neighbours,
+            shrunk,
+            departures,
+            old,
+        })
     }
 
     /// Whether a line between these buses is new to one that the bundles have.
@@ -108,6 +149,36 @@ impl<'a> Update<'a> {
     /// Whether this takes a device from the bus.
     pub fn shrinks(&self, bus: BusId) -> bool {
         self.shrunk.contains(&bus)
+    }
+
+    /// The sites in the bundles as they are.
+    pub(crate) fn former_sites(&self) -> impl Iterator<Item = &Site> {
+        self.old.values().flat_map(Share::sites)
+    }
+
+    /// The devices that this takes out of the case.
+    pub fn removed_devices(&self) -> Vec<&Device> {
+        let case = self.division.case;
+        let known = self.former_sites().flat_map(|site| &site.devices);
+        let removed = known.filter(|device| {
+            case.network().device_index(device.id).is_none()
+                && !case.unsupplied_devices().contains_key(&device.id)
+        });
+        BTreeMap::from_iter(removed.map(|device| (device.id, device))).into_values().collect()
+    }
+
+    /// The hosts that run newer bundles than those in the folder.
+    pub fn overtaken(&self) -> impl Iterator<Item = &Host> {
+        let overtaken = self.old.iter().filter(|(_, share)| share.overtaken_by.is_some());
+        overtaken.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
+    }
+
+    /// Those that have answered the `inquiry` with older ones.
+    pub fn lagging(&self, inquiry: &Inquiry) -> impl Iterator<Item = &Host> {
+        self.old.iter().filter_map(|(number, share)| {
+            let host = &self.division.hosts[number.0 as usize];
+            (*inquiry.running.get(&host.address)? < share.part.newest_revision()).then_some(host)
+        })
     }
 
     /// The hosts that are affected, by name.
@@ -130,6 +201,7 @@ impl<'a> Update<'a> {
                 fs::copy(self.like.join(BROKER_CERTIFICATE_FILE), bundle.dir.join(BROKER_CERTIFICATE_FILE))?;
             }
         }
+        self.departures.iter().try_for_each(|departures| departures.write(&aside))?;
         let is_new = |name: &str| self.created.iter().any(|bundle| bundle.config.name == name);
         self.division
             .write_roster(&aside, |name| if is_new(name) { &aside } else { &self.dir }.join(name))?;
@@ -139,6 +211,10 @@ impl<'a> Update<'a> {
             fs::create_dir(&dir).with_context(|| format!("making {}", dir.display()))?;
             share.keys.write(&dir)?;
             share.part.write(&dir)?;
+            if let Some(table) = &share.part.registered {
+                let settings = files::read_text(&self.dir.join(name).join(CONFIG_FILE))?;
+                files::write_text(&dir.join(CONFIG_FILE), &with_table(&settings, table)?, files::PUBLIC)?;
+            }
             if self.dir.join(name).join(FORECASTS_FILE).exists() {
                 self.division.write_forecasts(*host, &dir)?;
             }
@@ -172,6 +248,17 @@ impl<'a> Division<'a> {
         let groups = next_groups(&division, old, are_retired_off)?;
         Ok(division.with_groups(groups).keeping_identities(old))
     }
+}
+
+/// The text of a `node.toml` with another `[devices]`. All else in it is the operator's, and stays as it is.
+fn with_table(settings: &str, table: &DevicesConfig) -> Result<String> {
+    let mut rest: toml_edit::DocumentMut = settings.parse()?;
+    rest.remove("devices");
+    Ok(format!(
+        "{}\n\n{}",
+        rest.to_string().trim_end(),
+        toml::to_string(&BTreeMap::from([("devices", table)]))?
+    ))
 }
 
 /// One that is free. A host of this name may have been retired before.

@@ -33,7 +33,7 @@ impl Engine {
             commit: self.commit.to_owned(),
             wire_version: WIRE_VERSION,
             store_version: STORE_VERSION,
-            bundle_revision: self.bundle.part.newest_revision(),
+            bundle_revision: Some(self.bundle.part.newest_revision()),
             uptime_s: (clock::now() - self.started).as_secs_f64(),
             ready: host.is_ready && !buses.iter().any(|bus| bus.is_joining),
             epoch: host.epoch,

@@ -28,13 +28,15 @@ impl Names {
 
     /// Without those of these devices.
     pub fn without(mut self, devices: &[DeviceId]) -> Self {
-        self.devices.retain(|&number, _| !devices.contains(&DeviceId(number)));
+        for device in devices {
+            self.devices.remove(&device.0);
+        }
         self
     }
 
-    /// Whether nothing has a name.
-    pub fn is_empty(&self) -> bool {
-        self.devices.values().chain(self.buses.values()).all(String::is_empty)
+    /// That of a device or a stepper, if the case has it.
+    pub fn of_device(&self, device: DeviceId) -> Option<&str> {
+        self.devices.get(&device.0).map(String::as_str)
     }
 
     /// Each number that has gone from one device to another since the `old` names, in words.

@@ -1,0 +1,22 @@
+//! What is known of the bundles that the hosts are running. Those on the workstation may be ahead of them, or from a backup.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What the hosts have answered, and what their operator says of those that have not.
+#[derive(Clone, Debug, Default)]
+pub struct Inquiry {
+    /// The revision of the bundle that each host runs, by its `host:port`.
+    pub running: BTreeMap<String, u64>,
+    /// The names or addresses of hosts that run their newest bundles, or are off until they do.
+    pub vouched_for: BTreeSet<String>,
+}
+
+impl Inquiry {
+    /// Whether a host will never again run a bundle from before this `revision`. Its own word counts first.
+    pub(crate) fn has_taken(&self, name: &str, address: &str, revision: u64) -> bool {
+        match self.running.get(address) {
+            Some(&running) => running >= revision,
+            None => self.vouched_for.contains(name) || self.vouched_for.contains(address),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! From the register to each host's `[devices]`, and to the buses that a change of it alters.
+
+use super::{Entry, Register, Row, Thing};
+use crate::share::{Share, Shares};
+use crate::{Division, Host};
+use anyhow::{Context, Result, bail, ensure};
+use feederwide_model::{BusId, Fingerprint, HostId, Site};
+use feederwide_node::{DevicesConfig, SunSpecConfig, Timers};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A shorter timer cannot spare each standby marks of its own, so a paused holder could find its own again.
+const REVERT_S_MIN_WITH_STANDBYS: u16 = 30;
+
+impl Division<'_> {
+    /// The same, with each host's `[devices]` written from a register. Any standbys must have been chosen.
+    pub fn with_register(self, register: &Register) -> Result<Self> {
+        self.following_register(register, &Shares::new())
+    }
+
+    /// Likewise, for the fleet that follows the one with the `old` shares.
+    pub(crate) fn following_register(mut self, register: &Register, old: &Shares) -> Result<Self> {
+        register.check_fits(&self).with_context(|| register.path.display().to_string())?;
+        for (place, host) in self.hosts.iter().enumerate().filter(|(_, host)| !host.is_retired()) {
+            let number = HostId(place as u32);
+            let sites = Vec::from_iter(self.runnable_on[place].iter().map(|&bus| self.sites[bus].clone()));
+            let former = old.get(&number).map(|old| self.former_sites(&old.part)).unwrap_or_default();
+            let switched_out = former.iter().flat_map(|former| &former.site.devices);
+            let table =
+                register.table_of(host, &sites, switched_out.map(|device| Thing::Equipment(device.id)));
+            self.tables.insert(number, table.with_context(|| register.path.display().to_string())?);
+        }
+        if !old.is_empty() {
+            self.date_sites(old);
+        }
+        Ok(self)
+    }
+
+    /// Notes in each site when the register last changed for it.
+    fn date_sites(&mut self, old: &Shares) {
+        let (this, mut before) = (self.next_revision(old), BTreeMap::<BusId, Vec<_>>::new());
+        for (number, share) in old {
+            share
+                .part
+                .sites
+                .iter()
+                .for_each(|site| before.entry(site.bus).or_default().push((number, share, site)));
+        }
+        for site in self.sites.to_mut() {
+            let before = before.get(&site.bus).map_or(&[][..], Vec::as_slice);
+            let is_kept = |(number, share, was): &(&HostId, &Share, &Site)| {
+                self.tables.get(number).is_none_or(|table| share.says_the_same(was, table, site))
+            };
+            let kept = before.iter().map(|(.., was)| was.registered_at).max();
+            site.registered_at = kept.filter(|_| before.iter().all(is_kept)).unwrap_or(Some(this));
+        }
+        self.trees = Fingerprint::of_hosted_trees(&self.sites, |bus| self.host_of[bus]);
+    }
+}
+
+impl Share {
+    /// The `[devices]` that its host is meant to run, if that can be read.
+    pub(crate) fn table(&self) -> Option<&DevicesConfig> {
+        self.part.registered.as_ref().or(self.written.as_ref())
+    }
+
+    /// Whether it says of a site as it `was` what a new `table` says of it now.
+    fn says_the_same(&self, was: &Site, table: &DevicesConfig, site: &Site) -> bool {
+        let (before, mut now) = (said_of(was, self.table()), said_of(site, Some(table)));
+        // A first register must add the serial numbers that were left out. That is no reason to drop a setpoint.
+        if let (None, Some((_, before)), Some((_, now))) = (&self.part.registered, &before, &mut now) {
+            for pair in before.iter().zip(now) {
+                if let (Entry::Device(before), Entry::Device(now)) = pair {
+                    now.serial.take_if(|_| before.serial.is_none());
+                }
+            }
+        }
+        before == now
+    }
+}
+
+/// What a table says of a site, unless it drives and measures nothing there.
+fn said_of(site: &Site, table: Option<&DevicesConfig>) -> Option<(Option<Timers>, Vec<Entry>)> {
+    let Some(DevicesConfig::Sunspec(table)) = table else { return None };
+    let units = site.devices.iter().filter_map(|device| table.unit_of(device.id)).cloned().map(Entry::Device);
+    let steppers =
+        site.steppers().iter().filter_map(|stepper| table.stepper_of(stepper.id)).map(Entry::Stepper);
+    let meters = table.meters.iter().filter(|meter| meter.bus == site.bus).copied().map(Entry::Meter);
+    let entries = Vec::from_iter(units.chain(steppers).chain(meters));
+    (!entries.is_empty()).then(|| (site.equipment().next().map(|_| table.timers()), entries))
+}
+
+impl Register {
+    fn check_fits(&self, division: &Division) -> Result<()> {
+        let (revert_s, least) = (self.timers.revert_s, REVERT_S_MIN_WITH_STANDBYS);
+        ensure!(
+            revert_s >= least || !division.has_standbys(),
+            "revert_s is {revert_s}, but with standbys it must be at least {least}. With less, a host that has been \
+             paused cannot always tell that another has taken its devices over"
+        );
+        let hosts = division.hosts.iter().filter(|host| !host.is_retired());
+        let known = BTreeSet::from_iter(hosts.flat_map(|host| [&host.name, &host.address]));
+        for (host, row) in self.rows.values().flatten() {
+            if let Some(host) = host.as_ref().filter(|host| !known.contains(host)) {
+                bail!("row {}: the fleet has no host `{host}`", row.number);
+            }
+        }
+        Ok(())
+    }
+
+    /// That of a host which can run these `sites`, and has these `more` things to release. It tells of no others.
+    fn table_of(
+        &self,
+        host: &Host,
+        sites: &[Site],
+        more: impl Iterator<Item = Thing>,
+    ) -> Result<DevicesConfig> {
+        if self.is_advisory {
+            return Ok(DevicesConfig::Advisory {});
+        }
+        let Timers { revert_s, write_delay_s } = self.timers;
+        let (units, steppers, meters) = Default::default();
+        let mut table = SunSpecConfig { revert_s, write_delay_s, units, steppers, meters };
+        let own = sites
+            .iter()
+            .flat_map(|site| site.equipment().map(Thing::Equipment).chain([Thing::Meter(site.bus)]));
+        let mut places = BTreeMap::new();
+        for thing in BTreeSet::from_iter(own.chain(more)) {
+            let Some(Row { number, entry }) = self.row_of(thing, host)? else { continue };
+            match entry {
+                Entry::Device(unit) => {
+                    if let Some(other) = places.insert((unit.address, unit.unit), number) {
+                        bail!("rows {other} and {number} are both unit {} at {}", unit.unit, unit.address);
+                    }
+                    table.units.push(unit.clone());
+                }
+                Entry::Stepper(stepper) => table.steppers.push(*stepper),
+                Entry::Meter(meter) => table.meters.push(*meter),
+            }
+        }
+        table.check(sites)?;
+        Ok(DevicesConfig::Sunspec(table))
+    }
+
+    fn row_of(&self, thing: Thing, host: &Host) -> Result<Option<&Row>> {
+        let Some(rows) = self.rows.get(&thing) else { return Ok(None) };
+        let keys = [Some(host.name.clone()), Some(host.address.clone()), None];
+        let row = keys.iter().find_map(|key| rows.get(key));
+        ensure!(row.is_some(), "{thing} has no row for {}, nor one for all hosts", host.name);
+        Ok(row)
+    }
+}
