@@ -38,9 +38,9 @@ fn reload(host: &Host) {
 }
 
 /// Only the bundles of affected hosts get new forecasts, so this names the trees as a publisher would.
-fn publish(chain: &Chain, session: usize, number: usize) {
+fn publish(chain: &Chain, session: usize) {
     for host in &chain.hosts {
-        let mut forecast: Value = serde_json::from_str(&host.renumbered_forecast(session, number)).unwrap();
+        let mut forecast: Value = serde_json::from_str(&host.forecast(session)).unwrap();
         forecast["trees"] = vec![chain.bench.read("bundles/trees").trim().parse::<u64>().unwrap()].into();
         assert_eq!(host.post("", "application/json", &forecast.to_string()).0, 200);
     }
@@ -57,13 +57,11 @@ fn a_replacement_is_driven_and_nothing_commits_while_a_host_has_the_old_register
         &format!("still to be installed on {}.", chain.hosts[1].name()),
     );
 
-    publish(&chain, 2, 2);
+    publish(&chain, 2);
     let reason = || chain.hosts[2].bus(2)["reason"].as_str().unwrap_or_default().to_owned();
     wait_until("it says why", || reason().contains("the hosts' bundles"));
+    assert_eq!(chain.sessions()[1], Some(1));
     reload(&chain.hosts[1]);
-    chain.hosts.iter().for_each(Host::wait_until_ready);
-    assert_eq!(chain.sessions()[1], Some(1), "an unrelated bus releases nothing");
-    publish(&chain, 2, 3);
     chain.watch_until("both follow", || chain.sessions() == [Some(2); 2]);
 }
 
@@ -82,9 +80,9 @@ fn a_device_moves_once_its_former_host_is_seen_to_have_let_it_go() {
     chain.bench.succeed(&format!("{CHANGE} {add}"));
     reload(&chain.hosts[0]);
     wait_until("it is released", || chain.hosts[0].bus(0)["devices"][0]["state"] == "released");
-    assert_eq!(chain.sessions(), [None, Some(1)]);
+    assert_eq!(chain.sessions(), [None, Some(1)], "an unrelated bus releases nothing");
     chain.hosts.iter().for_each(Host::wait_until_ready);
-    publish(&chain, 2, 2);
+    publish(&chain, 2);
     wait_until("both follow", || chain.sessions() == [Some(2); 2]);
 }
 
