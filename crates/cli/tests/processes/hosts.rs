@@ -137,9 +137,8 @@ fn a_node_whose_store_is_garbage_catches_up_and_takes_part_again() {
 }
 
 #[test]
-#[should_panic(expected = "confirmed a forecast that its tree refuses")]
-fn known_issue_a_wiped_node_confirms_an_older_forecast_before_it_has_caught_up() {
-    let bench = Bench::new(2);
+fn a_wiped_node_confirms_nothing_until_it_has_caught_up_and_then_no_older_forecast() {
+    let bench = Bench::new(3);
     let hosts = bench.fleet(2, "--links lan");
     let post = |host: &Host| host.post("", "application/json", &host.forecast(1)).0;
     // That gives session 1 the earlier time of issue.
@@ -149,7 +148,26 @@ fn known_issue_a_wiped_node_confirms_an_older_forecast_before_it_has_caught_up()
     hosts.iter().for_each(Host::kill);
     std::fs::remove_dir_all(hosts[0].path("data")).unwrap();
     hosts[0].start();
-    assert_ne!(post(&hosts[0]), 200, "it has confirmed a forecast that its tree refuses");
+    assert_eq!(post(&hosts[0]), 503, "its tree refuses that");
+    let said = bench.exits(&format!("{} --wait-s 8", crate::publish::publish(&bench, 3)), 1);
+    assert!(said.contains("0 of 2 hosts") && said.contains("it has yet to catch up"), "{said}");
+    hosts[0].kill();
+    std::fs::remove_dir_all(hosts[0].path("data")).unwrap();
+    hosts[0].start();
+    assert_eq!(post(&hosts[0]), 503);
+    hosts[1].start();
+    hosts[0].wait_until_ready();
+    assert_eq!(post(&hosts[0]), 409);
+}
+
+#[test]
+fn a_wiped_host_that_runs_no_bus_yet_confirms_only_what_was_issued_after_its_start() {
+    let bench = Bench::new(2);
+    let hosts = bench.provision(3, "--links lan --failover");
+    let older = hosts[0].forecast(1);
+    hosts[0].start();
+    assert_eq!(hosts[0].post("", "application/json", &older).0, 503);
+    assert_eq!(hosts[0].post("", "application/json", &hosts[0].forecast(2)).0, 200);
 }
 
 #[test]

@@ -118,6 +118,33 @@ fn through_a_broker_a_forecast_that_was_too_early_stays_refused_for_a_while() {
 }
 
 #[test]
+fn a_refused_forecast_that_its_client_leaves_retained_stays_refused_after_a_restart() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, host) = (broker.start(), &hosts[0]);
+    host.start_logged();
+    bench.succeed(&to_broker(&bench, 1, ""));
+    let mut early: serde_json::Value = serde_json::from_str(&host.forecast(2)).unwrap();
+    let issued = unix_s() + 20.0;
+    early["issued_unix_s"] = issued.into();
+    bench.write("early.json", &early.to_string());
+    let login: serde_json::Value = serde_json::from_str(&bench.read("broker/publisher.json")).unwrap();
+    let (password, name) = (login["password"].as_str().unwrap(), host.name());
+    let line = format!(
+        "mosquitto_pub -u _publisher -P {password} -q 1 -r -t feederwide/{name}/forecast -f early.json"
+    );
+    assert!(broker.client(None, &line).status.success());
+    let is_refused = || host.read("log").contains("refused a forecast from the broker");
+    wait_until("it is refused", is_refused);
+    host.kill();
+    host.write("log", "");
+    wait_until("it is no longer too early", || unix_s() > issued - 9.0);
+    host.start_logged();
+    wait_until("it has come again", || is_refused() || host.status()["session"] == 2);
+    assert_eq!(host.status()["session"], 1);
+}
+
+#[test]
 fn a_withdrawn_forecast_is_not_published_again_when_the_broker_restarts() {
     let bench = Bench::new(1);
     let (broker, hosts) = Broker::provision(&bench, 3, "--links lan");
@@ -320,12 +347,16 @@ fn of_two_overlapping_forecasts_the_newer_stays_retained_whichever_is_sent_last(
     let is_retained = |session| subscribe("-C 1").contains(&format!(r#""session":{session},"#));
     let await_repeats = |count| assert_eq!(subscribe(&format!("-R -C {count}")).lines().count(), count);
 
+    // The first host must have caught up, or it would confirm nothing later.
+    start_all(&hosts);
+    hosts[1].kill();
+    hosts[0].signal(rustix::process::Signal::STOP);
     let _second = bench.start(&line(2, "--wait-s 600"));
     assert!(is_retained(2));
     bench.exits(&line(1, &format!("--wait-s 3 --issued-unix-s {}", unix_s() - 100.0)), 1);
     wait_until("the second is retained again", || is_retained(2));
 
-    hosts[0].start();
+    hosts[0].signal(rustix::process::Signal::CONT);
     let third = bench.start(&line(3, "--wait-s 600"));
     wait_until("one host has the third", || hosts[0].status()["oldest_session"] == 3);
     await_repeats(6);

@@ -55,6 +55,7 @@ pub struct Host<T = ()> {
     /// Whether a shard may be running while one of its controllers is not.
     pub(crate) has_boots_pending: bool,
     pub(crate) has_seen_second_copy: bool,
+    pub(crate) booted_at: Instant,
     /// The clocks at the last step.
     pub(crate) last_step: Now,
     /// When there was last a sign of a pause: the wall clock leapt ahead of the monotonic one, or a second copy was first heard of.
@@ -124,6 +125,7 @@ impl<T: Tap> Host<T> {
             handback_check_due: now.instant,
             has_boots_pending: false,
             has_seen_second_copy: false,
+            booted_at: now.instant,
             last_step: now,
             woke_at: None,
             forwards: Vec::new(),

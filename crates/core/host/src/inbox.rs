@@ -23,6 +23,8 @@ pub(crate) struct Inbox {
     last_kept: (SessionId, Instant),
     /// The session from the future that its records were last erased for.
     void: Option<SessionId>,
+    /// Whether one of this process's controllers has learnt from the neighbours what an old or empty disk may lack.
+    has_caught_up: bool,
 }
 
 impl Inbox {
@@ -80,6 +82,31 @@ impl<T: Tap> Host<T> {
         Ok(())
     }
 
+    /// Whether the client may be told that a share which was [taken](Self::on_forecast) stands. While the bus is
+    /// [catching up](ForecastError::CatchingUp), ask again.
+    pub fn confirm(&mut self, now: Now, bus: BusId, record: &ForecastRecord) -> Result<(), ForecastError> {
+        let now = self.corrected(now);
+        let Some(place) = self.place_of(bus).filter(|_| record.kind == ForecastKind::Real) else {
+            return Ok(());
+        };
+        let bus = &self.buses[place];
+        match &bus.running {
+            Some(_) if !bus.has_caught_up() => Err(ForecastError::CatchingUp),
+            Some(Running { controller, .. }) if controller.is_overtaken(record, now.instant) => {
+                Err(ForecastError::Stale {
+                    given: record.forecast.session,
+                    current: controller.session().number(),
+                })
+            }
+            Some(_) => Ok(()),
+            // A standby's copy has no neighbours to ask. It is newer than all that the disk can have lost if it was issued
+            // after the boot. Otherwise the buses that do run here speak for it.
+            None if now.wall - record.issued <= now.instant - self.booted_at => Ok(()),
+            None if self.buses.iter().any(Bus::has_caught_up) => Ok(()),
+            None => Err(ForecastError::CatchingUp),
+        }
+    }
+
     /// Notes one bus's share of a forecast that the caller has refused, so that no provisional one stands in for it.
     pub fn on_refused_forecast(
         &mut self,
@@ -97,6 +124,10 @@ impl<T: Tap> Host<T> {
 }
 
 impl Bus {
+    fn has_caught_up(&self) -> bool {
+        self.inbox.has_caught_up || self.running.as_ref().is_some_and(|running| running.is_caught_up)
+    }
+
     /// Gives a controller that has just booted the forecasts that are held, and what is known of earlier ones.
     pub fn give_held(&mut self, settings: &Settings, now: Now, tap: &mut impl Tap) {
         let Some(Running { controller, .. }) = &mut self.running else { return };
@@ -205,6 +236,7 @@ impl Bus {
         disk: &mut Disk,
         out: &mut Vec<Output>,
     ) {
+        self.inbox.has_caught_up = self.has_caught_up();
         let Some(Running { controller, .. }) = &self.running else { return };
         let was_in_time = |(record, arrived): &mut (ForecastRecord, Instant)| {
             // The neighbours have taken it. A jump of the monotonic clock may have put its arrival too far back.

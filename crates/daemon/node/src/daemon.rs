@@ -154,7 +154,8 @@ fn start_clients(bundle: &Bundle, handle: &Handle) -> Result<JoinSet<()>> {
     let (intake, mut clients) = (Arc::new(Intake::new(&bundle.part, handle.clone())), JoinSet::new());
     if let Some(broker) = broker {
         let subscription = Subscription::new(&broker, &bundle.config.name, &bundle.token, intake.bytes_max());
-        clients.spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake)));
+        let data_dir = bundle.resolve(&bundle.config.data_dir);
+        clients.spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), data_dir));
     }
     let history = History::start(bundle, handle, &mut clients).context("failed to start the history")?;
     clients.spawn(http::serve(listener, tls, http::routes(bundle, intake, history)));

@@ -37,7 +37,7 @@ async fn answer(mut subscription: Subscription, bundle: Bundle) {
             Arrival::Failure(_) => {
                 SUBSCRIBED.fetch_sub(std::mem::take(&mut is_subscribed).into(), Ordering::Relaxed);
             }
-            Arrival::Forecast(id, submission) => {
+            Arrival::Forecast { id, submission, .. } => {
                 let error = submission
                     .records(submission.kind(), &bundle.part.sites)
                     .err()

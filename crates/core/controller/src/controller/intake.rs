@@ -89,6 +89,11 @@ impl Controller {
         record.gainsays(self.session()) && !self.is_disproved_by(record, now)
     }
 
+    /// Whether the tree has gone on to a later session than that of a real forecast.
+    pub fn is_overtaken(&self, record: &ForecastRecord, now: Instant) -> bool {
+        record.session() < self.session() && !self.is_disproved_by(record, now)
+    }
+
     /// Takes a forecast that `arrived` at the host earlier. One that [awaits the clocks](ForecastError::awaits_clocks) is to be given again.
     pub fn on_held_forecast(
         &mut self,

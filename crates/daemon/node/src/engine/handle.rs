@@ -1,6 +1,10 @@
 //! How other tasks talk to the event loop.
 
-use super::Engine;
+use super::{Engine, Refusals};
+use crate::clock;
+use feederwide_controller::ForecastRecord;
+use feederwide_model::BusId;
+use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 
 /// Further callers wait.
@@ -15,6 +19,18 @@ impl Handle {
     pub(super) fn new() -> (Self, mpsc::Receiver<Request>) {
         let (sender, requests) = mpsc::channel(QUEUED_REQUESTS_MAX);
         (Self(sender), requests)
+    }
+
+    /// Of the buses that have taken these shares of a forecast, those that cannot confirm them now.
+    pub async fn unconfirmed(&self, records: Arc<[(BusId, ForecastRecord)]>) -> Refusals {
+        let ask = move |engine: &mut Engine| {
+            let now = clock::read();
+            records
+                .iter()
+                .filter_map(|(bus, own)| Some((*bus, engine.host.confirm(now, *bus, own).err()?)))
+                .collect()
+        };
+        self.ask(ask).await
     }
 
     /// Has the event loop call `act` between two of its turns, and returns the result.

@@ -3,14 +3,22 @@
 use super::{BadForecast, Row, RowsWanted, Submission};
 use crate::engine::Handle;
 use crate::{FailoverPlan, Part};
-use feederwide_controller::{ForecastError, ForecastKind};
+use feederwide_controller::{ForecastError, ForecastKind, ForecastRecord};
 use feederwide_model::{BusId, DeviceId, HostId, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Mutex;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 /// So many real forecasts are recognised if they come again after a newer one.
 const REMEMBERED_MAX: usize = 128;
+
+/// An answer waits this long for buses that are catching up, as those of a new fleet are. `publish` gives a post 5 s.
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// Why a forecast was not taken by all of its buses.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +59,35 @@ pub enum EarlierCopy {
     Unknown,
 }
 
+/// A forecast that the buses have been given, and whose client is yet to be answered.
+pub(crate) struct Given {
+    /// Of a real one.
+    hash: Option<blake3::Hash>,
+    records: Arc<[(BusId, ForecastRecord)]>,
+    refusals: Vec<(BusId, ForecastError)>,
+    saved: Pin<Box<dyn Future<Output = ()> + Send>>,
+}
+
+impl Given {
+    /// Its refusal, if that is for being from the future.
+    pub fn refusal_as_early(&self) -> Option<NotTaken> {
+        refusal_of(&self.refusals, self.records.len(), false)
+            .filter(|why| matches!(why, NotTaken::Refused { refusal: ForecastError::FromTheFuture(_), .. }))
+    }
+}
+
+/// What to tell the client, given the `refusals` of so many `buses`, and whether the same forecast `was_taken` before.
+fn refusal_of(refusals: &[(BusId, ForecastError)], buses: usize, was_taken: bool) -> Option<NotTaken> {
+    let is_undecided = |why: &ForecastError| why.awaits_clocks() || *why == ForecastError::CatchingUp;
+    let (bus, refusal) = refusals.iter().find(|(_, why)| is_undecided(why)).or(refusals.first())?.clone();
+    Some(match refusal {
+        _ if is_undecided(&refusal) => NotTaken::Undecided(bus, refusal),
+        ForecastError::Stale { .. } | ForecastError::Conflicting(_) if was_taken => NotTaken::Superseded,
+        ForecastError::Stale { .. } => NotTaken::Late(bus, refusal),
+        _ => NotTaken::Refused { bus, refusal, refused: refusals.len(), buses },
+    })
+}
+
 pub(crate) struct Intake {
     pub engine: Handle,
     sites: Vec<Site>,
@@ -78,17 +115,11 @@ impl Intake {
 
     /// Gives each bus its share. Returns how many buses there were, once all have saved it.
     pub async fn take(&self, submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
-        let (taken, saved) = self.give(submission, kind).await?;
-        saved.await;
-        taken
+        self.answer(self.give(submission, kind).await?).await
     }
 
-    /// The same in two stages: the buses' answer, and the wait for the disk, after which it may be told.
-    pub async fn give(
-        &self,
-        mut submission: Submission,
-        kind: ForecastKind,
-    ) -> Result<(Result<usize, NotTaken>, impl Future + use<>), NotTaken> {
+    /// The first stage of that, which waits for nothing but the event loop.
+    pub async fn give(&self, mut submission: Submission, kind: ForecastKind) -> Result<Given, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
         let unread = submission.idle_unread(&self.batteries);
         let records = submission.records(kind, &self.sites)?;
@@ -103,36 +134,44 @@ impl Intake {
             let (session, count) = (submission.session.0, unread.len());
             tracing::warn!(session, count, %first, "batteries get no real power for want of a soc");
         }
-        let buses = records.len();
+        let json = serde_json::to_vec(&submission).expect("plain data always serialises");
+        let (hash, kept) =
+            ((kind == ForecastKind::Real).then(|| blake3::hash(&json)), Arc::from(&records[..]));
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
-        Ok((self.answer(&submission, refusals, buses), saved))
+        Ok(Given { hash, records: kept, refusals, saved: Box::pin(async { _ = saved.await }) })
     }
 
-    /// What to tell the client, given the `refusals` of so many `buses`.
-    fn answer(
+    /// The second stage, which waits for buses that are catching up, and for the disk.
+    pub async fn answer(
         &self,
-        submission: &Submission,
-        refusals: Vec<(BusId, ForecastError)>,
-        buses: usize,
+        Given { hash, records, mut refusals, saved }: Given,
     ) -> Result<usize, NotTaken> {
-        if let Some((bus, why)) = refusals.iter().find(|(_, why)| why.awaits_clocks()) {
-            return Err(NotTaken::Undecided(*bus, why.clone()));
+        if refusals.is_empty() {
+            refusals = self.unconfirmed(&records).await;
         }
-        let hash = blake3::hash(&serde_json::to_vec(submission).expect("plain data always serialises"));
-        let mut taken = self.taken.lock().expect("a panic ends the process");
-        let (was_taken, refused) = (taken.contains(&hash), refusals.len());
-        let Some((bus, refusal)) = refusals.into_iter().next() else {
-            if submission.kind() == ForecastKind::Real && !was_taken {
+        let refusal = {
+            let mut taken = self.taken.lock().expect("a panic ends the process");
+            let was_taken = hash.is_some_and(|hash| taken.contains(&hash));
+            if let Some(hash) = hash.filter(|_| refusals.is_empty() && !was_taken) {
                 taken.push_front(hash);
                 taken.truncate(REMEMBERED_MAX);
             }
-            return Ok(buses);
+            refusal_of(&refusals, records.len(), was_taken)
         };
-        Err(match refusal {
-            ForecastError::Stale { .. } | ForecastError::Conflicting(_) if was_taken => NotTaken::Superseded,
-            ForecastError::Stale { .. } => NotTaken::Late(bus, refusal),
-            _ => NotTaken::Refused { bus, refusal, refused, buses },
-        })
+        saved.await;
+        refusal.map_or(Ok(records.len()), Err)
+    }
+
+    /// The buses that cannot confirm their shares, once they have had some time to catch up.
+    async fn unconfirmed(&self, records: &Arc<[(BusId, ForecastRecord)]>) -> Vec<(BusId, ForecastError)> {
+        let until = Instant::now() + LONGEST_HOLD;
+        loop {
+            let refusals = self.engine.unconfirmed(Arc::clone(records)).await;
+            if until <= Instant::now() || refusals.iter().all(|(_, why)| *why != ForecastError::CatchingUp) {
+                return refusals;
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+        }
     }
 
     /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has

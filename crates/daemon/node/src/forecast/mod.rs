@@ -7,7 +7,7 @@ mod tests;
 
 pub use csv::Heading;
 pub use intake::EarlierCopy;
-pub(crate) use intake::{Intake, NotTaken};
+pub(crate) use intake::{Given, Intake, NotTaken};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};

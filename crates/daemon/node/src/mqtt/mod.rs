@@ -1,5 +1,6 @@
 //! Forecasts through an MQTT broker: what a node and a publisher must agree on. `docs/operate/publishing.md` explains it.
 
+mod refusals;
 mod subscription;
 
 pub(crate) use subscription::take_forecasts;

@@ -3,19 +3,18 @@
 //! Nothing is queued for a node that is away. The broker retains the newest message of each topic and hands it to
 //! every new subscription, and the time of issue is inside the message, so its age is always the true one.
 
+use super::refusals::EarlyRefusals;
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
-use crate::forecast::{BadForecast, Intake, NotTaken, Submission};
-use feederwide_controller::ForecastError::FromTheFuture;
+use crate::forecast::{BadForecast, Given, Intake, NotTaken, Submission};
 use rumqttc::{
-    AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
-    SubscribeReasonCode,
+    AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS, StateError,
+    SubscribeFilter, SubscribeReasonCode,
 };
-use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
 /// After a failure, the next attempt comes within this time. It is drawn at random, to spread a fleet's handshakes.
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
@@ -23,14 +22,8 @@ const RETRY_WITHIN: Duration = Duration::from_secs(2);
 /// One for a subscription, and the rest for receipts.
 const QUEUED_REQUESTS_MAX: usize = 16;
 
-/// So many receipts can wait for the disk. A forecast beyond that is taken without one, and the publisher asks again.
+/// So many receipts can wait for the disk, or for buses that are catching up. A forecast beyond that is taken without one, and the publisher asks again.
 const WAITING_RECEIPTS_MAX: usize = 8;
-
-/// A publisher repeats a message until it has the receipt, and reports the first. So a message that was too early is
-/// refused again for this long, which is ample for a round trip, although its time may have come.
-const EARLY_REFUSAL_STANDS: Duration = Duration::from_secs(20);
-
-const EARLY_REFUSALS_MAX: usize = 8;
 
 /// One host's connection to the broker.
 pub struct Subscription {
@@ -47,7 +40,14 @@ pub enum Arrival {
     /// The connection has ended or could not be made, for this reason. It will be tried again.
     Failure(String),
     /// A forecast. A provisional one has no prices.
-    Forecast(MessageId, Box<Submission>),
+    Forecast {
+        /// What its receipt must name.
+        id: MessageId,
+        /// Its content.
+        submission: Box<Submission>,
+        /// Whether it comes from the broker's store, and has not just been published.
+        is_retained: bool,
+    },
     /// A message that is no forecast.
     Unreadable(BadForecast),
 }
@@ -77,7 +77,7 @@ impl Subscription {
                 }
                 // An empty one only withdraws what was retained.
                 Ok(Event::Incoming(Packet::Publish(message))) if !message.payload.is_empty() => {
-                    return self.read(&message.topic, &message.payload).unwrap_or_else(Arrival::Unreadable);
+                    return self.read(&message).unwrap_or_else(Arrival::Unreadable);
                 }
                 Ok(_) => {}
                 Err(ConnectionError::MqttState(StateError::Deserialization(rumqttc::Error::Io(_)))) => {
@@ -115,20 +115,68 @@ impl Subscription {
         Arrival::Failure(problem)
     }
 
-    fn read(&self, topic: &[u8], payload: &[u8]) -> Result<Arrival, BadForecast> {
-        let is_provisional = topic == Topic::Provisional.of(&self.host).as_bytes();
+    fn read(&self, message: &Publish) -> Result<Arrival, BadForecast> {
+        let is_provisional = message.topic == Topic::Provisional.of(&self.host).as_bytes();
         let topic = if is_provisional { Topic::Provisional } else { Topic::Forecast };
-        let submission = Submission::from_json(payload)?;
+        let submission = Submission::from_json(&message.payload)?;
         let id = MessageId::of(topic, &submission);
-        Ok(Arrival::Forecast(id, Box::new(submission)))
+        Ok(Arrival::Forecast { id, submission: Box::new(submission), is_retained: message.retain })
+    }
+}
+
+/// What has become of a forecast as soon as it came.
+enum Stage {
+    /// It is refused for being from the future, in these words.
+    Early(String),
+    Bad(NotTaken),
+    Given(Given),
+}
+
+impl Stage {
+    /// Gives a forecast to the buses, unless a refusal stands. Also returns whether the `refusals` must be saved.
+    async fn reach(
+        intake: &Intake,
+        refusals: &EarlyRefusals,
+        id: &MessageId,
+        submission: Submission,
+        is_retained: bool,
+    ) -> (Self, bool) {
+        if let Some(error) = refusals.standing(id, is_retained) {
+            return (Self::Early(error), false);
+        }
+        match intake.give(submission, id.topic.kind()).await {
+            Ok(given) => {
+                let error = given.refusal_as_early().map(|why| why.to_string());
+                let must_save = refusals.note(id, error.clone());
+                (error.map_or(Self::Given(given), Self::Early), must_save)
+            }
+            Err(why) => (Self::Bad(why), false),
+        }
+    }
+
+    /// There is none while the node cannot judge the forecast. The publisher then asks again.
+    async fn receipt(self, intake: &Intake, id: MessageId) -> Option<Receipt> {
+        let is_early = matches!(self, Self::Early(_));
+        let (error, earlier_copy) = match self {
+            Self::Early(error) => (Some(error), None),
+            Self::Bad(why) => (Some(why.to_string()), None),
+            Self::Given(given) => match intake.answer(given).await {
+                Ok(_) => (None, None),
+                Err(NotTaken::Undecided(..)) => return None,
+                Err(why @ NotTaken::Superseded) => (None, why.earlier_copy()),
+                Err(why) => (Some(why.to_string()), why.earlier_copy()),
+            },
+        };
+        let stands_in_for = intake.engine.ask(|engine| engine.status()).await.stands_in_for();
+        Some(Receipt { id, error, earlier_copy, is_early, stands_in_for })
     }
 }
 
 /// Hands the broker's forecasts to the controllers for ever. A problem that lasts is logged once, and bad messages
 /// ever more rarely until a good one comes.
-pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>) {
+pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>, data_dir: PathBuf) {
     let (mut is_failing, mut receipts) = (false, JoinSet::new());
-    let mut early_refusals = VecDeque::<(MessageId, Instant, String)>::new();
+    let early_refusals = EarlyRefusals::open(data_dir);
     let bad_messages = Arc::new(AtomicU64::new(0));
     let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
     loop {
@@ -145,44 +193,26 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 is_failing = true;
                 intake.engine.ask(|engine| engine.broker_problem = Some(problem)).await;
             }
-            Arrival::Forecast(id, submission) => {
-                early_refusals.retain(|(_, at, _)| at.elapsed() < EARLY_REFUSAL_STANDS);
-                let refusal = early_refusals.iter().find(|(early, ..)| *early == id);
-                let (error, earlier_copy, is_early, saved) = if let Some((.., error)) = refusal {
-                    (Some(error.clone()), None, true, None)
-                } else {
-                    let (error, saved) = match intake.give(*submission, id.topic.kind()).await {
-                        // Without a receipt, the publisher asks again.
-                        Ok((Err(NotTaken::Undecided(..)), _)) => continue,
-                        Ok((taken, saved)) => (taken.err(), Some(saved)),
-                        Err(why) => (Some(why), None),
-                    };
-                    let is_early = matches!(error, Some(NotTaken::Refused { refusal: FromTheFuture(_), .. }));
-                    let earlier_copy = error.as_ref().and_then(NotTaken::earlier_copy);
-                    let error =
-                        error.filter(|why| !matches!(why, NotTaken::Superseded)).map(|why| why.to_string());
-                    if let Some(error) = error.clone().filter(|_| is_early) {
-                        early_refusals.push_front((id.clone(), Instant::now(), error));
-                        early_refusals.truncate(EARLY_REFUSALS_MAX);
-                    }
-                    (error, earlier_copy, is_early, saved)
-                };
-                let (engine, confirm, bad_messages) =
-                    (intake.engine.clone(), subscription.confirmer(), Arc::clone(&bad_messages));
-                // Only the receipt waits for the disk. The connection and later forecasts must not.
+            Arrival::Forecast { id, submission, is_retained } => {
+                let (stage, must_save) =
+                    Stage::reach(&intake, &early_refusals, &id, *submission, is_retained).await;
+                let (intake, confirm, bad_messages) =
+                    (Arc::clone(&intake), subscription.confirmer(), Arc::clone(&bad_messages));
+                let early_refusals = Arc::clone(&early_refusals);
+                // Only the receipt waits. The connection and later forecasts must not.
                 let receipt = async move {
-                    if let Some(saved) = saved {
-                        saved.await;
+                    if must_save {
+                        early_refusals.save().await;
                     }
-                    match &error {
-                        None => bad_messages.store(0, Relaxed),
-                        Some(error) if is_worth_logging(&bad_messages) => {
+                    let Some(receipt) = stage.receipt(&intake, id).await else { return };
+                    match &receipt {
+                        Receipt { error: None, .. } => bad_messages.store(0, Relaxed),
+                        Receipt { error: Some(error), id, .. } if is_worth_logging(&bad_messages) => {
                             tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker")
                         }
-                        Some(_) => {}
+                        _ => {}
                     }
-                    let stands_in_for = engine.ask(|engine| engine.status()).await.stands_in_for();
-                    confirm(&Receipt { id, error, earlier_copy, is_early, stands_in_for });
+                    confirm(&receipt);
                 };
                 while receipts.try_join_next().is_some() {}
                 if receipts.len() < WAITING_RECEIPTS_MAX {
