@@ -11,6 +11,8 @@ Found by a tester of the clients and connectors.
 **What failed.** At first any silent host cost the plan. The tester of that fix killed only a standby on a dark day, and the feeder fell to 0.837 pu under setpoints for a clear sky.
 
 **Cost.** That can still happen for 30 minutes after a takeover, or after a gap in the readings while a standby is down, as it always could without readings. The table's own forecast then counts.
-The readings that tell a dark day from a passing cloud are on the dead host. Both choices have been tried, and each broke a limit in one of the two. The test is `known_issue_after_a_takeover_a_plant_is_planned_for_a_clear_sky`.
+The readings that tell a dark day from a passing cloud are on the dead host. Both choices have been tried, and each broke a limit in one of the two.
 
-**Tests.** `access::a_plant_keeps_the_clear_sky_while_a_host_that_can_run_it_gives_no_history` and `missing_readings_cost_a_plant_its_plan_only_if_the_others_leave_a_gap`.
+**Mended since** by a third choice: [the plant is planned from saved readings, and capped](../publisher-memory.md#the-sun-after-a-takeover).
+
+**Tests.** `access::a_plant_stays_capped_while_a_host_that_can_run_it_gives_no_history` and `missing_readings_cap_a_plant_only_if_the_others_leave_a_gap`.

@@ -35,4 +35,6 @@ Only a digest of the whole table, compared in the vote, would cover the rest. Th
 - So a missing digest must match any. That takes a further field in every vote, merged along the tree, and one in the saved forecast, the saved vote and the announcement from which a provisional forecast takes its prices.
 - Comparing it only between neighbours proves nothing, since a vote does not wait for their announcements.
 
-The test is `known_issue_a_repeat_with_another_table_is_mixed_with_the_first_if_no_host_with_that_answers`.
+## What replaced all this
+
+Both guards are gone. [The publisher remembers what it sent, and a forecast names its table](../publisher-memory.md). A client without a whole table can send any token, which removes the first objection above.

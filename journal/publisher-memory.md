@@ -1,0 +1,52 @@
+# The publisher's memory, and the edition
+
+`publish` saves each session before it sends it, and every forecast may name its table. The edition is what keeps two tables out of one commit. The memory keeps that from costing sessions, and keeps the readings of a host that dies.
+
+## The problem
+
+Three known issues had one cause: nothing remembered what had been sent.
+
+- Two tables under one number and time of issue were mixed in one commit, since no host sees another's rows.
+- A retry read the clock anew, and a bus that had lost its disk then reported as failed a number that its tree had applied.
+- After a takeover, `--history` planned a dead host's plants for a clear sky.
+
+Two guards had been added, one for each transport: asking the hosts that had the session, and comparing with what the broker retained. [Each had holes](bugs/a-refused-table-replaced-the-retained-one.md). Both are deleted.
+
+## The edition
+
+It is a token in the API, which the node hashes to 64 bits. It joins `SessionHeader`, which every vote's digest covers, so votes do not grow. A bus on a provisional forecast takes it from its neighbours.
+
+| question | chosen | set aside, without building it |
+| --- | --- | --- |
+| Is it required? | No: none is an edition of its own. | Requiring it breaks every existing client. |
+| Does none match any? | No. A session that is sent partly by `publish` and partly by another client fails, with its cause. | That needs a field in every vote, merged along the tree, and leaves the mixing open to exactly the clients that cause it. |
+| Where is it saved? | In the forecast's record and the header. | In `Forecast`, as the jump factor is. The solver's saved state holds that, and would have changed for a value that it never reads. |
+
+By itself it turns the mixed commit into a failure with `different_tables`: `two_tables_from_publishers_that_share_no_memory_are_not_mixed`.
+
+## The memory
+
+One SQLite file holds an hour of sessions. A transaction decides which of two publishers issues a session, and the other sends the first one's forecast. No lock is held while histories are fetched or hosts are posted to, so a publisher that hangs there holds up no other.
+The whole planned table is saved, and not each host's body. Cutting it again gives the same bytes while the roster is the same, and standbys' copies do not multiply the file.
+
+**How long a number is held.** The plan was an hour. But a number that comes again after 60 s is a new session to the hosts, and the promise that a mistyped number costs no later session rests on that: whoever types 9 for 8 publishes the real 9 five minutes later.
+So a bare number is held for as long as the hosts would refuse it, by the same function. A number with its time of issue is held for the hour.
+
+**A forecast that reached nobody frees its number.** Otherwise someone who starts the hosts after a first try would repeat a time of issue from before their start, which is never committed. A publisher that dies while sending leaves the number held.
+
+**A memory that fails is passed over,** with a warning, since the edition alone is safe. Only a folder that was named with `--memory` and cannot be opened is an error.
+
+## The sun after a takeover
+
+Saved readings alone do not mend it. The dead host's last minutes are lost, and sun in those is what [once broke a limit](bugs/a-plant-was-planned-from-a-standbys-last-minute.md). So such a plant is planned for the sun that is known, and *capped* there. Then neither a dark day nor returning sun is far from the proof.
+
+A plant at its cap is normally planned for a clear sky, so this cap would have brought the clear sky back one session later. Two things prevent that:
+
+- The cap is 4% of the plant above its known sun, which is twice the slack within which a plant counts as held.
+- The memory keeps these caps. Reaching one doubles it, and the plant stays capped until no such reading is left in the 30 minutes.
+
+In the test, a plant of 40 kW with 3 kW of sun is planned for 4.6 kW, where it was planned for 40. The cost is curtailment while the cap doubles. Neither that nor the effect on voltages was measured on a network.
+
+**Left.** A plant with no reading at all is still planned for a clear sky, as at a first start. That now takes a takeover and a lost memory together, and lasts until the standby has a reading.
+
+Of each plant, the highest reading in each five minutes is kept. The user's own `--readings` are not, so a corrected file leaves no trace of the wrong one.
