@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 from functools import partial
 
+import pandas as pd
 import pytest
 from conftest import pixels
 from playwright.sync_api import expect
@@ -57,8 +58,8 @@ class Fleet:
         self.nodes = [start("node", bundle) for bundle in self.bundles]
         self.watcher = self.watch()
 
-    def watch(self, listen="127.0.0.1:0"):
-        return self.start("watch", self.case, "--hosts", self.hosts, "--listen", listen)
+    def watch(self, *options, listen="127.0.0.1:0"):
+        return self.start("watch", self.case, "--hosts", self.hosts, "--listen", listen, *options)
 
     def post(self, session, hosts):
         issued = time.time()
@@ -138,6 +139,92 @@ def test_the_page_says_when_it_has_lost_its_server_and_sessions_go_on(fleet, pag
     expect_session(page, 1, "applied")
     expect(page.locator("#lost")).to_be_hidden()
     expect(problem(page, "host 0")).to_contain_text("which the list of hosts puts elsewhere")
+
+
+def test_a_forecast_that_is_overdue_is_a_problem_until_the_next_has_come(fleet, page):
+    page.goto(url_of(fleet.watch("--period-s", "8")))
+    for session in 1, 2:
+        fleet.post(session, range(5))
+        expect_session(page, session, "applied")
+        expect(page.locator("#problems-note")).to_have_text("nothing")
+        expect_session(page, session, "next forecast overdue")
+        expect(problem(page, "tree 0")).to_contain_text(re.compile(r"overdue, since none has come for \d+ s"))
+
+
+def test_a_fleet_that_is_down_has_no_counts_and_one_that_has_restarted_runs_no_session(fleet, page):
+    fleet.post(1, range(5))
+    expect_session(page, 1, "applied")
+    counts = [tile(page, meaning) for meaning in ("links down", "devices with a problem", "buses with a problem")]
+    for node in fleet.nodes:
+        node.kill()
+        node.wait()
+    expect(tile(page, "hosts answer")).to_have_text("0 of 5", **PATIENTLY)
+    assert [count.inner_text() for count in counts] == ["?"] * 3
+
+    for bundle in fleet.bundles:
+        fleet.start("node", bundle)
+    expect_session(page, 1, "waiting for a forecast")
+    expect(problem(page, "tree 0")).to_contain_text("session 1 is not being run or applied")
+    fleet.post(2, range(5))
+    expect_session(page, 2, "applied")
+    expect(page.locator("#problems-note")).to_have_text("nothing", **PATIENTLY)
+    assert [count.inner_text() for count in counts] == ["0"] * 3
+
+
+def test_the_time_without_the_server_is_a_gap_in_the_timeline(fleet, page):
+    def applied_columns():
+        """For each column of the timeline's pixels, whether it shows the buses as applied."""
+        read = """(canvas, colour) => {
+            const { data } = canvas.getContext("2d").getImageData(0, Math.round(canvas.height / 3), canvas.width, 1);
+            const isApplied = (x) => colour.every((part, k) => Math.abs(data[4 * x + k] - part) < 3);
+            return Array.from({ length: canvas.width }, (_, x) => (isApplied(x) ? "#" : " ")).join("");
+        }"""
+        return page.locator("#timeline canvas").evaluate(read, APPLIED).strip()
+
+    fleet.post(1, range(5))
+    expect_session(page, 1, "applied")
+    # The pauses are what is drawn.
+    page.wait_for_timeout(2000)
+    fleet.watcher.send_signal(signal.SIGSTOP)
+    expect_session(page, 1, "no answer")
+    page.wait_for_timeout(5000)
+    fleet.watcher.send_signal(signal.SIGCONT)
+    expect_session(page, 1, "applied")
+    page.wait_for_timeout(2000)
+    assert re.search("# {30,}#", applied_columns())
+
+
+def test_the_page_opens_on_a_small_tree_whose_session_has_failed(command, start, program, page, tmp_path):
+    case, bundles = tmp_path / "case", tmp_path / "bundles"
+    (tmp_path / "hosts.txt").write_text(f"127.{random.randrange(201, 250)}.0.1:{random.randrange(10_000, 30_000)}")
+    command("generate", case, "--buses", "60", "--depth", "6", "--sessions", "1", "--with", "forest")
+    buses = pd.read_csv(case / "buses.csv", dtype=str)
+    parents = dict(zip(buses.bus, buses.parent, strict=True))
+
+    def source_of(bus):
+        return bus if pd.isna(parents[bus]) else source_of(parents[bus])
+
+    sources = buses.bus.map(source_of)
+    small = sources.value_counts().index[1]
+    # No device can lift the voltage so far.
+    buses.loc[(sources == small) & buses.parent.notna(), ["v_min_pu", "v_max_pu"]] = ["1.4", "1.5"]
+    buses.to_csv(case / "buses.csv", index=False)
+    command("provision", case, "--hosts", tmp_path / "hosts.txt", "--out", bundles, "--links", "lan", "--whole-network")
+    start(program, "node", next(bundles.glob("127.*")))
+    url = url_of(start(program, "watch", case, "--bundles", bundles, "--listen", "127.0.0.1:0"))
+    page.goto(url)
+    expect(page.locator("#outcome")).to_have_text("waiting for a forecast", **PATIENTLY)
+    command("publish", bundles, case / "forecast.csv", "--session", "1", "--energy-price", "80", "--loss-price", "50")
+    expect_session(page, 1, "failed")
+
+    page.goto(url)
+    expect_session(page, 1, "failed")
+    expect(page.locator("#tree option:checked")).to_contain_text(f"Source {small},")
+    expect(problem(page, f"tree {small}")).to_contain_text("session 1 has failed")
+    expect(tile(page, "trees are on")).to_have_text(f"{sources.nunique() - 1} of {sources.nunique()}")
+    page.locator("#tree").select_option(index=0)
+    expect_session(page, 1, "applied")
+    expect(problem(page, f"tree {small}")).to_be_visible()
 
 
 def test_a_host_that_has_not_taken_a_change_of_network_is_named(fleet, page, command, tmp_path):

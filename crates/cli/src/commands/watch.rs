@@ -16,6 +16,8 @@ use std::time::Duration;
 /// Any free port of this machine.
 pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
+const PERIOD_S: u32 = 300;
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Give it the case, and either the bundles or the hosts that `provision` was given. It runs until it is stopped."
@@ -35,6 +37,9 @@ pub struct Args {
     /// The seconds between questions to each host. By default 1, or 1 for each thousand hosts if that is more.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3600))]
     every_s: Option<u64>,
+    /// The seconds from one forecast to the next. One that is a fifth of this late is shown as overdue.
+    #[arg(long, value_name = "SECONDS", default_value_t = PERIOD_S, value_parser = clap::value_parser!(u32).range(1..))]
+    period_s: u32,
     #[command(flatten)]
     access: Access,
 }
@@ -52,6 +57,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         title: super::report::title_of(&args.case)?,
         listen: args.listen,
         every: args.every_s.map(Duration::from_secs),
+        period: Duration::from_secs(args.period_s.into()),
         clients,
     };
     let _watch = announce(Watch::start(&division, options)?)?;
@@ -65,7 +71,8 @@ pub fn offer(division: &Division, title: &str) -> Result<Watch> {
     let (title, transport) = (title.to_owned(), Transport::trusting(None)?);
     let hosts = zip(division.hosts(), division.new_tokens());
     let clients = hosts.map(|(host, token)| transport.client(&host.address, Some(token))).collect();
-    announce(Watch::start(division, Options { title, listen: ANY_PORT, every: None, clients })?)
+    let period = Duration::from_secs(PERIOD_S.into());
+    announce(Watch::start(division, Options { title, listen: ANY_PORT, every: None, period, clients })?)
 }
 
 pub fn announce(watch: Watch) -> Result<Watch> {

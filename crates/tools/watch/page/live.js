@@ -2,6 +2,8 @@
 
 const REFRESH_MS = 500;
 const ANSWER_TIME_MS = 4000;
+/** A page that has had no view for longer, as in a sleeping laptop, does not know what happened meanwhile. */
+const LONGEST_PAUSE_MS = 3000;
 const TIMELINE_S = 600;
 const NAMED_MARKS_MAX = 6;
 const CHOSEN = "#8a4fc7";
@@ -22,10 +24,22 @@ const STATES = {
   displaced: ["displaced", "#d4145a"],
   unknown: ["no answer", INK],
 };
+/** Each `Outcome` (see ../src/outcome.rs), with its words and its colour. */
+const OUTCOMES = {
+  applied: ["applied", COLOURS.applied],
+  running: ["running", STATES.voted[1]],
+  committed: ["committed", COLOURS.late],
+  starting: ["starting", STATES.joining[1]],
+  waiting: ["waiting for a forecast", FAINT],
+  overdue: ["next forecast overdue", COLOURS.late],
+  in_doubt: ["in doubt", COLOURS.late],
+  failed: ["failed", COLOURS.failed],
+  no_answer: ["no answer", INK],
+};
 const colourOfState = (state) => STATES[state][1];
 
-/** `timelines` has, for each tree, the numbers of buses in each state and the times at which they changed. */
-const live = { view: null, received: null, tree: null, chosen: null, timelines: DATA.trees.map(() => []), drawn: new Map() };
+/** `timelines` has, for each tree, the numbers of buses in each state and the times at which they changed. No numbers are a gap. */
+const live = { view: null, received: null, tree: null, isTreePicked: false, chosen: null, timelines: DATA.trees.map(() => []), drawn: new Map() };
 const showMapPlot = makePlot("map", { height: 590, hasAxes: false });
 const showTimelinePlot = makePlot("timeline", { height: 150, xLabel: "seconds before now", yLabel: "buses" });
 
@@ -42,8 +56,23 @@ function countStates(states, { buses: [first, end] }) {
   return counts;
 }
 
+/** Ends what the timelines know with the last view, if that is too old. */
+function noteGap() {
+  if (live.received === null || Date.now() - live.received <= LONGEST_PAUSE_MS) return;
+  for (const timeline of live.timelines) {
+    if (Object.keys(timeline.at(-1).counts).length) timeline.push({ time: live.received, counts: {} });
+  }
+}
+
+function setTree(nth) {
+  $("tree").value = nth;
+  live.tree = DATA.trees[nth];
+}
+
 function take(view) {
+  noteGap();
   Object.assign(live, { view, received: Date.now() });
+  if (!live.isTreePicked && view.worst_tree !== null) setTree(view.worst_tree);
   DATA.trees.forEach((tree, nth) => {
     const [timeline, counts] = [live.timelines[nth], countStates(view.states, tree)];
     if (JSON.stringify(timeline.at(-1)?.counts) !== JSON.stringify(counts)) timeline.push({ time: live.received, counts });
@@ -56,17 +85,17 @@ function show() {
   const { view, tree } = live;
   if (!view) return;
   const nth = DATA.trees.indexOf(tree);
-  const { counts } = live.timelines[nth].at(-1);
+  const counts = countStates(view.states, tree);
   ifChanged("tiles", tiles(view), showTiles);
-  ifChanged("session", { ...view.trees[nth], counts }, showSession);
-  ifChanged("problems", view.problems, showProblems);
+  ifChanged("session", { ...view.trees[nth], ...($("lost").hidden ? {} : { outcome: "no_answer" }), counts }, showSession);
+  ifChanged("problems", { problems: view.problems, isKnown: view.hosts.some((host) => host.answers) }, showProblems);
   ifChanged("shards", view.hosts, showShards);
   ifChanged("map", { nth, states: view.states, marks: marks(view.problems) }, ({ marks }) => showMap(marks));
   showTimeline(live.timelines[nth]);
   $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
 }
 
-function tiles({ hosts: numbered, problems, powers }) {
+function tiles({ hosts: numbered, states, trees, problems, powers }) {
   const hosts = numbered.map((host, home) => ({ ...host, home })).filter((host) => host.buses);
   const tolerated = hosts.map((host) => host.failures_tolerated ?? NaN);
   const standingIn = hosts.filter(({ holder, home }) => holder !== null && holder !== home).length;
@@ -74,12 +103,19 @@ function tiles({ hosts: numbered, problems, powers }) {
     [figure(standingIn), "hosts replaced by a standby"],
     [figure(extent(tolerated)[0]), "more host failures can be borne"],
   ];
+  // A bus that does not answer may have any problem.
+  const unknown = states.filter((state) => state === "unknown").length;
+  const found = ({ count }, meaning) =>
+    unknown === states.length ? ["?", `${meaning}: no bus answers`] : [figure(count), unknown ? `${meaning}, among the buses that answer` : meaning];
+  const applied = trees.filter(({ outcome }) => outcome === "applied").length;
   return [
+    ...(trees.length > 1 ? [[`${figure(applied)} of ${figure(trees.length)}`, "trees are on a current session"]] : []),
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
     ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
-    [figure(problems.links.count), "links down"],
-    [figure(problems.devices.count), "devices with a problem"],
-    [figure(problems.buses.count), "buses with a problem"],
+    found(problems.links, "links down"),
+    found(problems.devices, "devices with a problem"),
+    found(problems.buses, "buses with a problem"),
+    ...(problems.unverified.count ? [found(problems.unverified, "devices unverified")] : []),
     ...powerTiles(powers),
   ];
 }
@@ -96,36 +132,25 @@ function powerTiles({ planned_kw, measured_kw, curtailed_kw, shedding_devices, l
   ].filter(([value]) => value !== null).map(([value, words, label]) => [words(value), label]);
 }
 
-/** One word for the whole tree, and its colour. A session is `applied` only if every bus says so. */
-function outcomeOf(counts, session) {
-  const only = (state) => Object.keys(counts).every((other) => other === state);
-  if (only("unknown")) return ["no answer", INK];
-  if (session === 0) return counts.joining ? ["starting", colourOfState("joining")] : ["waiting for a forecast", FAINT];
-  if (only("applied")) return ["applied", COLOURS.applied];
-  if (counts.applied || counts.released || counts.local_control) return ["committed", COLOURS.late];
-  if (counts.failed) return ["failed", COLOURS.failed];
-  return counts.in_doubt ? ["in doubt", COLOURS.late] : ["running", colourOfState("voted")];
-}
-
-function showSession({ session, reason, in_force: inForce, counts }) {
-  const [outcome, colour] = outcomeOf(counts, session);
+function showSession({ session, outcome, reason, in_force: inForce, counts }) {
+  const [words, colour] = OUTCOMES[outcome];
   $("session-number").textContent = session || "–";
-  $("outcome").textContent = outcome;
+  $("outcome").textContent = words;
   $("outcome").style.background = colour;
   const [oldest, newest] = inForce ?? [];
   const sessions = oldest === newest ? `session ${newest}` : `sessions ${oldest} to ${newest}`;
   // After a commit, buses that have not heard of it still say what they were waiting for.
-  const label = { running: "Not yet committed", failed: "Why", "in doubt": "Why" }[outcome];
+  const label = { running: "Not yet committed", failed: "Why", in_doubt: "Why" }[outcome];
   const why = reason && label ? `${label}: ${reason}. ` : "";
-  $("story").textContent = why + (inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
+  $("story").textContent = why + (outcome === "no_answer" ? "Which setpoints are in force is not known." : inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
   const present = Object.entries(STATES).filter(([state]) => counts[state]);
   showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
 }
 
-function showProblems(problems) {
+function showProblems({ problems, isKnown }) {
   const listed = Object.values(problems).flatMap((list) => list.listed);
   const total = Object.values(problems).reduce((sum, { count }) => sum + count, 0);
-  $("problems-note").textContent = total === 0 ? "nothing" : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
+  $("problems-note").textContent = total === 0 ? (isKnown ? "nothing" : "not known yet") : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
   $("problems").hidden = total === 0;
   showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
 }
@@ -179,7 +204,8 @@ function describe(bus) {
 
 /** A stack of the buses in each state, against time. */
 function showTimeline(timeline) {
-  const x = (time) => (time - live.received) / 1000;
+  const now = Date.now();
+  const x = (time) => (time - now) / 1000;
   const paint = (brush) => timeline.forEach(({ time, counts }, nth) => {
     let bottom = 0;
     for (const state of Object.keys(STATES).filter((state) => counts[state])) {
@@ -194,9 +220,8 @@ function showTimeline(timeline) {
 
 /** Points out a bus, in whichever tree it is. */
 function choose(bus, label) {
-  const nth = DATA.trees.findIndex(({ buses: [, end] }) => bus < end);
-  $("tree").value = nth;
-  Object.assign(live, { chosen: { bus, label }, tree: DATA.trees[nth] });
+  setTree(DATA.trees.findIndex(({ buses: [, end] }) => bus < end));
+  Object.assign(live, { chosen: { bus, label }, isTreePicked: true });
   show();
 }
 
@@ -213,11 +238,12 @@ async function refresh() {
   if (view && view.instance !== DATA.instance) return location.reload();
   setTimeout(refresh, REFRESH_MS);
   if (view) take(view);
+  else show();
 }
 
 showHeading(["live"]);
 live.tree = offerTrees((tree) => {
-  live.tree = tree;
+  Object.assign(live, { tree, isTreePicked: true });
   show();
 });
 refresh();

@@ -6,6 +6,7 @@
 //!
 //! It only reads. It holds no key and cannot post, and nothing that a browser does makes it ask the nodes more often.
 
+mod outcome;
 mod poll;
 mod problems;
 mod server;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result};
 use axum::body::Bytes;
 use feederwide_client::{Client, Snapshot};
 use feederwide_grid::Case;
+use feederwide_model::UnixTime;
 use feederwide_provision::Division;
 use poll::{Latest, Reading};
 use std::iter::zip;
@@ -39,6 +41,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// The pause between a host's answer and the next question to it. By default 1 s, or more in a large fleet.
     pub every: Option<Duration>,
+    /// The time from one forecast to the next, by which one is found to be overdue.
+    pub period: Duration,
     /// One for each host.
     pub clients: Vec<Client>,
 }
@@ -53,11 +57,15 @@ pub struct Watch {
 
 impl Watch {
     /// Begins to ask the hosts of `division`, and to serve the page. The first questions are spread over one pause.
-    pub fn start(division: &Division, Options { title, listen, every, clients }: Options) -> Result<Self> {
+    pub fn start(
+        division: &Division,
+        Options { title, listen, every, period, clients }: Options,
+    ) -> Result<Self> {
         let addresses: Vec<_> = division.hosts().iter().map(|host| host.address.clone()).collect();
         let count = addresses.len() as f64;
         let every = every.unwrap_or(Duration::from_secs_f64((count / HOSTS_A_SECOND).max(1.0)));
-        let watch = Self::serve(division.case(), addresses, division.host_of(), &title, listen)?;
+        let watch =
+            Self::serve_with(division.case(), addresses, division.host_of(), Some(period), &title, listen)?;
         for (host, (client, latest)) in zip(clients, &watch.readings).enumerate() {
             if division.hosts()[host].is_retired() {
                 continue;
@@ -69,6 +77,7 @@ impl Watch {
     }
 
     /// Serves the page and asks nobody, so it has only what [`show`](Self::show) is given. `home_of` is by bus index.
+    /// That may be on a virtual clock, so no forecast counts as overdue.
     pub fn serve(
         case: &Case,
         addresses: Vec<String>,
@@ -76,7 +85,19 @@ impl Watch {
         title: &str,
         listen: SocketAddr,
     ) -> Result<Self> {
-        let fleet = Fleet { network: case.network().clone(), hosts: addresses, home_of: home_of.to_vec() };
+        Self::serve_with(case, addresses, home_of, None, title, listen)
+    }
+
+    fn serve_with(
+        case: &Case,
+        addresses: Vec<String>,
+        home_of: &[usize],
+        period: Option<Duration>,
+        title: &str,
+        listen: SocketAddr,
+    ) -> Result<Self> {
+        let fleet =
+            Fleet { network: case.network().clone(), hosts: addresses, home_of: home_of.to_vec(), period };
         let listener = TcpListener::bind(listen).with_context(|| format!("listening on {listen}"))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -106,7 +127,8 @@ impl Watch {
 fn keep_summarising(fleet: Fleet, readings: Vec<Latest>, instance: u64) -> watch::Receiver<Bytes> {
     let summarise = move || {
         let readings: Vec<_> = readings.iter().map(|reading| Arc::clone(&reading.borrow())).collect();
-        let view = View::of(&fleet, &readings, Instant::now(), instance);
+        let wall = UnixTime::from_micros(feederwide_node::unix_micros().cast_signed());
+        let view = View::of(&fleet, &readings, Instant::now(), wall, instance);
         Bytes::from(serde_json::to_vec(&view).expect("plain data always serialises"))
     };
     let (sender, views) = watch::channel(summarise());

@@ -2,13 +2,15 @@
 //! because one host is down are not.
 
 use crate::poll::Reading;
-use crate::view::{Answers, HostView};
+use crate::view::{Answers, HostView, TreeView};
 use feederwide_client::Snapshot;
-use feederwide_controller::{MeterState, Phase};
+use feederwide_controller::{LONGEST_LEAD, MeterState, Phase};
 use feederwide_failover::Role;
+use feederwide_model::Session;
 use feederwide_node::BusStatus;
-use feederwide_node::devices::DeviceState;
+use feederwide_node::devices::{Delivery, DeviceState};
 use serde::Serialize;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
 use std::time::Instant;
@@ -18,10 +20,14 @@ const LISTED_MAX: usize = 100;
 
 #[derive(Default, Serialize)]
 pub struct Problems {
+    /// One entry for each tree, the worst first.
+    pub sessions: List,
     pub hosts: List,
     pub links: List,
     pub devices: List,
     pub buses: List,
+    /// The devices that cannot be judged. A fleet may have many for good, so they must not crowd out the others.
+    pub unverified: List,
 }
 
 #[derive(Default, Serialize)]
@@ -51,8 +57,9 @@ impl List {
 }
 
 impl Problems {
-    pub fn find(answers: &Answers, hosts: &[HostView], now: Instant) -> Self {
+    pub fn find(answers: &Answers, trees: &[TreeView], hosts: &[HostView], now: Instant) -> Self {
         let mut problems = Self::default();
+        problems.add_sessions(answers, trees);
         problems.add_hosts(answers, hosts, now);
         for (bus, report) in answers.buses.iter().enumerate() {
             problems.add_link(answers, bus);
@@ -62,6 +69,16 @@ impl Problems {
             }
         }
         problems
+    }
+
+    fn add_sessions(&mut self, answers: &Answers, trees: &[TreeView]) {
+        let network = &answers.fleet.network;
+        let mut order = Vec::from_iter(network.trees().iter().zip(trees));
+        order.sort_by_key(|(tree, view)| Reverse((view.outcome, tree.buses.len())));
+        for (tree, view) in order {
+            let source = tree.buses.start;
+            self.sessions.add(source, format_args!("tree {}", network.sites()[source].bus), of_tree(view));
+        }
     }
 
     fn add_hosts(&mut self, answers: &Answers, hosts: &[HostView], now: Instant) {
@@ -124,8 +141,32 @@ impl Problems {
                 real.and_then(|real| real.fallback_problem.clone()),
             ];
             self.devices.add(bus, format_args!("device {device} at bus {}", status.bus), reasons);
+            let is_unverified = real.is_some_and(|real| real.delivery == Some(Delivery::Unverified));
+            let why = is_unverified
+                .then(|| "it is unverified, since it does not measure all that it is told".to_owned());
+            self.unverified.add(bus, format_args!("device {device} at bus {}", status.bus), [why]);
         }
     }
+}
+
+fn of_tree(
+    &TreeView { session, outcome, age, lead, is_overdue, ref reason, .. }: &TreeView,
+) -> [Option<String>; 3] {
+    let why = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+    [
+        outcome
+            .problem(age)
+            .filter(|_| session != Session(0))
+            .map(|what| format!("session {session} {what}{why}")),
+        age.filter(|_| is_overdue)
+            .map(|age| format!("a forecast is overdue, since none has come for {} s", age.as_secs())),
+        (lead > 2 * LONGEST_LEAD).then(|| {
+            format!(
+                "session {session} is dated {} s ahead of this machine's clock, so its age is not known",
+                lead.as_secs()
+            )
+        }),
+    ]
 }
 
 fn of_node(answers: &Answers, host: usize, Snapshot { node, buses }: &Snapshot) -> Vec<Option<String>> {

@@ -1,17 +1,18 @@
 //! From each host's newest answer to one summary of the fleet. Buses are named by their indices in the page's data.
 
+use crate::outcome::{Outcome, is_overdue};
 use crate::poll::Reading;
 use crate::problems::Problems;
 use feederwide_client::Snapshot;
 use feederwide_controller::{Cause, Phase};
 use feederwide_failover::ShardStatus;
 use feederwide_grid::{Network, Tree};
-use feederwide_model::{HostId, Session, SessionId};
+use feederwide_model::{HostId, Session, SessionId, UnixTime};
 use feederwide_node::{BusStatus, Powers};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// What was provisioned, as opposed to what the nodes say. Hosts are numbered from 0 in the order of their list.
 pub struct Fleet {
@@ -20,6 +21,8 @@ pub struct Fleet {
     pub hosts: Vec<String>,
     /// By bus index, the host that it was provisioned on.
     pub home_of: Vec<usize>,
+    /// The time from one forecast to the next, unless the fleet runs on a virtual clock.
+    pub period: Option<Duration>,
 }
 
 /// The content of `/view.json`.
@@ -35,6 +38,8 @@ pub struct View {
     pub figures: Vec<String>,
     pub powers: Powers,
     pub trees: Vec<TreeView>,
+    /// The index of the tree whose outcome is the worst, unless all are well or under way.
+    pub worst_tree: Option<usize>,
     pub hosts: Vec<HostView>,
     pub problems: Problems,
     /// The age of the oldest answer that all this rests on.
@@ -47,6 +52,16 @@ pub struct TreeView {
     pub session: Session,
     #[serde(skip)]
     newest: SessionId,
+    pub outcome: Outcome,
+    /// How long ago it was issued. Before the first, how long the tree's hosts have been up.
+    #[serde(skip)]
+    pub age: Option<Duration>,
+    /// By how much it is dated after this machine's time, which then cannot tell its age.
+    #[serde(skip)]
+    pub lead: Duration,
+    /// Whether the next one should have come.
+    #[serde(skip)]
+    pub is_overdue: bool,
     /// What most buses give as the reason that it failed, or as what it is waiting for.
     pub reason: Option<String>,
     /// The oldest and the newest session whose setpoints some bus applies.
@@ -80,9 +95,9 @@ pub struct Answers<'a> {
 }
 
 impl View {
-    pub fn of(fleet: &Fleet, readings: &[Arc<Reading>], now: Instant, instance: u64) -> Self {
+    pub fn of(fleet: &Fleet, readings: &[Arc<Reading>], now: Instant, wall: UnixTime, instance: u64) -> Self {
         let answers = Answers::sort(fleet, readings);
-        let trees: Vec<_> = fleet.network.trees().iter().map(|tree| answers.tree_view(tree)).collect();
+        let trees: Vec<_> = fleet.network.trees().iter().map(|tree| answers.tree_view(tree, wall)).collect();
         let mut buses_of = vec![Vec::new(); readings.len()];
         fleet.home_of.iter().enumerate().for_each(|(bus, &home)| buses_of[home].push(bus));
         let hosts: Vec<_> =
@@ -90,10 +105,13 @@ impl View {
         let (mut states, mut host_of, mut figures) = (Vec::new(), Vec::new(), Vec::new());
         for (bus, report) in answers.buses.iter().enumerate() {
             let newest = trees[fleet.network.tree_of(bus)].newest;
-            states.push(report.map_or("unknown", |(_, status)| state_of(status, newest)));
+            states.push(
+                report.map_or("unknown", |(_, status)| phase_in(status, newest).map_or("behind", Into::into)),
+            );
             host_of.push(report.map_or(fleet.home_of[bus], |(host, _)| host));
             figures.push(report.map(|(_, status)| figures_of(status)).unwrap_or_default());
         }
+        let problems = Problems::find(&answers, &trees, &hosts, now);
         let oldest = readings.iter().filter_map(|reading| reading.asked()).min();
         Self {
             instance,
@@ -101,8 +119,9 @@ impl View {
             host_of,
             figures,
             powers: Powers::of(answers.buses.iter().flatten().map(|&(_, status)| status)),
-            problems: Problems::find(&answers, &hosts, now),
             oldest_answer_s: oldest.map(|asked| (now - asked).as_secs_f64()),
+            worst_tree: problems.sessions.listed.first().map(|worst| fleet.network.tree_of(worst.bus)),
+            problems,
             trees,
             hosts,
         }
@@ -126,9 +145,9 @@ fn session_of(status: &BusStatus) -> SessionId {
 }
 
 /// A bus that is still `applied` in an older session must not look as if it had applied the newest one.
-fn state_of(status: &BusStatus, newest: SessionId) -> &'static str {
+fn phase_in(status: &BusStatus, newest: SessionId) -> Option<Phase> {
     let is_taking_part = !matches!(status.phase, Phase::Joining | Phase::Displaced);
-    if is_taking_part && session_of(status) < newest { "behind" } else { status.phase.into() }
+    (!is_taking_part || session_of(status) == newest).then_some(status.phase)
 }
 
 impl<'a> Answers<'a> {
@@ -161,7 +180,7 @@ impl<'a> Answers<'a> {
         self.readings.iter().enumerate().filter_map(|(host, reading)| Some((host, reading.snapshot()?)))
     }
 
-    fn tree_view(&self, tree: &Tree) -> TreeView {
+    fn tree_view(&self, tree: &Tree, wall: UnixTime) -> TreeView {
         let statuses = || self.buses[tree.buses.clone()].iter().flatten().map(|&(_, status)| status);
         let newest = statuses().map(session_of).max().unwrap_or_default();
         let mut reasons = BTreeMap::<&str, usize>::new();
@@ -174,7 +193,23 @@ impl<'a> Answers<'a> {
             let applied = statuses().filter_map(|status| status.applied.as_ref());
             applied.map(|applied| SessionId::from((applied.issued_unix_ms, applied.session)))
         };
+        let reports = &self.buses[tree.buses.clone()];
+        let phase = |report: &Option<(usize, &BusStatus)>| phase_in(report.as_ref()?.1, newest);
+        let outcome = Outcome::of(&Vec::from_iter(reports.iter().map(phase)));
+        let uptime = |&(host, _): &(usize, _)| {
+            Duration::try_from_secs_f64(self.readings[host].snapshot()?.node.uptime_s).ok()
+        };
+        let age = if newest == SessionId(0) {
+            reports.iter().flatten().filter_map(uptime).max()
+        } else {
+            Some(wall - newest.issued())
+        };
+        let is_overdue = age.zip(self.fleet.period).is_some_and(|(age, period)| is_overdue(age, period));
         TreeView {
+            outcome: if is_overdue && outcome == Outcome::Applied { Outcome::Overdue } else { outcome },
+            age: self.fleet.period.and(age),
+            lead: self.fleet.period.map_or(Duration::ZERO, |_| newest.issued() - wall),
+            is_overdue,
             session: newest.number(),
             newest,
             reason: reasons.into_iter().max_by_key(|&(_, buses)| buses).map(|(reason, _)| reason.to_owned()),
@@ -228,9 +263,14 @@ mod tests {
             |(site, session)| BusStatus::new(site, Status::without_controller(site, session), Vec::new());
         let buses = case.sites().iter().zip(sessions).map(status).collect();
         let (snapshot, asked) = (Box::new(Snapshot { node: Default::default(), buses }), Instant::now());
-        let fleet =
-            Fleet { network: case.network().clone(), hosts: vec![String::new()], home_of: vec![0; 2] };
-        let view = View::of(&fleet, &[Arc::new(Reading::Answer { snapshot, asked })], asked, 0);
+        let fleet = Fleet {
+            network: case.network().clone(),
+            hosts: vec![String::new()],
+            home_of: vec![0; 2],
+            period: None,
+        };
+        let view =
+            View::of(&fleet, &[Arc::new(Reading::Answer { snapshot, asked })], asked, UnixTime::default(), 0);
         assert_eq!((view.trees[0].session, view.states), (Session(8), vec!["behind", "in_doubt"]));
     }
 }
