@@ -316,3 +316,73 @@ def test_a_pandapower_network_is_drawn_at_its_coordinates(command, visit, tmp_pa
     (west, south), (east, north) = (json.loads(net.bus.geo[int(bus["id"])])["coordinates"] for bus in (first, last))
     metres = [111_195 * math.cos(math.radians(south)) * (east - west), 111_195 * (north - south)]
     assert last["place"] == pytest.approx(metres, rel=0.005) and page.evaluate("view.tree.is_geographic")
+
+
+NO_FORECASTS_AT_ONE_BUS = """
+[[fault]]
+session = 7
+every = 1
+for_s = 200
+who = { buses = [163] }
+do = { kind = "forecast", delivery = "never" }
+"""
+
+NO_FORECAST_AND_A_DEAD_HOST = """
+[[fault]]
+session = 3
+who = "all"
+for_s = 200
+do = { kind = "forecast", delivery = "never" }
+
+[[fault]]
+session = 7
+after_s = 0.5
+who = { machine = 2 }
+do = { kind = "kill" }
+"""
+
+
+def an_hour_with_curves(command, folder, faults, *options):
+    """The case and the record, with its page."""
+    case, record = folder / "case", folder / "record"
+    (folder / "faults.toml").write_text(faults)
+    command("generate", case, "--buses", "300", "--depth", "25", "--sessions", "12", "--curves")
+    command("sim", case, "--out", record, "--faults", folder / "faults.toml", *options)
+    command("report", case, record)
+    return case, record
+
+
+def sessions_that_end_out_of_limits(record):
+    excursions = pd.read_csv(record / "excursions.csv")
+    ends_s = excursions.start_s + excursions.duration_s
+    last = excursions.groupby("session").start_s.transform("max") == excursions.start_s
+    return set(excursions.session[last & (ends_s >= 300 * excursions.session - 1)])
+
+
+def shown_out_of_limits(page):
+    return {int(row[0]) for row in cells(page, "table") if not row[10].endswith("→ 0")}
+
+
+def test_inverters_on_old_setpoints_follow_their_caps_and_curves_as_in_the_plant(command, visit, tmp_path):
+    case, record = an_hour_with_curves(command, tmp_path, NO_FORECASTS_AT_ONE_BUS)
+    solar = pd.read_csv(case / "devices.csv").query("kind == 'solar'").device
+    sun = pd.read_csv(case / "forecast.csv").dropna(subset="device").pivot(index="session", columns="device", values="p_kw")[solar]
+    told = pd.read_csv(record / "setpoints.csv").dropna(subset="session").fillna({"cap_kw": math.inf})
+    caps = told.groupby(["session", "device"]).cap_kw.last().unstack().reindex(sun.index).ffill()[solar]
+    assert told.session.max() == 6
+
+    page = visit(record, 7)
+    tile = page.locator(".tile", has_text="solar energy curtailed").locator("b").inner_text()
+    assert number(tile.removesuffix(" kWh")) == pytest.approx((sun - caps).clip(lower=0).sum().sum() / 12, rel=0.02)
+    assert shown_out_of_limits(page) == sessions_that_end_out_of_limits(record) != set()
+
+
+def test_a_session_without_a_forecast_counts_and_a_dead_hosts_devices_are_at_their_fallbacks(command, visit, tmp_path):
+    _, record = an_hour_with_curves(command, tmp_path, NO_FORECAST_AND_A_DEAD_HOST, "--machines", "8")
+    page = visit(record, 9)
+    expect(page.locator(".tile b").first).to_have_text("5 of 12")
+    broken = sessions_that_end_out_of_limits(record)
+    assert shown_out_of_limits(page) == broken and 3 in broken
+    expect(page.locator(".tile", has_text="sessions that end out of limits").locator("b")).to_contain_text(f"→ {len(broken)}")
+    fallen = set(pd.read_csv(record / "setpoints.csv").query("session != session").device)
+    assert {int(row[0]) for row in cells(page, "devices") if row[7] == "at its fallback"} == fallen != set()

@@ -152,7 +152,15 @@ impl CheckedCase {
     fn report(&self, folder: PathBuf, title: String, job: Job) -> PyResult<PathBuf> {
         let case = self.0.clone();
         job.run(Interrupt::AtOnce, move |progress| {
-            Ok(report::write(&case, &folder, &Allowances::read(&folder)?, &title, progress)?.path)
+            Ok(report::write(
+                &case,
+                &folder,
+                &Allowances::read(&folder)?,
+                &title,
+                feederwide_plant::replay,
+                progress,
+            )?
+            .path)
         })
     }
 }

@@ -102,7 +102,14 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
 
     say!("\nThe record, checked against an AC power flow and a central solver:\n")?;
-    let report = report::write(&case, &record, &Allowances::read(&record)?, TITLE, UNWATCHED)?;
+    let report = report::write(
+        &case,
+        &record,
+        &Allowances::read(&record)?,
+        TITLE,
+        feederwide_plant::replay,
+        UNWATCHED,
+    )?;
     let (bare, _) = solve_sessions(&case.clone().with_margins(0.0, 0.0), None, UNWATCHED)?;
     let rows = report.verdict.sessions.iter().zip(bare).map(|(row, bare)| Row::of(&case, row, bare.cost));
     output::print(&Vec::from_iter(rows), Format::Table)?;

@@ -5,6 +5,7 @@ use crate::exit::Exit;
 use crate::scenario::read;
 use anyhow::Result;
 use feederwide_grid::progress::UNWATCHED;
+use feederwide_plant::replay;
 use feederwide_record::report;
 use std::path::{Path, PathBuf};
 
@@ -20,7 +21,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let (case, allowances) = (read(&args.case)?, args.circumstances.allowances(&args.record)?);
-    let report = report::write(&case, &args.record, &allowances, &title_of(&args.case)?, UNWATCHED)?;
+    let report = report::write(&case, &args.record, &allowances, &title_of(&args.case)?, replay, UNWATCHED)?;
     report.verdict.breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("To see it, open {} in a browser.", report.path.display())?;
     Ok(Exit::Success)

@@ -14,6 +14,7 @@ const STEP_S: f64 = 1.0;
 const LONGEST_RAMP_S: f64 = 60.0;
 
 /// Each method is given the tree's `problem`, with the conditions as they are.
+#[derive(Clone)]
 pub(crate) struct Feeder {
     pub units: Vec<Unit>,
     /// The last power flow, unless the voltage collapsed.

@@ -16,6 +16,7 @@ mod feeder;
 mod local;
 mod meter;
 mod registers;
+mod replay;
 mod sensors;
 mod store;
 mod weather;
@@ -25,6 +26,7 @@ pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
 pub use meter::Meter;
 pub use registers::Registers;
+pub use replay::replay;
 pub use sensors::Sensors;
 pub use store::BatteryTotal;
 pub use weather::{Score, Sky, Weather, write_scores};
@@ -40,6 +42,7 @@ use std::io;
 use std::path::Path;
 
 /// All the devices and lines of a case. Times are in seconds, on the record's clock.
+#[derive(Clone)]
 pub struct Plant<'a> {
     case: &'a Case,
     /// The loads and the devices' ranges, as they are now.

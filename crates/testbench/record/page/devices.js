@@ -12,6 +12,7 @@ function deviceRow(frame, session, index) {
   const [preferred_kw, p_kw, q_kvar, from] = ["preferred_kw", "p_kw", "q_kvar", "from"].map((name) => frame[`device_${name}`][index]);
   const curtailed_kw = kind === "solar" ? frame.device_curtailed_kw[index] : NaN;
   const state = frame.left_out.has(index) ? "out of reach"
+    : frame.at_fallback.has(index) ? "at its fallback"
     : Number.isNaN(from) ? "no setpoint"
     : from < session ? `keeps its setpoint from session ${from}` : "";
   return { index, id, bus, kind, preferred_kw, p_kw, q_kvar, curtailed_kw, state, session };
@@ -28,12 +29,12 @@ const DEVICE_COLUMNS = {
   "Remark": ({ state }) => state,
 };
 
-/** Devices that were left out come first, and then those whose setpoints are furthest from what they prefer. */
+/** Devices that were left out come first, and then those at their fallbacks, and then those whose setpoints are furthest from what they prefer. */
 function showDevices(tree, session, frame) {
   const wanted = $("device-search").value.trim();
   const isWanted = ([id, bus, kind]) => isIn(tree, bus) && ["", id, DATA.buses[bus].id, kind].includes(wanted);
   const rows = DATA.devices.flatMap((device, index) => (isWanted(device) ? [deviceRow(frame, session.session, index)] : []));
-  const rank = ({ index, p_kw, preferred_kw }) => (frame.left_out.has(index) ? Number.MAX_VALUE : Math.abs(p_kw - preferred_kw) || 0);
+  const rank = ({ index, p_kw, preferred_kw }) => (frame.left_out.has(index) ? Number.MAX_VALUE : frame.at_fallback.has(index) ? Number.MAX_VALUE / 2 : Math.abs(p_kw - preferred_kw) || 0);
   rows.sort((a, b) => rank(b) - rank(a));
   $("devices-note").textContent = rows.length > DEVICE_ROWS_MAX ? `the first ${DEVICE_ROWS_MAX} of ${figure(rows.length)}` : count(rows.length, "device");
   showRows("devices", DEVICE_COLUMNS, rows.slice(0, DEVICE_ROWS_MAX), ({ index }) => showDeviceCurves(index));

@@ -1,11 +1,11 @@
 // All sessions at a glance: the totals, a bar for each, and the table.
 
 function showTotals() {
-  const all = DATA.trees.flatMap((tree) => tree.sessions).filter((session) => session.began);
+  const all = DATA.trees.flatMap((tree) => tree.sessions);
   const applied = all.filter((session) => outcomeOf(session) === "applied");
   const times = applied.map((session) => session.seconds).sort((a, b) => a - b);
   const gaps = all.map((session) => session.certified_gap_percent ?? NaN);
-  const excursions = DATA.trees.flatMap((tree) => tree.sessions).map((session) => session.out_of_tolerance_s ?? NaN);
+  const excursions = all.map((session) => session.out_of_tolerance_s ?? NaN);
   const comparable = all.filter((session) => session.with && session.without);
   const sum = (value) => SESSION_HOURS * comparable.reduce((total, session) => total + value(session), 0);
   const broken = (side) => all.filter((session) => session[side]?.buses_out_of_limits !== 0).length;
@@ -38,7 +38,7 @@ function showComparison() {
 }
 
 function curtailedKw(session) {
-  return session.began ? 1000 * session.solar_curtailed_mw : NaN;
+  return 1000 * session.solar_curtailed_mw;
 }
 
 /** A failed session's bar in the first chart reaches the deadline. */

@@ -15,6 +15,7 @@ function whyFailed(session) {
 
 /** The last column of the table. */
 function remark(session) {
+  if (!session.began) return "no bus received the forecast";
   if (outcomeOf(session) === "failed") return whyFailed(session);
   const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
   return [session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
@@ -38,7 +39,7 @@ function costProof({ unproved, certified_gap_percent: gap }) {
 function story(session) {
   const doubt = session.in_doubt ? ` ${count(session.in_doubt, "bus was", "buses were")} in doubt at the deadline.` : "";
   if (!session.began) return "No bus received this forecast.";
-  if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. Every bus kept its last setpoints.${doubt}`;
+  if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. No device was given a new setpoint.${doubt}`;
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
   const proof = costProof(session) + (session.cost_skipped ? ` Its cost could not be checked: ${session.cost_skipped}.` : "");
   const without = session.left_out ? ` It left out ${count(session.left_out, "device")} that could not be reached, each at its fallback.` : "";

@@ -4,6 +4,7 @@
 //! A frame is columns of whole numbers, each stored as its difference from the bus before. Buses are in
 //! depth-first order, so that bus is nearly always a neighbour, the differences are small, and gzip does well.
 
+use super::{Control, DeviceEnd};
 use crate::Kind;
 use crate::verify::{Change, Event, History};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -38,7 +39,7 @@ pub struct TreeTotals {
     solar_available_mw: f64,
     /// How much of that the devices do not inject at its end.
     solar_curtailed_mw: f64,
-    /// With the setpoints in force at its end, which are older ones if it failed. Nothing if the voltage collapses.
+    /// With the devices as the plant has them at its end, on older setpoints if it failed. Nothing if the voltage collapses.
     with: Option<Totals>,
     /// With every device at its preferred injection.
     without: Option<Totals>,
@@ -60,11 +61,13 @@ struct Lists {
     /// The controllers that stopped or started before the deadline, with the seconds since the forecast.
     changes: Vec<(f64, usize, Change)>,
     left_out: Vec<usize>,
+    at_fallback: Vec<usize>,
     provisional: Vec<usize>,
 }
 
 impl Frame {
-    pub fn of(case: &Case, histories: &[History], session: Session) -> Self {
+    /// The `devices` are by their indices in the case.
+    pub fn of(case: &Case, histories: &[History], session: Session, devices: &[DeviceEnd]) -> Self {
         let (mut columns, mut lists, mut trees) = (Columns::new(), Lists::default(), Vec::new());
         for history @ &History { tree, .. } in histories {
             let (problem, own) = (case.problem(tree, session), &history.sessions[&session]);
@@ -79,13 +82,16 @@ impl Frame {
             let steps = history.steps.iter().filter(|row| row.session <= session);
             let positions = steps.map(|row| (row.device, row.position)).collect();
             let moved = Conditions { positions, ..case.conditions(session).clone() };
-            let orders = standing_orders(history, session);
-            let injections = in_force(&problem, &orders);
+            let ends = &devices[tree.devices.clone()];
+            let injections = Vec::from_iter(ends.iter().map(|end| end.output));
+            lists
+                .at_fallback
+                .extend(tree.devices.clone().filter(|&device| devices[device].control == Control::Fallback));
             trees.push(TreeTotals {
                 began: start_s.is_finite(),
                 start_s: start_s.is_finite().then_some(start_s),
                 solar_available_mw: problem.solar_available_mw(),
-                solar_curtailed_mw: add_devices(&problem, &orders, &injections, &mut columns),
+                solar_curtailed_mw: add_devices(&problem, ends, &mut columns),
                 with: flow(&Problem::new(case.network(), tree, &moved), &injections, "with", &mut columns),
                 without: flow(&problem, &problem.preferred_setpoints(), "without", &mut columns),
             });
@@ -113,40 +119,17 @@ fn step_of(event: &Event) -> &'static str {
     }
 }
 
-/// The newest setpoint that each device had been told by the end of a session, and the session that it belongs to.
-/// There is none if the device was left out since.
-fn standing_orders(history: &History, session: Session) -> Vec<Option<(Session, Power)>> {
-    let mut standing = vec![None; history.tree.devices.len()];
-    for (&session, own) in history.sessions.range(Session(1)..=session) {
-        for order in own.orders.iter().rev().filter(|order| order.time_s.is_some()) {
-            standing[order.device] = Some((session, order.setpoint.power()));
-        }
-        own.left_out.iter().for_each(|&device| standing[device] = None);
-    }
-    standing
-}
-
-/// What the devices inject at the end of a session: their standing orders, as far as their ranges now allow.
-fn in_force(problem: &Problem, orders: &[Option<(Session, Power)>]) -> Vec<Power> {
-    let injection = orders.iter().zip(problem.devices()).map(|(order, (_, device, range))| {
-        order.map_or(device.fallback(range), |(_, order)| device.nearest(range, order))
-    });
-    injection.collect()
-}
-
 /// Adds the tree's devices to the columns, and returns the solar power that they curtail in all, in MW.
-fn add_devices(
-    problem: &Problem,
-    orders: &[Option<(Session, Power)>],
-    injections: &[Power],
-    columns: &mut Columns,
-) -> f64 {
+fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> f64 {
     let mut total_mw = 0.0;
-    for (((_, device, range), order), injection) in problem.devices().zip(orders).zip(injections) {
+    for ((_, device, range), &DeviceEnd { control, output }) in problem.devices().zip(ends) {
         let curtailed_mw =
-            if device.kind == DeviceKind::Solar { (range.p_ref - injection.p).max(0.0) } else { 0.0 };
+            if device.kind == DeviceKind::Solar { (range.p_ref - output.p).max(0.0) } else { 0.0 };
         total_mw += curtailed_mw;
-        let [from, p, q] = order.map_or([f64::NAN; 3], |(from, Power { p, q })| [from.0.into(), p, q]);
+        let [from, p, q] = match control {
+            Control::Setpoint(from, Power { p, q }) => [from.0.into(), p, q],
+            Control::Local | Control::Fallback => [f64::NAN; 3],
+        };
         let powers =
             [("preferred_kw", range.p_ref), ("p_kw", p), ("q_kvar", q), ("curtailed_kw", curtailed_mw)];
         for (name, mw) in powers {

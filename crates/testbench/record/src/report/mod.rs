@@ -3,14 +3,18 @@
 //! ```text
 //! case ----> feederwide_page (the map) ---------------------------------------.
 //! record --> history (who did what, when) --> frame (one for each session) ---+--> JSON in page/index.html
+//!                    |--> cues --> the plant (what the devices did) --^       |
 //!                    `--> verify (outcomes, and the central optimum) ---------'
 //! ```
 //!
-//! All the physics is done here. The scripts in `page/` only draw, with uPlot, and unpack one session's frame
+//! The scripts in `page/` only draw, with uPlot, and unpack one session's frame
 //! at a time, so that a day of 12,000 buses opens as fast as an hour.
 
+mod cues;
 mod frame;
 mod takeovers;
+
+pub use cues::{Control, Cue, DeviceEnd, Replay, Stage};
 
 use crate::files::{MACHINES, as_issued, read_charges, read_optional};
 use crate::verify::{History, as_posed, judge_folder, read_histories};
@@ -58,15 +62,16 @@ pub enum Error {
     Write(PathBuf, #[source] std::io::Error),
 }
 
-/// Writes `report.html` into the folder of a record of `case`.
+/// Writes `report.html` into the folder of a record of `case`. What the devices did comes from a `replay` of it.
 pub fn write(
     case: &Case,
     folder: &Path,
     allowances: &Allowances,
     title: &str,
+    replay: Replay,
     progress: Progress,
 ) -> Result<Report, Error> {
-    let (verdict, html) = render(case, folder, allowances, title, progress)?;
+    let (verdict, html) = render(case, folder, allowances, title, replay, progress)?;
     let path = folder.join("report.html");
     std::fs::write(&path, html).map_err(|error| Error::Write(path.clone(), error))?;
     Ok(Report { path, verdict })
@@ -77,17 +82,20 @@ fn render(
     folder: &Path,
     allowances: &Allowances,
     title: &str,
+    replay: Replay,
     progress: Progress,
 ) -> Result<(Verdict, String), VerifyError> {
     let case = &*as_issued(case, folder)?;
     let posed = as_posed(case, &read_charges(folder)?, allowances)?;
     let histories = read_histories(&posed, folder)?;
-    // Verifying counts as the first half of the work, and the frames as the second.
-    let (first_half, second_half) = (|share| progress(share / 2.0), |share| progress(0.5 + share / 2.0));
-    let verdict = judge_folder(&histories, folder, allowances, &first_half)?;
-    let counter = JobCounter::new(&second_half, case.sessions().len());
-    let frames = Vec::from_iter(case.sessions()).into_par_iter().map(|session| {
-        let frame = Frame::of(case, &histories, session);
+    // Verifying, the replay and the frames each count as a third of the work.
+    let [verifying, replaying, drawing] =
+        [0.0, 1.0, 2.0].map(|done| move |share| progress((done + share) / 3.0));
+    let verdict = judge_folder(&histories, folder, allowances, &verifying)?;
+    let ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
+    let counter = JobCounter::new(&drawing, case.sessions().len());
+    let frames = Vec::from_iter(case.sessions()).into_par_iter().zip(ends).map(|(session, devices)| {
+        let frame = Frame::of(case, &histories, session, &devices);
         counter.count().map(|()| frame)
     });
     let frames: Vec<Frame> = frames.collect::<Result<_, _>>()?;
