@@ -367,13 +367,15 @@ def test_inverters_on_old_setpoints_follow_their_caps_and_curves_as_in_the_plant
     case, record = an_hour_with_curves(command, tmp_path, NO_FORECASTS_AT_ONE_BUS)
     solar = pd.read_csv(case / "devices.csv").query("kind == 'solar'").device
     sun = pd.read_csv(case / "forecast.csv").dropna(subset="device").pivot(index="session", columns="device", values="p_kw")[solar]
-    told = pd.read_csv(record / "setpoints.csv").dropna(subset="session").fillna({"cap_kw": math.inf})
+    told = pd.read_csv(record / "setpoints.csv").dropna(subset="session")
+    told["cap_kw"] = told.cap_kw.fillna(told.p_kw)
     caps = told.groupby(["session", "device"]).cap_kw.last().unstack().reindex(sun.index).ffill()[solar]
     assert told.session.max() == 6
 
     page = visit(record, 7)
     tile = page.locator(".tile", has_text="solar energy curtailed").locator("b").inner_text()
-    assert number(tile.removesuffix(" kWh")) == pytest.approx((sun - caps).clip(lower=0).sum().sum() / 12, rel=0.02)
+    # An inverter at its rating also gives up a little real power for the reactive power of its curve.
+    assert 1 <= number(tile.removesuffix(" kWh")) / ((sun - caps).clip(lower=0).sum().sum() / 12) < 1.2
     assert shown_out_of_limits(page) == sessions_that_end_out_of_limits(record) != set()
 
 
