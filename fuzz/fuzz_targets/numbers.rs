@@ -23,12 +23,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let (setpoints, age) = (solver.setpoints(), LATE);
         let certificate = match solver.estimate() {
             Estimate::Balanced(estimate) => {
-                let own = Frozen { site, forecast, setpoints, shortfalls: &[], estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
+                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
                 heard.chunks(1).for_each(|alone| drop(summarise(&own, alone, 1 - alone[0].0)));
                 conclude(&own, &heard)
             }
             Estimate::Unbalanced(estimate) => {
-                let own = Frozen { site, forecast, setpoints, shortfalls: &[], estimate: &*estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
+                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate: &*estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
                 heard.chunks(1).for_each(|alone| drop(unbalanced::summarise(&own, alone, 1 - alone[0].0)));
                 unbalanced::conclude(&own, &heard)
             }

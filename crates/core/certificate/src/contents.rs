@@ -1,7 +1,7 @@
 //! What a balanced summary says, and how that is laid out on the wire.
 
 use crate::fictitious::FictitiousLosses;
-use crate::shortfall::Shortfalls;
+use crate::range::RangeHalf;
 use crate::wire::{Reader, Writer};
 use crate::{Summary, dual, primal};
 use std::fmt;
@@ -9,7 +9,7 @@ use std::fmt;
 pub struct Contents {
     pub halves: Halves,
     pub fictitious: Option<FictitiousLosses>,
-    pub shortfalls: Option<Shortfalls>,
+    pub range: Option<RangeHalf>,
 }
 
 /// The primal and the dual half.
@@ -35,7 +35,7 @@ const IS_UPSTREAM: u8 = 1;
 const HAS_UNCAPPED: u8 = 2;
 const HAS_FICTITIOUS: u8 = 4;
 const HAS_CHARGE: u8 = 8;
-const HAS_SHORTFALLS: u8 = 16;
+const HAS_RANGE: u8 = 32;
 
 impl Contents {
     /// What `summary` says, unless it is unbalanced.
@@ -49,14 +49,13 @@ impl Contents {
     }
 
     /// Likewise.
-    pub fn has_shortfalls(summary: &Summary) -> bool {
-        summary.as_bytes()[0] & HAS_SHORTFALLS != 0
+    pub fn has_range_half(summary: &Summary) -> bool {
+        summary.as_bytes()[0] & HAS_RANGE != 0
     }
 
     pub fn write(&self, out: &mut Writer) {
         let bit = |bit: u8, is_set: bool| if is_set { bit } else { 0 };
-        let extras =
-            bit(HAS_FICTITIOUS, self.fictitious.is_some()) | bit(HAS_SHORTFALLS, self.shortfalls.is_some());
+        let extras = bit(HAS_FICTITIOUS, self.fictitious.is_some()) | bit(HAS_RANGE, self.range.is_some());
         match &self.halves {
             Halves::Downstream(primal, dual) => {
                 let charge = bit(HAS_CHARGE, primal.has_charge());
@@ -73,13 +72,13 @@ impl Contents {
         if let Some(fictitious) = &self.fictitious {
             fictitious.write(out);
         }
-        if let Some(shortfalls) = &self.shortfalls {
-            shortfalls.write(out);
+        if let Some(range) = &self.range {
+            range.write(out);
         }
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        const KNOWN: u8 = IS_UPSTREAM | HAS_UNCAPPED | HAS_FICTITIOUS | HAS_CHARGE | HAS_SHORTFALLS;
+        const KNOWN: u8 = IS_UPSTREAM | HAS_UNCAPPED | HAS_FICTITIOUS | HAS_CHARGE | HAS_RANGE;
         let bits = input.byte().filter(|bits| bits & !KNOWN == 0)?;
         let has_uncapped = bits & HAS_UNCAPPED != 0;
         let halves = if bits & IS_UPSTREAM == 0 {
@@ -90,8 +89,8 @@ impl Contents {
             Halves::Upstream(primal, Bounds::read(input, has_uncapped, dual::Upstream::read)?)
         };
         let fictitious = if bits & HAS_FICTITIOUS == 0 { None } else { Some(FictitiousLosses::read(input)?) };
-        let shortfalls = if bits & HAS_SHORTFALLS == 0 { None } else { Some(Shortfalls::read(input)?) };
-        Some(Self { halves, fictitious, shortfalls })
+        let range = if bits & HAS_RANGE == 0 { None } else { Some(RangeHalf::read(input, &halves)?) };
+        Some(Self { halves, fictitious, range })
     }
 }
 

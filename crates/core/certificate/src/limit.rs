@@ -48,6 +48,11 @@ impl DeclaredLimit {
         self.ceiling.unwrap_or_else(|| self.cost.bound(self.reach, USABLE))
     }
 
+    /// The same, away from the expected point. Nothing is charged there, so a margin's edge does not count.
+    pub fn bound_for_ranges(&self) -> f64 {
+        self.cost.bound(self.reach.max(Reach::InMargin), USABLE)
+    }
+
     /// At least the limit's cost up to the [`bound`](Self::bound), as a function of the squared magnitude. It is tight
     /// near the `likely` one.
     pub fn charge(&self, likely: f64) -> Option<Parabola> {

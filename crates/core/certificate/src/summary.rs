@@ -3,6 +3,7 @@
 //! Its first byte tells whether it has [balanced](Contents) or [unbalanced](unbalanced::Contents) contents.
 
 use crate::contents::{Contents, Halves};
+use crate::range::RangeHalf;
 use crate::wire::{Reader, Writer};
 use crate::{Obstacle, unbalanced};
 use feederwide_model::SubtreeVote;
@@ -16,13 +17,13 @@ use std::sync::Arc;
 pub struct Summary(Arc<[u8]>);
 
 // The documents quote this.
-const _: () = assert!(Summary::MAX_BYTES == 797);
+const _: () = assert!(Summary::MAX_BYTES == 816);
 
 impl Summary {
     /// No wire form is longer than this.
     pub const MAX_BYTES: usize = unbalanced::Contents::MAX_BYTES;
 
-    /// Nor is that of a balanced feeder longer than this, unless a device behind it may fall short. Most of those sent towards the source are a quarter as long.
+    /// Nor is that of a balanced feeder longer than this, unless it has a range half. Most of those sent towards the source are a quarter as long.
     pub const MAX_BALANCED_BYTES: usize = 359;
 
     /// The wire form, which loses nothing.
@@ -44,10 +45,15 @@ impl Summary {
 
     /// What a balanced downstream summary says, if the squared voltage at its top is `v`.
     pub fn subtree_at(&self, v: f64) -> Option<SubtreeVote> {
-        let Halves::Downstream(primal, dual) = Contents::of(self)?.halves else { return None };
+        let Contents { halves, range, .. } = Contents::of(self)?;
+        let Halves::Downstream(primal, dual) = halves else { return None };
         Some(SubtreeVote {
             flow: primal.flow_at(v),
             v_range: primal.v_range(),
+            v_range_for_ranges: match range {
+                Some(RangeHalf::Downstream(half)) => half.v_range(),
+                _ => primal.v_range(),
+            },
             gradient: dual.main.gradient(),
         })
     }

@@ -14,8 +14,12 @@ pub const TRUST_REGION_V: f64 = 0.04;
 pub const MIN_SIZE_MVA: f64 = 1e-6;
 /// At the source, its radius is this many times that size.
 pub const SOURCE_REGION_SIZES: f64 = 4.0;
-/// How far a voltage may lie from the estimate, if a device falls short.
-pub const SHORTFALL_PU: f64 = 0.1;
+/// In a range half, how far a voltage may lie beyond the estimate and its spread.
+pub const RANGE_RESIDUAL_PU: f64 = 0.04;
+/// A region for the ranges grows by this many times the estimated spread of a balanced voltage...
+pub const BALANCED_SPREADS: f64 = 1.25;
+/// ...or of a phasor or a flow. Each hop shrinks a disc by its own share, and those add up to more than the whole.
+pub const DISC_SPREADS: f64 = 2.0;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.
 pub const CURRENT_RADIUS: f64 = 0.25;
 /// An unbalanced bus that narrows its region of voltages keeps this share of the radius. It must not be above 1.
@@ -38,6 +42,8 @@ pub const NEGLIGIBLE_V: f64 = 1e-8;
 
 /// Merging conditions expects the truth to lie this share of the region's size from the estimate.
 pub const LIKELY_OFFSET: f64 = 0.1;
+/// A product of a spread and an offset is bounded as if that offset were the estimated spread, or at least this share of its region.
+pub const LEAST_SPREAD_OFFSET: f64 = 0.02;
 /// The least `a` of a limit's parabola, in tolerances. It gives up a quarter of itself at the kink, and keeps the curvature moderate.
 pub const KINK_ROUNDING: f64 = 2.0;
 /// Up to this many tolerances past a margin's edge, a parabola would magnify the errors of a summary too much. It is also the least `a` there.

@@ -1,6 +1,6 @@
 //! What a controller asks of its host.
 
-use crate::OtherCap;
+use crate::LeftOut;
 use crate::Slot;
 use feederwide_model::{HostId, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
@@ -112,9 +112,9 @@ pub struct Event {
     pub is_unproved: bool,
     /// With `Converged` and `Apply`, the setpoints that the vote is for. A device that it leaves out has none.
     pub setpoints: Vec<Option<Setpoint>>,
-    /// With `Converged`, those of the latter that are not proved at the case's fallback.
+    /// With `Converged`, what the vote takes each of the latter to do.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub other_caps: Vec<OtherCap>,
+    pub left_out: Vec<LeftOut>,
     /// With `Converged`, the position of each stepper that the vote is for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub positions: Vec<Position>,

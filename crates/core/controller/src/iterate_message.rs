@@ -3,7 +3,7 @@
 use crate::scenarios::SunSample;
 use crate::store;
 use feederwide_model::SessionId;
-use feederwide_solver::Message;
+use feederwide_solver::{Message, SpreadMessage};
 use serde::{Deserialize, Serialize};
 
 /// A balanced feeder's iterates fit this.
@@ -19,11 +19,11 @@ pub(crate) enum IterateMessage {
     /// The sender has stopped stepping, so its last iterate is growing stale. Any other message ends the pause.
     Paused,
     /// The sender's side of the line, as solved for this session's forecast. It has a sample of the sun for as
-    /// long as the sender may still switch to a prepared start.
-    Iterate(SessionId, Message, Option<SunSample>),
+    /// long as the sender may still switch to a prepared start. It ends with what the ranges can change at the cut.
+    Iterate(SessionId, Message, Option<SunSample>, SpreadMessage),
 }
 
-/// How a value begins on the wire, in postcard's form. In the last two kinds the solver's message follows.
+/// How a value begins on the wire, in postcard's form. In the last three kinds the solver's message follows.
 #[derive(Serialize, Deserialize)]
 enum Head {
     Unknown,
@@ -31,12 +31,13 @@ enum Head {
     Paused,
     Iterate(SessionId),
     SampledIterate(SessionId, [u8; SunSample::BYTES]),
+    SpreadIterate(SessionId, Option<[u8; SunSample::BYTES]>, SpreadMessage),
 }
 
 impl IterateMessage {
     pub fn iterate(&self) -> Option<(SessionId, &Message)> {
         match self {
-            Self::Iterate(session, message, _) => Some((*session, message)),
+            Self::Iterate(session, message, ..) => Some((*session, message)),
             Self::Unknown | Self::Cold | Self::Paused => None,
         }
     }
@@ -46,8 +47,11 @@ impl IterateMessage {
             Self::Unknown => Head::Unknown,
             Self::Cold => Head::Cold,
             Self::Paused => Head::Paused,
-            Self::Iterate(session, _, None) => Head::Iterate(session),
-            Self::Iterate(session, _, Some(sample)) => Head::SampledIterate(session, sample.to_bytes()),
+            Self::Iterate(session, _, sample, ref spread) if !spread.is_empty() => {
+                Head::SpreadIterate(session, sample.map(SunSample::to_bytes), spread.clone())
+            }
+            Self::Iterate(session, _, None, _) => Head::Iterate(session),
+            Self::Iterate(session, _, Some(sample), _) => Head::SampledIterate(session, sample.to_bytes()),
         };
         let mut bytes = store::encode(&head, Vec::with_capacity(TYPICAL_BYTES));
         if let Some((_, message)) = self.iterate() {
@@ -57,16 +61,21 @@ impl IterateMessage {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (session, sample, rest) = match postcard::take_from_bytes(bytes).ok()? {
+        let (session, sample, spread, rest) = match postcard::take_from_bytes(bytes).ok()? {
             (Head::Unknown, []) => return Some(Self::Unknown),
             (Head::Cold, []) => return Some(Self::Cold),
             (Head::Paused, []) => return Some(Self::Paused),
-            (Head::Iterate(session), rest) => (session, None, rest),
+            (Head::Iterate(session), rest) => (session, None, SpreadMessage::default(), rest),
             (Head::SampledIterate(session, sample), rest) => {
-                (session, Some(SunSample::from_bytes(&sample)?), rest)
+                (session, Some(sample), SpreadMessage::default(), rest)
             }
+            (Head::SpreadIterate(session, sample, spread), rest) => (session, sample, spread, rest),
             _ => return None,
         };
-        (session > SessionId(0)).then_some(Self::Iterate(session, Message::decode(rest)?, sample))
+        let sample = match sample {
+            Some(bytes) => Some(SunSample::from_bytes(&bytes)?),
+            None => None,
+        };
+        (session > SessionId(0)).then_some(Self::Iterate(session, Message::decode(rest)?, sample, spread))
     }
 }

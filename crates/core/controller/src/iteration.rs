@@ -14,10 +14,10 @@
 //! for neighbours that are restarting too, since it still has their last values.
 
 mod peer;
-mod two_ends;
+mod ranges;
 mod warm_start;
 
-use crate::devices::{DeviceCondition, Devices, Driving, Problem, ProvedFallback};
+use crate::devices::{DeviceCondition, Devices, Driving, LeftOut, Problem};
 use crate::forecast;
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
@@ -29,7 +29,7 @@ use feederwide_model::{
     Capability, Device, DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Port, Position, Power,
     SessionId, Site,
 };
-use feederwide_solver::{Estimate, Message, Method, Solver};
+use feederwide_solver::{Message, Method, Solver, Spreads};
 use peer::IteratePeer;
 use std::borrow::Cow;
 use std::time::Duration;
@@ -102,6 +102,7 @@ pub(crate) struct Iteration {
     devices: Devices,
     /// What the forecast and the devices' conditions make together.
     problem: Option<Problem>,
+    spreads: Spreads,
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<SessionId>,
     peers: Vec<IteratePeer>,
@@ -124,8 +125,8 @@ pub(crate) struct Iteration {
     has_switched: bool,
     /// How often this session's multipliers have been reset for a further try.
     further_tries: usize,
-    /// How often this session has looked for devices to solve at their other end.
-    end_reviews: usize,
+    /// How often this session has become more cautious of the [ranges].
+    range_reviews: usize,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
@@ -139,6 +140,7 @@ pub(crate) struct Iteration {
 impl Iteration {
     pub fn boot(
         site: &Site,
+        has_changed: bool,
         method: Method,
         saved: Option<Checkpoint>,
         capabilities: Vec<(usize, Capability)>,
@@ -151,8 +153,9 @@ impl Iteration {
             site: Fingerprint::of(site),
             session: SessionId(0),
             forecast: None,
-            devices: Devices::new(site),
+            devices: Devices::new(site, has_changed),
             problem: None,
+            spreads: Spreads::new(site),
             resumed: None,
             peers: links.iter_mut().map(|link| IteratePeer::new(link, now)).collect(),
             time_scaler: TimeScaler::new(links.len(), now),
@@ -166,7 +169,7 @@ impl Iteration {
             scenarios: Scenarios::new(now),
             has_switched: false,
             further_tries: 0,
-            end_reviews: 0,
+            range_reviews: 0,
             is_slow: false,
             may_be_slow: false,
             unproved: 0,
@@ -235,7 +238,7 @@ impl Iteration {
                 self.drop_fruitless_iterate(site, now);
             }
             self.choose_start(site, &forecast, now);
-            (self.started_at, self.further_tries, self.end_reviews) = (now, 0, 0);
+            (self.started_at, self.further_tries, self.range_reviews) = (now, 0, 0);
         }
         self.session = session;
         self.start_on(site, forecast, now);
@@ -255,18 +258,13 @@ impl Iteration {
         is_news && self.forecast.is_some()
     }
 
-    pub fn set_earlier_band(&mut self, device: usize, band: [f64; 2]) {
-        self.devices.set_earlier_band(device, band);
-    }
-
-    /// See [`Devices::shortfalls_at`].
-    pub fn shortfalls_at(&self, problem: &Problem, estimate: &Estimate) -> Vec<(usize, Power)> {
-        self.devices.shortfalls_at(problem, estimate)
-    }
-
-    pub fn add_earlier_cap(&mut self, site: &Site, device: usize, cap_mw: f64) {
-        self.devices.earlier_caps.push((device, cap_mw));
-        self.pose_again(site);
+    /// Takes the least and the most that a device was measured to inject while it would not obey.
+    pub fn set_device_seen(&mut self, site: &Site, device: usize, seen: Option<[Power; 2]>) {
+        if self.devices.set_seen(device, seen)
+            && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device))
+        {
+            self.pose_again(site);
+        }
     }
 
     /// For each device, the most that it injects without a setpoint, if that is known.
@@ -275,7 +273,7 @@ impl Iteration {
     }
 
     /// See [`Devices::bear_out`].
-    pub fn bears_out(&self, site: &Site, proved: &ProvedFallback) -> bool {
+    pub fn bears_out(&self, site: &Site, proved: &LeftOut) -> bool {
         self.devices.bear_out(site, proved)
     }
 
@@ -332,10 +330,11 @@ impl Iteration {
         {
             *heard = Some(IterateMessage::Unknown);
         }
-        if let Some(IterateMessage::Iterate(theirs, message, sample)) = heard
+        if let Some(IterateMessage::Iterate(theirs, message, sample, spread)) = heard
             && *theirs == self.session
         {
             *is_taken = true;
+            self.spreads.hear(port, spread);
             if self.has_switched && sample.is_some() {
                 return;
             }
@@ -397,7 +396,7 @@ impl Iteration {
         self.switch_if_due(urgency, now);
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
-        let review_at = self.review_ends_if_due(site, urgency, now);
+        let review_at = self.review_ranges_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);
@@ -416,7 +415,12 @@ impl Iteration {
             {
                 let pace = Pace::of(link);
                 peer.say(
-                    IterateMessage::Iterate(session, message, self.scenarios.sample_for(port)),
+                    IterateMessage::Iterate(
+                        session,
+                        message,
+                        self.scenarios.sample_for(port),
+                        self.spreads.message(port).clone(),
+                    ),
                     link,
                     pace.iterate_latency_budget(news, urgency),
                     now,
@@ -473,16 +477,18 @@ impl Iteration {
         if awaited > 1 || self.peers.iter().any(|peer| peer.heard.is_none()) {
             return false;
         }
-        let Some(problem) = &self.problem else {
+        if self.problem.is_none() {
             self.pass_on_cold(links, now);
             return false;
-        };
+        }
         if self.peers.iter().any(|peer| peer.is_ahead_of(self.session)) {
             return false;
         }
         let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
         assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
+        self.update_spread(urgency, now);
+        let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(&problem.site, self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
@@ -514,10 +520,14 @@ impl Iteration {
     fn schedule(&self, port: Port, link: &Link, urgency: Urgency, now: Instant) -> Option<(Instant, f64)> {
         let (peer, session) = (&self.peers[port], self.session());
         match &peer.said {
-            IterateMessage::Iterate(tag, said, sample) if *tag == session => {
+            IterateMessage::Iterate(tag, said, sample, spread) if *tag == session => {
                 // A neighbour that has switched waits to hear that this bus has chosen too.
                 let has_chosen = sample.is_some() && self.scenarios.sampling_until().is_none();
-                let news = self.solver.news(port, said).max(f64::from(has_chosen));
+                let news = self
+                    .solver
+                    .news(port, said)
+                    .max(f64::from(has_chosen))
+                    .max(self.spreads.message(port).news(spread));
                 (news >= 1.0).then(|| (peer.said_at + Pace::of(link).iterate_interval(news, urgency), news))
             }
             _ => Some((now, f64::INFINITY)),
@@ -537,16 +547,6 @@ impl Iteration {
     /// A bus steps and votes at its last call even if it has come to rest.
     pub fn set_last_call(&mut self, is_last_call: bool) {
         self.needs_step |= self.solver.set_last_call(is_last_call);
-    }
-
-    /// Whether the limits must be proved under more than one cap or limit of some device.
-    pub fn has_unknown_cap(&self) -> bool {
-        self.problem.as_ref().is_some_and(|problem| !problem.shortfalls.is_empty())
-    }
-
-    /// For how long this incarnation has worked on its session.
-    pub fn age(&self, now: Instant) -> Duration {
-        now - self.started_at
     }
 
     pub fn has_lost_stepper(&self) -> bool {

@@ -19,7 +19,6 @@
 mod action;
 mod controller;
 mod devices;
-mod fallbacks;
 mod farewell;
 mod followed;
 mod forecast;
@@ -42,8 +41,7 @@ mod voting;
 
 pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use controller::{Config, Controller};
-pub use devices::{DeviceCondition, OtherCap};
-pub use fallbacks::Fallbacks;
+pub use devices::{DeviceCondition, LeftOut};
 pub use farewell::Farewell;
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{

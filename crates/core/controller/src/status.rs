@@ -180,9 +180,12 @@ pub struct Applied {
     /// One for each device that takes part.
     #[serde(default)]
     pub setpoints: Vec<DeviceSetpoint>,
-    /// The other devices. The session was solved and proved with each of them at its fallback.
+    /// The other devices. The limits were proved for all that each of them may do, and the cost for its fallback.
     pub left_out: Vec<DeviceId>,
-    /// Those of them that may keep another cap or limit than they were proved with.
+    /// Those of them for which the limits could not be proved so in time, and were proved only at one expected point.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assumed: Vec<DeviceId>,
+    /// Those of them that may by now do more than the proof allowed for.
     #[serde(skip)]
     pub unsure_caps: Vec<DeviceId>,
     /// The regulators and capacitors that may not stand where they show.
@@ -224,11 +227,14 @@ pub struct DeviceSetpoint {
     /// The most reactive power on that curve, either way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub most_q_kvar: Option<f64>,
+    /// By how much that curve's dead band is wider than usual, below and above, if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub widening_pu: Option<[f64; 2]>,
 }
 
 impl DeviceSetpoint {
     pub(crate) fn of(device: DeviceId, setpoint: Setpoint) -> Self {
-        let Setpoint { p, q, cap, v_pu, slope, most_q } = setpoint;
+        let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu } = setpoint;
         Self {
             device,
             p_kw: p * KW_PER_MW,
@@ -237,6 +243,7 @@ impl DeviceSetpoint {
             v_pu: (slope != 0.0).then_some(v_pu),
             slope_kvar_per_pu: (slope != 0.0).then_some(slope * KW_PER_MW),
             most_q_kvar: (slope != 0.0).then_some(most_q * KW_PER_MW),
+            widening_pu: (widening_pu != [0.0; 2]).then_some(widening_pu),
         }
     }
 }

@@ -189,12 +189,6 @@ impl Bus {
         if std::mem::take(&mut self.has_new_site) {
             controller.on_site_changed();
         }
-        for (position, device) in self.config.site.devices.iter().enumerate() {
-            let earlier = self.config.earlier_caps.iter().filter(|(id, _)| *id == device.id);
-            earlier.for_each(|&(_, cap_mw)| controller.on_earlier_cap(position, cap_mw));
-            let earlier = self.config.earlier_bands.iter().filter(|(id, _)| *id == device.id);
-            earlier.for_each(|&(_, band)| controller.on_earlier_band(position, band));
-        }
         for (id, cap_mw, capability) in std::mem::take(&mut self.former_caps) {
             if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
                 controller.on_former_cap(now.instant, position, cap_mw, capability);

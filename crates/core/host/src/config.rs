@@ -60,10 +60,6 @@ pub struct BusConfig {
     pub moved_in: BTreeMap<DeviceId, u64>,
     /// The longest timings of the hosts that drove the devices which it has lost, or which have come to it.
     pub earlier_timing: DeviceTiming,
-    /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
-    pub earlier_caps: Vec<(DeviceId, f64)>,
-    /// Likewise the narrowest voltage limits under which they were given a fallback curve.
-    pub earlier_bands: Vec<(DeviceId, [f64; 2])>,
     /// The serial numbers that the settings name for its devices.
     pub serials: Serials,
 }
@@ -115,8 +111,7 @@ impl<T: Tap> Host<T> {
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
-        for mut config in buses {
-            self.complete_fallbacks(&mut config, now.instant, out);
+        for config in buses {
             let has_same_shard = config.site.neighbours.iter().all(|other| {
                 let [was_in, is_in] = homes.each_ref().map(|homes| homes.get(other) == Some(&config.home));
                 was_in == is_in

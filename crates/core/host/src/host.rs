@@ -3,7 +3,6 @@
 use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
-use crate::fallbacks::Given;
 use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
@@ -43,7 +42,6 @@ pub struct Host<T = ()> {
     pub(crate) former_serials: Serials,
     /// And the states that those have shown.
     pub(crate) former_shown: BTreeMap<DeviceId, ShownStates>,
-    pub(crate) given: Given,
     /// What this process has last saved of other hosts, and the bus that has it.
     pub(crate) other_hosts: Option<(BusId, OtherHosts)>,
     pub(crate) schedule: Schedule,
@@ -93,10 +91,6 @@ impl<T: Tap> Host<T> {
         let other_hosts = Vec::from_iter(
             saved.iter_mut().filter_map(|(&bus, records)| Some((bus, records.remove(&Slot::Host)?))),
         );
-        let mut given = Given::default();
-        for (&bus, records) in &mut saved {
-            records.remove(&Slot::Fallbacks).iter().for_each(|record| given.recall(bus, record));
-        }
         let serials =
             saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Slot::Serials)?));
         let (serials, shown): (Vec<_>, Vec<_>) = serials.unzip();
@@ -117,7 +111,6 @@ impl<T: Tap> Host<T> {
             unsaved_serials: BTreeSet::new(),
             former_serials,
             former_shown: shown.into_iter().flatten().collect(),
-            given,
             other_hosts: None,
             schedule: Schedule::default(),
             saving: Vec::new(),

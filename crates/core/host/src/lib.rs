@@ -18,7 +18,6 @@
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
 //! | `serials` | likewise which device has answered for each number |
-//! | `fallbacks` | likewise which caps and curves its bundles have given them |
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
@@ -32,7 +31,6 @@ mod config;
 mod copies;
 mod disk;
 mod doubt;
-mod fallbacks;
 mod followed;
 mod forward;
 mod holdover;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 /// The longest value a lane can carry. With every header at its longest, a datagram stays under 1,200 bytes,
 /// with room for a standby's envelope round it.
-pub const MAX_VALUE_BYTES: usize = 1024;
+pub const MAX_VALUE_BYTES: usize = 1040;
 
 /// The version of the format that this build speaks.
 pub const WIRE_VERSION: u8 = 5;

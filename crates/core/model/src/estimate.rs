@@ -39,6 +39,8 @@ pub struct SubtreeVote {
     pub flow: Power,
     /// The least and the greatest `v` at which it is proved to be within its limits.
     pub v_range: [f64; 2],
+    /// The same, whatever its devices do within their ranges.
+    pub v_range_for_ranges: [f64; 2],
     /// The gradient of its share of the lower bound, if it has one. That is the flow and the price of voltage
     /// `(P, Q, m)`, as an offset plus a matrix times `(price_p, price_q, v)`.
     pub gradient: Option<(Vector3<f64>, Matrix3<f64>)>,

@@ -29,8 +29,9 @@ impl InjectionRange {
     /// What `device` may do in a session with this `range`, while it has no setpoint. It is expected at its
     /// [fallback](Device::fallback), under the cap that it was lately seen to keep, or else under none.
     pub fn without_setpoint(device: &Device, range: DeviceRange, fresh_cap_mw: Option<f64>) -> Self {
-        let expected = Device { fallback_mw: fresh_cap_mw, ..*device }.fallback(range);
-        let p_mw = [expected.p.min(0.0), expected.p.max(0.0)];
+        let as_seen = Device { fallback_mw: fresh_cap_mw, ..*device };
+        let (expected, farthest) = (as_seen.fallback(range), as_seen.farthest_fallback_p(range));
+        let p_mw = [farthest.min(0.0), farthest.max(0.0)];
         Self { expected, p_mw, q_per_p: device.q_per_p.unwrap_or(0.0), q_mvar: [0.0; 2] }
     }
 
@@ -79,6 +80,14 @@ impl InjectionRange {
     /// It is the convex hull of these.
     pub fn corners(&self) -> [Power; 4] {
         [self.at(0.0, 0.0), self.at(1.0, 0.0), self.at(1.0, 1.0), self.at(0.0, 1.0)]
+    }
+
+    /// Up to four steps. Shares of them, each from 0 to 1, lead from `origin` to every injection in the range.
+    pub fn steps_from(&self, origin: Power) -> impl Iterator<Item = Power> + use<> {
+        let outwards = |[least, most]: [f64; 2], from: f64| [(least - from).min(0.0), (most - from).max(0.0)];
+        let real = outwards(self.p_mw, origin.p).map(|p| Power { p, q: self.q_per_p * p });
+        let reactive = outwards(self.q_mvar, self.free_q(origin)).map(|q| Power { p: 0.0, q });
+        real.into_iter().chain(reactive).filter(|step| *step != Power::default())
     }
 
     fn free_q(&self, Power { p, q }: Power) -> f64 {

@@ -222,7 +222,7 @@ impl Device {
     /// What it injects when it is left to itself: its preferred power, capped, and within its rating.
     ///
     /// Only a setpoint could hold it in `range`. But a battery or a load whose range ends at 0 can go no further: a full
-    /// battery does not charge, whatever it prefers. At any other end, this is [a guess](Self::has_sure_fallback).
+    /// battery does not charge, whatever it prefers. At any other end, this is a guess, and it [may go farther](Self::farthest_fallback_p).
     pub fn fallback(&self, range: DeviceRange) -> Power {
         let mut p = self.unhindered_p(range);
         if self.kind != DeviceKind::Solar {
@@ -231,10 +231,9 @@ impl Device {
         Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
     }
 
-    /// Whether its [`fallback`](Self::fallback) is more than a guess.
-    pub fn has_sure_fallback(&self, range: DeviceRange) -> bool {
-        let p = self.fallback(range).p;
-        p == 0.0 || (p - self.unhindered_p(range)).abs() <= tolerance::DEVICE_MW
+    /// The real power farthest from 0 that it may have when it is left to itself.
+    pub fn farthest_fallback_p(&self, range: DeviceRange) -> f64 {
+        if self.fallback(range).p == 0.0 { 0.0 } else { self.unhindered_p(range) }
     }
 
     fn unhindered_p(&self, range: DeviceRange) -> f64 {
@@ -245,7 +244,11 @@ impl Device {
     /// The same device and range, with the [`fallback`](Self::fallback) as the only injection that they allow.
     /// This is how a device that is left out of a session appears in that session's problem.
     pub fn fixed_at_fallback(self, range: DeviceRange) -> (Self, DeviceRange) {
-        let p = self.fallback(range).p;
+        self.fixed_at(range, self.fallback(range).p)
+    }
+
+    /// Likewise with the real power `p`.
+    pub fn fixed_at(self, range: DeviceRange, p: f64) -> (Self, DeviceRange) {
         let device = Self { q_per_p: self.q_per_p.or(Some(0.0)), ..self };
         (device, DeviceRange { p_min: p, p_max: p, ..range })
     }

@@ -232,7 +232,8 @@ impl Wiring {
         connection.legs().into_iter().map(place).collect()
     }
 
-    fn leg(&self, from: usize, to: Option<usize>) -> Leg {
+    /// The leg between these places among the phasors, or from one to the ground.
+    pub fn leg(&self, from: usize, to: Option<usize>) -> Leg {
         let direction = |at: usize| self.no_load[at].unscale(self.no_load[at].norm());
         let are_opposed = |to| (direction(from) - direction(to)).norm() > 1.9;
         let is_high =

@@ -22,7 +22,7 @@
 //! limit is blamed for a failed session once its multiplier has *run away*: it is as great as [`MOST_STATE`] makes it, about a
 //! million times the usual. Any other excess says only that the iteration has further to go.
 //!
-//! A deep tree's [margin](crate::margin) moves each corner inwards, unless its state shows that it is hard to keep as it is.
+//! A deep tree's [margin](crate::margin) moves each corner inwards, and so does a [spread](crate::spread), unless its state shows that it is hard to keep as it is.
 
 /// With state 0 the corner lies just outside the limit, which keeps the complementarity gap small.
 const BASE_SHIFT: f64 = -1.5;
@@ -63,6 +63,8 @@ pub struct Shape {
     /// The units of margin that move it inwards, and the size of one.
     pub units: f64,
     pub unit: f64,
+    /// How far the [ranges](crate::spread) move it inwards.
+    pub spread: f64,
 }
 
 /// The penalty term of one kink in the cost of a quantity `x`.
@@ -100,7 +102,7 @@ fn softplus(t: f64) -> f64 {
 }
 
 impl Corner {
-    pub fn new(at: f64, price: f64, Shape { width, gain, units, unit }: Shape, state: f64) -> Self {
+    pub fn new(at: f64, price: f64, Shape { width, gain, units, unit, spread }: Shape, state: f64) -> Self {
         let most_gain = MOST_GAIN_SHARE * price;
         let top_state = match price.is_finite() {
             true => (MOST_SHIFT + STATE_PER_FOLD * (most_gain / gain).ln().max(0.0)).min(MOST_STATE),
@@ -108,9 +110,9 @@ impl Corner {
         };
         let kept = (MARGIN_YIELDS.end.min(top_state) - state)
             / (MARGIN_YIELDS.end - MARGIN_YIELDS.start).min(top_state);
-        let margin_unit = unit * kept.clamp(0.0, 1.0);
+        let [margin_unit, spread] = [unit, spread].map(|inset| inset * kept.clamp(0.0, 1.0));
         Self {
-            at: at - units * margin_unit.copysign(width),
+            at: at - (units * margin_unit + spread).copysign(width),
             width,
             gain: (gain * growth(state)).min(most_gain),
             shift: BASE_SHIFT + state.min(MOST_SHIFT),

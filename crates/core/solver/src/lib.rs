@@ -31,8 +31,10 @@ mod response;
 mod scale;
 mod search;
 mod session;
+mod spread;
 mod unbalanced;
 
 pub use formulation::{Estimate, Message};
 pub use method::{Method, UnknownMethod};
 pub use session::Solver;
+pub use spread::{OperatingPoint, SpreadMessage, Spreads};

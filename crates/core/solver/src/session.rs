@@ -4,8 +4,9 @@ use crate::Method;
 use crate::cold_start::ColdStart;
 use crate::formulation::{Estimate, Iterate, Message, of_any_kind};
 use crate::limits::affordable_edge_share;
+use crate::spread::OperatingPoint;
 use feederwide_model::{
-    BusId, DeviceRange, Forecast, Instant, Port, Power, Session, Site, SubtreeVote, Violation,
+    BusId, DeviceRange, Forecast, Instant, Port, Power, Session, Site, Spread, SubtreeVote, Violation,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -29,6 +30,9 @@ pub struct Solver {
     is_deep: bool,
     #[serde(skip)]
     is_last_call: bool,
+    /// How far it keeps from its limits, for the ranges.
+    #[serde(skip)]
+    spread: Spread,
     /// Set once this session has [narrowed its edges](Self::narrow_edges).
     #[serde(skip)]
     edge_share: Option<f64>,
@@ -53,6 +57,8 @@ pub struct Task<'a> {
     pub is_deep: bool,
     /// Whether a later vote might not reach the centre in time.
     pub is_last_call: bool,
+    /// See [`Solver::set_spread`].
+    pub spread: &'a Spread,
     /// See [`Solver::edge_share`].
     pub edge_share: f64,
     /// How much wider the limits' corners still are for the [cold start](crate::cold_start).
@@ -69,6 +75,7 @@ impl Solver {
             fallback: None,
             is_deep: false,
             is_last_call: false,
+            spread: Spread::default(),
             edge_share: None,
             follows_infeasible: false,
             is_best_effort: false,
@@ -136,6 +143,21 @@ impl Solver {
         is_last_call && !was_last_call
     }
 
+    /// Moves each limit inwards by as much as the ranges of the feeder can move its magnitude outwards. That is not saved.
+    pub fn set_spread(&mut self, spread: Spread) {
+        self.spread = spread;
+    }
+
+    /// What was last [set](Self::set_spread).
+    pub fn spread(&self) -> &Spread {
+        &self.spread
+    }
+
+    /// Where the iterate has its bus.
+    pub fn operating_point(&self) -> OperatingPoint {
+        of_any_kind!(&self.iterate, iterate => iterate.operating_point())
+    }
+
     /// Whether the last call has begun.
     pub fn is_last_call(&self) -> bool {
         self.is_last_call
@@ -185,6 +207,7 @@ impl Solver {
             forecast,
             is_deep: self.is_deep,
             is_last_call: self.is_last_call,
+            spread: &self.spread,
             edge_share: self.edge_share(),
             cold_widening: self.cold_start.widening(),
         };
@@ -233,7 +256,10 @@ impl Solver {
         let Iterate::Balanced(iterate) = &self.iterate else { return None };
         let (forecast, cold_widening) = (self.forecast.as_ref()?, self.cold_start.widening());
         let (is_deep, is_last_call, edge_share) = (self.is_deep, self.is_last_call, self.edge_share());
-        iterate.corrected(Task { site, forecast, is_deep, is_last_call, edge_share, cold_widening }, vote)
+        iterate.corrected(
+            Task { site, forecast, is_deep, is_last_call, spread: &self.spread, edge_share, cold_widening },
+            vote,
+        )
     }
 
     /// The worst limit of this `bus` that the tree's devices have failed to keep at any price.

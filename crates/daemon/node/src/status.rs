@@ -215,9 +215,13 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
                 })
             })
     } else if applied.left_out.contains(device) {
-        (applied.unsure_caps.contains(device)).then(|| {
-            format!("device {device} is left out, and may keep another cap or limit than the proof assumes")
-        })
+        (applied.unsure_caps.contains(device))
+            .then(|| format!("device {device} is left out, and may keep another cap or limit than the proof assumes"))
+            .or_else(|| {
+                (applied.assumed.contains(device)).then(|| {
+                    format!("device {device} is left out, and the limits are proved only for what it is assumed to do")
+                })
+            })
     } else {
         let is_late = *state != DeviceState::Following && applied.age_s >= TAKING_S;
         let why = problem.as_deref().or(is_late.then_some("it has not taken that yet"))?;

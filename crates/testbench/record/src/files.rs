@@ -2,8 +2,8 @@
 
 use crate::allowances::ALLOWANCES;
 use crate::{
-    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow, Record, Row,
-    SetpointRow, Sink,
+    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow, Record,
+    RecordedRange, Row, SetpointRow, Sink,
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
@@ -31,11 +31,37 @@ const EVENTS: Format<9> = (
     "events.csv",
     ["time_s", "bus", "session", "candidate", "event", "vote", "gap_share", "reason", "unproved"],
 );
-const SETPOINTS: Format<9> = (
+const SETPOINTS: Format<11> = (
     "setpoints.csv",
-    ["time_s", "session", "device", "p_kw", "q_kvar", "cap_kw", "v_pu", "slope_kvar_per_pu", "most_q_kvar"],
+    [
+        "time_s",
+        "session",
+        "device",
+        "p_kw",
+        "q_kvar",
+        "cap_kw",
+        "v_pu",
+        "slope_kvar_per_pu",
+        "most_q_kvar",
+        "widening_low_pu",
+        "widening_high_pu",
+    ],
 );
-const ASSUMED: Format<4> = ("assumed.csv", ["session", "bus", "device", "fallback_kw"]);
+const ASSUMED: Format<10> = (
+    "assumed.csv",
+    [
+        "session",
+        "bus",
+        "device",
+        "fallback_kw",
+        "p_kw",
+        "p_min_kw",
+        "p_max_kw",
+        "q_min_kvar",
+        "q_max_kvar",
+        "assumed",
+    ],
+);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
 const CHARGES: Format<3> = ("charges.csv", ["session", "device", "soc"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
@@ -94,21 +120,31 @@ impl Sink for Files {
                 )
             }
             Row::Setpoint(SetpointRow { time_s, session, device, setpoint }) => {
-                let Setpoint { p, q, cap, v_pu, slope, most_q } = setpoint;
+                let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu: [low, high] } = setpoint;
                 let (time, cap) = (OrEmpty(time_s.map(Seconds)), OrEmpty(cap.map(Kilo)));
                 write!(self.setpoints, "{time},{session},{device},{},{}", Kilo(p), Kilo(q))?;
                 if self.has_curves {
-                    write!(self.setpoints, ",{cap},{v_pu},{},{}", Kilo(slope), Kilo(most_q))?;
+                    write!(self.setpoints, ",{cap},{v_pu},{},{},{low},{high}", Kilo(slope), Kilo(most_q))?;
                 }
                 writeln!(self.setpoints)
             }
             Row::Fallback(FallbackRow { time_s, device }) => {
-                let curve = if self.has_curves { ",,,," } else { "" };
+                let curve = if self.has_curves { ",,,,,," } else { "" };
                 writeln!(self.setpoints, "{},,{device},,{curve}", Seconds(time_s))
             }
-            Row::Assumed(AssumedRow { session, bus, device, fallback_mw }) => {
+            Row::Assumed(AssumedRow { session, bus, device, fallback_mw, range }) => {
                 let (device, fallback) = (OrEmpty(device), OrEmpty(fallback_mw.map(Kilo)));
-                writeln!(self.optional(ASSUMED)?, "{session},{bus},{device},{fallback}")
+                let file = self.optional(ASSUMED)?;
+                write!(file, "{session},{bus},{device},{fallback},")?;
+                let Some(RecordedRange { expected_mw, p_mw, q_mvar, is_assumed }) = range else {
+                    return writeln!(file, ",,,,,");
+                };
+                [expected_mw]
+                    .iter()
+                    .chain(&p_mw)
+                    .chain(&q_mvar)
+                    .try_for_each(|&mw| write!(file, "{},", Kilo(mw)))?;
+                writeln!(file, "{}", OrEmpty(is_assumed.then_some(1)))
             }
             Row::Exceeded(ExceededRow { session, violation: violation @ Violation { bus, limit, .. } }) => {
                 writeln!(self.optional(EXCEEDED)?, "{session},{bus},{limit},{}", violation.excess())
@@ -238,19 +274,17 @@ pub(crate) fn read_rows(
     let mut take = |name, cell: Cell, row| {
         take(row).map_err(|problem| InputError::in_row(&folder.join(name), cell.row(), problem))
     };
-    let open = |(name, columns): Format<9>| {
-        Table::open_with_optional(&folder.join(name), columns, &columns[BASIC_COLUMNS..])
-    };
-    let mut events = open(EVENTS)?;
+    let mut events = Table::open_with_optional(&folder.join(EVENTS.0), EVENTS.1, &EVENTS.1[BASIC_COLUMNS..])?;
     while let Some(cells) = events.next_row()? {
         event(cells)?.map_or(Ok(()), |row| take(EVENTS.0, cells[0], row))?;
     }
-    let mut setpoints = open(SETPOINTS)?;
+    let mut setpoints =
+        Table::open_with_optional(&folder.join(SETPOINTS.0), SETPOINTS.1, &SETPOINTS.1[BASIC_COLUMNS..])?;
     while let Some(cells) = setpoints.next_row()? {
         take(SETPOINTS.0, cells[0], setpoint(cells)?)?;
     }
     if folder.join(ASSUMED.0).exists() {
-        let mut rows = Table::open_with_optional(&folder.join(ASSUMED.0), ASSUMED.1, &["fallback_kw"])?;
+        let mut rows = Table::open_with_optional(&folder.join(ASSUMED.0), ASSUMED.1, &ASSUMED.1[3..])?;
         while let Some(cells) = rows.next_row()? {
             take(ASSUMED.0, cells[0], assumed(cells)?)?;
         }
@@ -276,7 +310,9 @@ fn event(cells: [Cell; 9]) -> Result<Option<Row>, InputError> {
     })))
 }
 
-fn setpoint([time, session, device, p, q, cap, v, slope, most_q]: [Cell; 9]) -> Result<Row, InputError> {
+fn setpoint(
+    [time, session, device, p, q, cap, v, slope, most_q, low, high]: [Cell; 11],
+) -> Result<Row, InputError> {
     let device = DeviceId(device.integer()?);
     if [session, p, q].iter().all(|cell| cell.is_empty()) {
         return Ok(Row::Fallback(FallbackRow { time_s: time.number()?, device }));
@@ -289,15 +325,23 @@ fn setpoint([time, session, device, p, q, cap, v, slope, most_q]: [Cell; 9]) -> 
         v_pu: v.optional(Cell::number)?.unwrap_or(0.0),
         slope: slope.optional(Cell::number)?.unwrap_or(0.0) / KW_PER_MW,
         most_q: most_q.optional(Cell::number)?.unwrap_or(0.0) / KW_PER_MW,
+        widening_pu: [low.optional(Cell::non_negative)?, high.optional(Cell::non_negative)?]
+            .map(Option::unwrap_or_default),
     };
     Ok(Row::Setpoint(SetpointRow { time_s, session, device, setpoint }))
 }
 
-fn assumed([session, bus, device, fallback]: [Cell; 4]) -> Result<Row, InputError> {
+fn assumed(cells: [Cell; 10]) -> Result<Row, InputError> {
+    let [session, bus, device, fallback, p, p_min, p_max, q_min, q_max, is_assumed] = cells;
     let device = device.optional(Cell::integer)?.map(DeviceId);
     let (session, bus) = (Session(session.integer()?), BusId(bus.integer()?));
     let fallback_mw = fallback.optional(Cell::number)?.map(|kw| kw / KW_PER_MW);
-    Ok(Row::Assumed(AssumedRow { session, bus, device, fallback_mw }))
+    let mega = |cell: Cell| cell.number().map(|kilo| kilo / KW_PER_MW);
+    let range = p.optional(|p| {
+        let (p_mw, q_mvar) = ([mega(p_min)?, mega(p_max)?], [mega(q_min)?, mega(q_max)?]);
+        Ok(RecordedRange { expected_mw: mega(p)?, p_mw, q_mvar, is_assumed: !is_assumed.is_empty() })
+    })?;
+    Ok(Row::Assumed(AssumedRow { session, bus, device, fallback_mw, range }))
 }
 
 fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<Row, InputError> {

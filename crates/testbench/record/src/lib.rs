@@ -24,8 +24,8 @@ pub use entry::{Entry, What};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use recorder::Recorder;
 pub use rows::{
-    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record, Row,
-    SetpointRow, Sink,
+    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,
+    RecordedRange, Row, SetpointRow, Sink,
 };
 pub use verify::{
     Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_with_progress,

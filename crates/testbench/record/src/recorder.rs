@@ -12,11 +12,13 @@
 use crate::fallbacks::Fallbacks;
 use crate::votes::{OpenVotes, Vote};
 use crate::{
-    AssumedRow, Entry, EventRow, ExceededRow, FallbackRow, Kind, PositionRow, Row, SetpointRow, Sink, What,
+    AssumedRow, Entry, EventRow, ExceededRow, FallbackRow, Kind, PositionRow, RecordedRange, Row,
+    SetpointRow, Sink, What,
 };
+use feederwide_controller::LeftOut;
 use feederwide_controller::{Event, EventKind};
 use feederwide_grid::Network;
-use feederwide_model::{Device, DeviceId, Port, Session, Setpoint};
+use feederwide_model::{Device, DeviceId, InjectionRange, Port, Session, Setpoint};
 use std::collections::BTreeMap;
 use std::io;
 
@@ -168,21 +170,17 @@ impl<S: Sink> Recorder<S> {
             self.sink.push(Row::Position(PositionRow { time_s: None, session, device, position }))?;
         }
         if vote.is_provisional {
-            self.sink.push(Row::Assumed(AssumedRow { session, bus, device: None, fallback_mw: None }))?;
+            self.sink.push(Row::Assumed(AssumedRow::new(session, bus, None)))?;
         }
         for (place, (device, &setpoint)) in self.network.devices_at(index).zip(vote.setpoints).enumerate() {
-            let Device { id: device, s_max_mva, .. } = self.network.devices()[device].1;
+            let case = &self.network.devices()[device].1;
+            let device = case.id;
             if let Some(setpoint) = setpoint {
                 self.owed.insert((session, device), setpoint);
             } else {
-                let other = vote.other_caps.iter().find(|other| other.device == place);
-                let fallback_mw = other.map(|other| other.cap_mw.map_or(s_max_mva, |cap| cap.min(s_max_mva)));
-                self.sink.push(Row::Assumed(AssumedRow {
-                    session,
-                    bus,
-                    device: Some(device),
-                    fallback_mw,
-                }))?;
+                let row = AssumedRow::new(session, bus, Some(device));
+                let left_out = vote.left_out.iter().find(|one| one.device == place);
+                self.sink.push(Row::Assumed(left_out.map_or(row, |one| with_range(row, case, one))))?;
                 self.note_fallback(|all| all.left_out(device, session))?;
             }
         }
@@ -208,4 +206,12 @@ impl<S: Sink> Recorder<S> {
     fn row(&self, time_s: f64, bus: usize, kind: Kind, session: Session) -> EventRow {
         EventRow::new(time_s, self.network.sites()[bus].bus, kind, Some(session))
     }
+}
+
+fn with_range(row: AssumedRow, device: &Device, left_out: &LeftOut) -> AssumedRow {
+    let LeftOut { forecast, range: InjectionRange { expected, p_mw, q_mvar, .. }, is_assumed, .. } =
+        *left_out;
+    let has_other_cap = expected.p >= 0.0 && expected != device.fallback(forecast);
+    let range = Some(RecordedRange { expected_mw: expected.p, p_mw, q_mvar, is_assumed });
+    AssumedRow { fallback_mw: has_other_cap.then_some(expected.p), range, ..row }
 }

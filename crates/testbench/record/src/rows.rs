@@ -1,7 +1,9 @@
 //! The rows of a record.
 
 use feederwide_controller::EventKind;
-use feederwide_model::{BusId, DeviceId, Position, Session, Setpoint, Violation};
+use feederwide_model::{
+    BusId, Device, DeviceId, InjectionRange, Position, Power, Session, Setpoint, Violation,
+};
 use std::io;
 
 /// What a bus did. Its name is the one in `events.csv`.
@@ -114,8 +116,38 @@ pub struct AssumedRow {
     pub bus: BusId,
     /// The device that it left out. Without one, the bus solved on its provisional forecast.
     pub device: Option<DeviceId>,
-    /// The cap that the device was proved with, in place of the case's.
+    /// The cap that the device was solved with, in place of the case's.
     pub fallback_mw: Option<f64>,
+    /// What the device may do. A record from before ranges were proved has none.
+    pub range: Option<RecordedRange>,
+}
+
+impl AssumedRow {
+    /// A bus that solved on its provisional forecast, or with a `device` at its case's fallback and no range.
+    pub fn new(session: Session, bus: BusId, device: Option<DeviceId>) -> Self {
+        Self { session, bus, device, fallback_mw: None, range: None }
+    }
+}
+
+/// The numbers of an [`InjectionRange`] that its device's row of the case does not give.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RecordedRange {
+    /// The real power that the session was solved and costed for.
+    pub expected_mw: f64,
+    /// The least and the greatest real power.
+    pub p_mw: [f64; 2],
+    /// The least and the greatest reactive power, beside that of a fixed power factor.
+    pub q_mvar: [f64; 2],
+    /// Whether the limits were proved only at the expected point.
+    pub is_assumed: bool,
+}
+
+impl RecordedRange {
+    /// The whole range, if this is of `device`.
+    pub fn of(self, device: &Device) -> InjectionRange {
+        let (Self { expected_mw: p, p_mw, q_mvar, .. }, q_per_p) = (self, device.q_per_p.unwrap_or(0.0));
+        InjectionRange { expected: Power { p, q: q_per_p * p }, p_mw, q_per_p, q_mvar }
+    }
 }
 
 /// A row of `exceeded.csv`: a limit that a bus declared to be exceeded, in a committed session.

@@ -2,7 +2,7 @@
 //!
 //! A slow session has a hundred for each bus, so they share their allocations.
 
-use feederwide_controller::{Event, OtherCap};
+use feederwide_controller::{Event, LeftOut};
 use feederwide_model::{Port, Position, Setpoint, Violation};
 
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(crate) struct OpenVotes {
     gap_shares: Vec<(u64, f64)>,
     exceeded: Vec<Violation>,
     positions: Vec<Position>,
-    other_caps: Vec<OtherCap>,
+    left_out: Vec<LeftOut>,
 }
 
 struct Head {
@@ -36,7 +36,7 @@ pub(crate) struct Vote<'a> {
     pub merged: &'a [(Port, u64)],
     pub exceeded: &'a [Violation],
     pub positions: &'a [Position],
-    pub other_caps: &'a [OtherCap],
+    pub left_out: &'a [LeftOut],
 }
 
 impl OpenVotes {
@@ -47,14 +47,14 @@ impl OpenVotes {
         self.merged.extend(&event.merged);
         self.exceeded.extend(&event.exceeded);
         self.positions.extend(&event.positions);
-        self.other_caps.extend(&event.other_caps);
+        self.left_out.extend(&event.left_out);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
         let lengths = [
             self.setpoints.len(),
             self.merged.len(),
             self.exceeded.len(),
             self.positions.len(),
-            self.other_caps.len(),
+            self.left_out.len(),
         ];
         let ends = lengths.map(|end| end as u32);
         let &Event { is_provisional, is_unproved, .. } = event;
@@ -81,7 +81,7 @@ impl OpenVotes {
             merged: &self.merged[part(1)],
             exceeded: &self.exceeded[part(2)],
             positions: &self.positions[part(3)],
-            other_caps: &self.other_caps[part(4)],
+            left_out: &self.left_out[part(4)],
         }
     }
 }

@@ -324,6 +324,7 @@ mod tests {
                 bus,
                 device: None,
                 fallback_mw: None,
+                range: None,
             })
         };
         assert!(found(PAUSE, assumes).contains("was not held up"));

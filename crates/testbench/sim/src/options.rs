@@ -6,7 +6,7 @@ use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
 use feederwide_faults::{Layout, ScheduledFault, Script, write_lists};
 use feederwide_grid::Case;
-use feederwide_model::{DeviceId, DeviceTiming, Forecast, Policy, Resolution, Site};
+use feederwide_model::{DeviceTiming, Forecast, Policy, Resolution, Site};
 use feederwide_plant::Sky;
 use feederwide_provision::{failover_groups, partition};
 use std::path::Path;
@@ -27,10 +27,6 @@ pub struct Options {
     pub seed: u64,
     /// What every device is like.
     pub devices: DeviceOptions,
-    /// The caps that the bundles say that earlier cases gave these devices.
-    pub earlier_caps: Vec<(DeviceId, f64)>,
-    /// Likewise the narrower voltage limits under which those gave them a fallback curve.
-    pub earlier_bands: Vec<(DeviceId, [f64; 2])>,
     /// What the meters read.
     pub meters: Meters,
     /// What goes wrong.
@@ -105,8 +101,6 @@ impl Default for Options {
             period: Duration::from_secs(300),
             seed: 1,
             devices: DeviceOptions::default(),
-            earlier_caps: Vec::new(),
-            earlier_bands: Vec::new(),
             meters: Meters::default(),
             faults: Faults::None,
             machines: None,

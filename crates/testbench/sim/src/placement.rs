@@ -55,11 +55,7 @@ impl<'a> Placement<'a> {
     }
 
     fn machine(&self, host: HostId) -> Machine {
-        let (options, mut config) = (self.options, self.bundles.config(host));
-        for bus in &mut config.buses {
-            (bus.earlier_caps, bus.earlier_bands) =
-                (options.earlier_caps.clone(), options.earlier_bands.clone());
-        }
+        let (options, config) = (self.options, self.bundles.config(host));
         let index = |bus| self.case.network().bus_index(bus).expect("a new bundle has buses of the case");
         let indices = Vec::from_iter(config.buses.iter().map(|bus| index(bus.site.bus)));
         let bus = |&bus: &usize| {

@@ -51,6 +51,15 @@ impl<'a> Problem<'a> {
         ReducedProblem { whole: self, devices, ranges }
     }
 
+    /// The same problem, with these devices fixed at these real powers.
+    pub fn with_fixed(self, powers_mw: impl IntoIterator<Item = (usize, f64)>) -> ReducedProblem<'a> {
+        let ReducedProblem { whole, mut devices, mut ranges } = self.without([]);
+        for (index, p) in powers_mw {
+            (devices[index].1, ranges[index]) = devices[index].1.fixed_at(ranges[index], p);
+        }
+        ReducedProblem { whole, devices, ranges }
+    }
+
     /// The same problem, in which these devices have these caps while they have no setpoint.
     pub fn with_caps(self, caps_mw: &BTreeMap<usize, f64>) -> ReducedProblem<'a> {
         let mut changed = self.without([]);

@@ -21,15 +21,9 @@ impl EquivalentLoad {
         Self { value, ..Self::default() }
     }
 
-    /// With a further `load`, give or take `error` in each component.
-    pub fn plus(self, load: Vec2, error: Vec2) -> Self {
-        Self { value: self.value + load, error: self.error + error, ..self }
-    }
-
-    /// Takes out the part of the real power's error that the reactive power does not share.
-    pub fn take_real_error(&mut self) -> f64 {
-        let both = self.error.min();
-        std::mem::replace(&mut self.error.x, both) - both
+    /// With a further `error` in each component.
+    pub fn widened(self, error: f64) -> Self {
+        Self { error: self.error.add_scalar(error), ..self }
     }
 
     /// `flow` as a function of `v`, when both are given as functions of a third quantity.

@@ -17,6 +17,7 @@
 
 mod downstream;
 mod equivalent_load;
+mod flow_spread;
 mod limits;
 mod taylor;
 mod upstream;
@@ -27,28 +28,37 @@ pub use upstream::Upstream;
 
 use crate::Frozen;
 use crate::limit::{DeclaredLimit, Parabola};
-use crate::plane::impedance;
+use crate::plane::{Mat2, impedance, outer};
 use feederwide_model::{Estimate, Limit, Line};
+use flow_spread::SpreadFlow;
 use taylor::{FlowModel, TaylorModel};
 
 /// A line's two equations, from its far end to its near end.
 struct LineFlow {
     /// The flow into the line at the parent.
-    sent: FlowModel,
+    sent: SpreadFlow,
     /// The parent's `v` less this bus's.
     drop: TaylorModel,
-    /// The squared current.
+    /// The squared current, at the middle of any spread.
     l: TaylorModel,
 }
 
 impl LineFlow {
     /// `None` if `v` may not be positive.
-    fn new(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<Self> {
-        let z = impedance(line);
-        let l = delivered.norm_squared() * v.reciprocal()?;
+    fn new(line: &Line, delivered: &SpreadFlow, v: TaylorModel) -> Option<Self> {
+        let (z, per_v, middle) = (impedance(line), v.reciprocal()?, delivered.middle);
+        // The spread `w` adds `gradient · w` to `l`, and some more where `v` is not at its middle.
+        let gradient = 2.0 * per_v.value * middle.value();
+        let l = (delivered.norm_squared() * per_v)
+            .widened(delivered.linear_part_of_square() * per_v.max_deviation());
         Some(Self {
-            sent: FlowModel { p: delivered.p + l * z.x, q: delivered.q + l * z.y },
-            drop: delivered.dot(&(2.0 * z)) + l * z.norm_squared(),
+            sent: SpreadFlow {
+                middle: FlowModel { p: middle.p + l * z.x, q: middle.q + l * z.y },
+                spread: delivered.spread.map(|spread| spread.mapped(Mat2::identity() + outer(z, gradient))),
+                ..*delivered
+            },
+            drop: (middle.dot(&(2.0 * z)) + l * z.norm_squared())
+                .widened(delivered.half_width(2.0 * z + z.norm_squared() * gradient)),
             l,
         })
     }
@@ -73,7 +83,8 @@ impl Parabola {
 }
 
 /// A quantity that is positive if a rated line's current is out of tolerance.
-fn overload(own: &Frozen, delivered: &FlowModel, v: TaylorModel) -> Option<TaylorModel> {
-    let i_max = declared(own, Limit::Current)?.bound();
-    Some(delivered.norm_squared() - v * (i_max * i_max))
+fn overload(own: &Frozen, delivered: &SpreadFlow, v: TaylorModel) -> Option<TaylorModel> {
+    let limit = declared(own, Limit::Current)?;
+    let i_max = if delivered.spread.is_some() { limit.bound_for_ranges() } else { limit.bound() };
+    Some(delivered.norm_squared().widened(delivered.linear_part_of_square()) - v * (i_max * i_max))
 }

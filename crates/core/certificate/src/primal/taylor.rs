@@ -1,5 +1,6 @@
 //! Taylor models: functions of a small offset `d` in the plane, known to within a rigorous remainder.
 
+use super::flow_spread::SpreadFlow;
 use crate::limit::Parabola;
 use crate::plane::{Vec2, singular_values};
 use crate::wire::{Reader, Writer};
@@ -69,9 +70,10 @@ impl TaylorModel {
     }
 
     /// This function at the offset `d`, itself a function of some other offset.
-    pub fn at(&self, d: &FlowModel) -> Self {
+    pub fn at(&self, d: &SpreadFlow) -> Self {
         let square = d.norm_squared();
-        let mut result = d.dot(&self.slope) + square * self.curvature + self.value;
+        let mut result = d.quadratic(self.slope, self.curvature, square) + self.value;
+        let square = square.widened(d.linear_part_of_square());
         // Near its least value `square` has no slope to speak of, so this is seldom more than its curvature.
         result.error += self.error
             + self.curvature_error * (square.value + square.slope.norm() * square.radius + square.error);
@@ -88,7 +90,7 @@ impl TaylorModel {
     }
 
     /// The most that the terms in `|d|²` can be, for `|d| = 1`.
-    fn max_curvature(&self) -> f64 {
+    pub fn max_curvature(&self) -> f64 {
         self.curvature.abs() + self.curvature_error
     }
 
@@ -305,7 +307,7 @@ pub(super) mod tests {
             prop_assert!(encloses(&f.linearised(), d, a));
             prop_assert!(f.reciprocal().is_none_or(|reciprocal| encloses(&reciprocal, d, 1.0 / a)));
             prop_assert!(encloses(&flow.norm_squared(), d, a * a + b * b));
-            prop_assert!(encloses(&h.at(&flow), d, edge(&h, h_side, Vec2::new(a, b))));
+            prop_assert!(encloses(&h.at(&flow.into()), d, edge(&h, h_side, Vec2::new(a, b))));
             prop_assert!(flow.radius_within(2.0).is_none_or(|radius| d.norm() > radius || a.hypot(b) <= 2.0));
         }
 

@@ -2,8 +2,10 @@
 
 use super::declared;
 use super::taylor::TaylorModel;
+use crate::limit::DeclaredLimit;
+use crate::tuning::RANGE_RESIDUAL_PU;
 use crate::wire::{Reader, Writer};
-use crate::{Frozen, Obstacle, USABLE};
+use crate::{Frozen, Obstacle, USABLE, widening_pu};
 use feederwide_model::{Limit, tolerance};
 
 /// One end of a range.
@@ -22,11 +24,25 @@ pub struct VoltageRange {
 }
 
 impl VoltageRange {
-    /// Within tolerance of what the bus has declared and, unless it is held at one voltage, within `residual_pu` of its iterate.
-    pub fn own(own: &Frozen, residual_pu: f64) -> Self {
+    /// Within tolerance of what the bus has declared and, unless it is held at one voltage, within the residual of its iterate.
+    pub fn own(own: &Frozen) -> Self {
+        Self::within(own, DeclaredLimit::bound, [own.residual_pu(tolerance::RESIDUAL_PU); 2])
+    }
+
+    /// The same for a range half, which may be far from the iterate, but not outside the dead band of a curve.
+    pub fn for_ranges(own: &Frozen) -> Self {
+        let usual_pu = own.residual_pu(RANGE_RESIDUAL_PU);
+        Self::within(
+            own,
+            DeclaredLimit::bound_for_ranges,
+            widening_pu(own.site, own.spread).map(|more| usual_pu + more),
+        )
+    }
+
+    fn within(own: &Frozen, bound: fn(&DeclaredLimit) -> f64, [below, above]: [f64; 2]) -> Self {
         let end = |magnitude: f64, beyond| Endpoint { v: magnitude.max(0.0).powi(2), beyond };
         let bound = |kind: Limit| match declared(own, kind) {
-            Some(limit) => limit.bound(),
+            Some(limit) => bound(&limit),
             None => kind.beyond(own.site.v_max_pu, USABLE * tolerance::VOLTAGE_PU),
         };
         let mut v_range = Self {
@@ -35,10 +51,9 @@ impl VoltageRange {
         };
         if own.site.line.is_some() {
             let estimated = own.estimate.v.max(0.0).sqrt();
-            let residual_pu = own.residual_pu(residual_pu);
             v_range.narrow(Self {
-                low: end(estimated - residual_pu, Obstacle::Residual),
-                high: end(estimated + residual_pu, Obstacle::Residual),
+                low: end(estimated - below, Obstacle::Residual),
+                high: end(estimated + above, Obstacle::Residual),
             });
         }
         v_range

@@ -84,18 +84,16 @@ impl<'a> Bus<'a> {
         }
     }
 
-    /// For each leg, the middle of what it may consume if devices fall short, and how far from that it may be.
-    pub fn with_shortfalls(&self) -> Vec<(Consumption, f64)> {
-        let mut all = Vec::from_iter(self.consumption.iter().map(|frozen| (frozen.clone(), 0.0)));
-        for &(device, shortfall) in self.own.shortfalls {
-            let legs = &self.legs.of_device[device];
-            let half = Complex::from(shortfall) / (2.0 * legs.len() as f64);
-            for &leg in legs {
-                all[leg].0.inject(-half);
-                all[leg].1 += half.norm();
-            }
+    /// For each leg, the most by which the ranges can change its consumption.
+    pub fn greatest_changes(&self) -> Vec<f64> {
+        let mut changes = vec![0.0; self.legs.all.len()];
+        for (device, range) in self.own.ranges {
+            let legs = &self.legs.of_device[*device];
+            let greatest: f64 =
+                range.steps_from(self.own.setpoints[*device]).map(|step| Complex::from(step).norm()).sum();
+            legs.iter().for_each(|&leg| changes[leg] += greatest / legs.len() as f64);
         }
-        all
+        changes
     }
 
     /// What the fixed load costs at the energy price, with the solar energy that is paid for whether it is taken or not.

@@ -17,6 +17,7 @@ pub struct Contents {
 const UNBALANCED: u8 = 0x80;
 const TOWARDS_SOURCE: u8 = 0x10;
 const HAS_BOUND: u8 = 0x20;
+const HAS_RANGES: u8 = 0x40;
 const PHASES: u8 = 0x0f;
 
 impl Contents {
@@ -36,19 +37,22 @@ impl Contents {
     pub fn write(&self, out: &mut Writer, size_mva: f64) {
         let direction = TOWARDS_SOURCE * u8::from(self.is_towards_source);
         let bound = HAS_BOUND * u8::from(self.dual.is_some());
-        out.byte(UNBALANCED | direction | bound | self.primal.phases() as u8);
-        self.primal.write(out);
+        let ranges = HAS_RANGES * u8::from(self.primal.has_ranges());
+        out.byte(UNBALANCED | direction | bound | ranges | self.primal.phases() as u8);
+        self.primal.write(out, self.is_towards_source);
         if let Some(form) = &self.dual {
             form.write(out, size_mva);
         }
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        let first =
-            input.byte().filter(|first| first & !(TOWARDS_SOURCE | HAS_BOUND | PHASES) == UNBALANCED)?;
+        let first = input
+            .byte()
+            .filter(|first| first & !(TOWARDS_SOURCE | HAS_BOUND | HAS_RANGES | PHASES) == UNBALANCED)?;
         let phases = Some(usize::from(first & PHASES)).filter(|phases| (1..=MOST_PHASES).contains(phases))?;
-        let primal = Side::read(input, phases)?;
+        let is_towards_source = first & TOWARDS_SOURCE != 0;
+        let primal = Side::read(input, phases, is_towards_source, first & HAS_RANGES != 0)?;
         let dual = if first & HAS_BOUND == 0 { None } else { Some(Form::read(input, phases)?) };
-        Some(Self { is_towards_source: first & TOWARDS_SOURCE != 0, primal, dual })
+        Some(Self { is_towards_source, primal, dual })
     }
 }

@@ -4,7 +4,7 @@ use crate::random::log_uniform;
 use feederwide_central::{Optimum, Stalled};
 use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, bound_cost, conclude, summarise};
 use feederwide_grid::{BusSpec, Case, Problem};
-use feederwide_model::{Estimate, Instant, Port, Power, Session, tolerance};
+use feederwide_model::{Estimate, InjectionRange, Instant, Port, Power, Session, Spread, tolerance};
 use feederwide_solver::{Method, Solver};
 use rand::Rng;
 use std::time::Duration;
@@ -32,7 +32,9 @@ pub struct FrozenTree {
     pub case: Case,
     pub setpoints: Vec<Power>,
     /// By bus, if any has some.
-    pub shortfalls: Vec<Vec<(usize, Power)>>,
+    pub ranges: Vec<Vec<(usize, InjectionRange)>>,
+    /// Likewise.
+    pub spreads: Vec<Spread>,
     pub estimates: Vec<Estimate>,
     /// How old the session is when each bus votes.
     pub ages: Vec<Duration>,
@@ -62,7 +64,8 @@ impl FrozenTree {
         Some(Self {
             case,
             setpoints,
-            shortfalls: Vec::new(),
+            ranges: Vec::new(),
+            spreads: Vec::new(),
             ages: vec![Duration::ZERO; estimates.len()],
             estimates,
         })
@@ -87,7 +90,14 @@ impl FrozenTree {
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
         let estimates = solvers.iter().filter_map(|solver| solver.estimate().balanced()).collect();
-        Self { case, setpoints, shortfalls: Vec::new(), estimates, ages: vec![Duration::ZERO; solvers.len()] }
+        Self {
+            case,
+            setpoints,
+            ranges: Vec::new(),
+            spreads: Vec::new(),
+            estimates,
+            ages: vec![Duration::ZERO; solvers.len()],
+        }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -188,7 +198,8 @@ impl FrozenTree {
             site: &self.case.sites()[bus],
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[self.case.network().devices_at(bus)],
-            shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),
+            ranges: self.ranges.get(bus).map_or(&[], Vec::as_slice),
+            spread: &self.spreads.get(bus).copied().unwrap_or_default(),
             estimate: self.estimates[bus],
             age: self.ages[bus],
             tactics: feederwide_certificate::Tactics::USUAL,

@@ -3,6 +3,9 @@
 mod free_losses;
 mod frozen_tree;
 mod random;
+mod ranges;
+#[path = "../silent/mod.rs"]
+mod silent;
 mod soundness;
 mod substations;
 mod tightness;

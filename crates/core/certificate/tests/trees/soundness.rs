@@ -5,12 +5,12 @@ use crate::{for_seeds, random};
 use feederwide_certificate::{Certificate, LATE, Obstacle};
 use feederwide_grid::{Case, Conditions, Network};
 use feederwide_model::{
-    ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Power, Reach, tolerance,
+    Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Reach, tolerance,
 };
 use rand::Rng;
 
 /// A hair more of each tolerance than the certificate may use, so that its margin hides no mistake.
-const TOO_MUCH: f64 = 0.95001;
+pub const TOO_MUCH: f64 = 0.95001;
 
 /// Checks all that a certificate claims against the exact power flow.
 fn audit(tree: &FrozenTree, certificate: &Certificate, optimum: f64) -> Result<(), String> {
@@ -41,7 +41,7 @@ fn audit(tree: &FrozenTree, certificate: &Certificate, optimum: f64) -> Result<(
 }
 
 /// Audits the outcome with each bus as the centre. Returns how many gave something to audit.
-fn audit_every_centre(tree: &FrozenTree, optimum: f64) -> usize {
+pub fn audit_every_centre(tree: &FrozenTree, optimum: f64) -> usize {
     let certificates = tree.buses().filter_map(|centre| tree.bound_cost(centre).ok());
     certificates.map(|certificate| audit(tree, &certificate, optimum).unwrap()).count()
 }
@@ -66,75 +66,6 @@ fn a_limit_just_out_of_tolerance_is_always_refused() {
         tree.buses().len()
     });
     assert!(refusals > 30_000, "{refusals}");
-}
-
-/// Up to three devices may fall short, and some of them do. Each proof is tried again with a limit that this just breaks.
-#[test]
-fn a_limit_that_any_shortfall_breaks_is_refused() {
-    let refusals = for_seeds(3000, |dice| {
-        let mut tree = random::tree(dice, 12);
-        let (devices, mut injected) = (tree.case.network().devices().to_vec(), tree.setpoints.clone());
-        tree.shortfalls = vec![Vec::new(); tree.estimates.len()];
-        for _ in 0..dice.random_range(1..=3).min(devices.len()) {
-            let index = dice.random_range(0..devices.len());
-            let (bus, device) = devices[index];
-            let p = device.s_max_mva * random::log_uniform(dice, 1e-3, 1.0);
-            let shortfall = Power { p, q: p * device.q_per_p.unwrap_or(0.0) };
-            tree.shortfalls[bus].push((index - tree.case.network().devices_at(bus).start, shortfall));
-            if dice.random_bool(0.7) {
-                injected[index] = Power { p: injected[index].p - p, q: injected[index].q - shortfall.q };
-            }
-        }
-        let Some(mut truth) = FrozenTree::exact(tree.case.clone(), injected) else { return 0 };
-        let bus = dice.random_range(tree.buses());
-        if bus == 0 || truth.current(bus) < 1e-6 {
-            return 0;
-        }
-        let proved = tree.buses().filter(|&centre| tree.bound_cost(centre).is_ok()).count();
-        truth.encroach(bus, random::limit(dice), TOO_MUCH);
-        tree.case = truth.case;
-        assert_eq!(tree.buses().find(|&centre| tree.bound_cost(centre).is_ok()), None);
-        proved
-    });
-    assert!(refusals > 5000, "{refusals}");
-}
-
-/// With wrong estimates, several shortfalls of one device, and curves, whose dead bands must hold too.
-#[test]
-fn every_mixture_of_shortfalls_keeps_what_was_proved() {
-    let audits = for_seeds(1500, |dice| {
-        let mut tree = random::tree(dice, 12);
-        let (devices, mut outcomes) = (tree.case.network().devices().to_vec(), vec![tree.setpoints.clone()]);
-        tree.shortfalls = vec![Vec::new(); tree.estimates.len()];
-        for _ in 0..dice.random_range(1..=5) * usize::from(!devices.is_empty()) {
-            let index = dice.random_range(0..devices.len());
-            let (bus, device) = devices[index];
-            let p = device.s_max_mva * random::log_uniform(dice, 1e-3, 1.0);
-            let q = p * device.q_per_p.unwrap_or(0.0);
-            tree.shortfalls[bus].push((index - tree.case.network().devices_at(bus).start, Power { p, q }));
-            let mut short = outcomes.clone();
-            short.iter_mut().for_each(|all| all[index] = Power { p: all[index].p - p, q: all[index].q - q });
-            outcomes.extend(short);
-        }
-        for bus in tree.buses().filter(|_| dice.random_bool(0.2)) {
-            tree.edit(bus, |spec| spec.devices.iter_mut().for_each(|one| one.control = ControlMode::Curve));
-        }
-        let share = random::log_uniform(dice, 0.001, 1.0);
-        tree.blur_flows(dice, share);
-        if tree.buses().all(|centre| tree.bound_cost(centre).is_err()) {
-            return 0;
-        }
-        for injected in &outcomes {
-            let (truth, state) =
-                (tree.problem().assess(injected), tree.problem().power_flow(injected).unwrap());
-            assert!(truth.worst_excess < TOO_MUCH, "{truth:?}");
-            for bus in tree.buses().skip(1).filter(|&bus| tree.case.sites()[bus].has_curves()) {
-                assert!((state.v[bus].sqrt() - tree.voltage(bus)).abs() < 0.7501 * tolerance::CURVE_PU);
-            }
-        }
-        outcomes.len() - 1
-    });
-    assert!(audits > 2000, "{audits}");
 }
 
 #[test]

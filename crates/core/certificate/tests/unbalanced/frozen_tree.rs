@@ -4,7 +4,7 @@ use feederwide_certificate::unbalanced::{Frozen, bound_cost, summarise};
 use feederwide_certificate::{Certificate, Obstacle, Summary, Tactics};
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_grid::{Assessment, Case, Problem};
-use feederwide_model::{Instant, PhaseEstimate, Port, Power, Session, Site};
+use feederwide_model::{InjectionRange, Instant, PhaseEstimate, Port, Power, Session, Site, Spread};
 use feederwide_solver::{Method, Solver};
 
 pub const SESSION: Session = Session(1);
@@ -16,7 +16,9 @@ pub struct FrozenTree {
     pub sites: Vec<Site>,
     pub setpoints: Vec<Power>,
     /// By bus, if any has some.
-    pub shortfalls: Vec<Vec<(usize, Power)>>,
+    pub ranges: Vec<Vec<(usize, InjectionRange)>>,
+    /// Likewise.
+    pub spreads: Vec<Spread>,
     pub estimates: Vec<PhaseEstimate>,
 }
 
@@ -74,7 +76,7 @@ impl FrozenTree {
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
         let estimates = solvers.iter().filter_map(|solver| solver.estimate().unbalanced()).collect();
-        Self { case, sites, setpoints, shortfalls: Vec::new(), estimates }
+        Self { case, sites, setpoints, ranges: Vec::new(), spreads: Vec::new(), estimates }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -125,7 +127,8 @@ impl FrozenTree {
             },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
-            shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),
+            ranges: self.ranges.get(bus).map_or(&[], Vec::as_slice),
+            spread: &self.spreads.get(bus).copied().unwrap_or_default(),
             estimate: &self.estimates[bus],
         };
         merge(&own, &heard.collect::<Result<Vec<_>, _>>()?)

@@ -1,7 +1,10 @@
 //! The certificate for unbalanced feeders, against the exact power flow.
 
 mod frozen_tree;
+mod ranges;
 mod search;
+#[path = "../silent/mod.rs"]
+mod silent;
 mod three_phase_inverter;
 mod weak_service;
 
@@ -92,37 +95,6 @@ fn the_cost_is_proved_when_energy_has_a_negative_price_and_losses_have_none() {
     (conditions.energy_price, conditions.loss_price) = (-20.0, 0.0);
     let tree = FrozenTree::settled(case);
     assert!(tree.setpoints[0].p < 1e-6 && tree.certify_at(0).unwrap().proves_cost());
-}
-
-/// Raises what two devices may fall short by until the certificate refuses, and checks each outcome all the way there.
-#[test]
-fn whatever_is_certified_keeps_the_limits_if_devices_fall_short() {
-    let counts = feasible_trees().map(|(mut tree, mut sampler)| {
-        let (devices, centre) =
-            (tree.case.network().devices().to_vec(), sampler.index(0..tree.estimates.len()));
-        let chosen = [(); 2].map(|()| sampler.index(0..devices.len()));
-        let is_certified = |doublings: &i32| {
-            tree.shortfalls = vec![Vec::new(); tree.estimates.len()];
-            let mut outcomes = vec![tree.setpoints.clone()];
-            for index in chosen {
-                let (bus, device) = devices[index];
-                let p = device.s_max_mva * 2_f64.powi(*doublings);
-                tree.shortfalls[bus]
-                    .push((index - tree.case.network().devices_at(bus).start, Power { p, q: 0.0 }));
-                let mut short = outcomes.clone();
-                short.iter_mut().for_each(|injected| injected[index].p -= p);
-                outcomes.extend(short);
-            }
-            let is_certified = tree.certify_at(centre).is_ok();
-            for injected in outcomes.iter().filter(|_| is_certified) {
-                let truth = tree.problem().assess(injected);
-                assert!(truth.worst_excess <= 0.95 + 1e-6, "{truth:?}");
-            }
-            is_certified
-        };
-        (-8..4).take_while(is_certified).count()
-    });
-    assert!(counts.sum::<usize>() > 100);
 }
 
 /// Moves the setpoints away from the estimates until the certificate refuses, and checks it all the way there.
@@ -217,9 +189,9 @@ fn a_summary_of_the_other_kind_is_refused() {
     let tree = FrozenTree::settled(random_case(0));
     let (leaf, refused) = (tree.estimates.len() - 1, Err(Obstacle::Residual));
     let outcome = tree.vote(leaf, None, |own, heard| {
-        let Frozen { site, forecast, setpoints, age, tactics, .. } = *own;
+        let Frozen { site, forecast, setpoints, spread, age, tactics, .. } = *own;
         let estimate = Estimate { v: 1.0, ..Estimate::default() };
-        let balanced = Frozen { site, forecast, setpoints, shortfalls: &[], estimate, age, tactics };
+        let balanced = Frozen { site, forecast, setpoints, ranges: &[], spread, estimate, age, tactics };
         assert_eq!(feederwide_certificate::bound_cost(&balanced, heard), refused);
         let source = Site { neighbours: vec![site.bus], ..Site::new(site.neighbours[0]) };
         let above = Frozen { site: &source, forecast: &Forecast::default(), setpoints: &[], ..balanced };

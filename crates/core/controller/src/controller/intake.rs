@@ -10,12 +10,10 @@
 
 use super::Controller;
 use crate::forecasts::HORIZON;
-use crate::pace::Urgency;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, Forecasts};
 use feederwide_agreement::{Arrival, Clocks, Intake};
-use feederwide_certificate::LATE;
 use feederwide_model::{Epoch, Forecast, Instant, Port, Session, SessionId, UnixTime};
 use std::time::Duration;
 
@@ -298,14 +296,8 @@ impl Controller {
         {
             self.tree_wide.set_named(self.newest_real, tree, now);
         }
-        let is_late = self.voting.urgency() == Urgency::SessionOpen && self.iteration.age(now) >= LATE;
-        self.tree_wide.note_unknown_cap(self.iteration.has_unknown_cap(), is_late, now);
-        let were_curves_off = self.tree_wide.are_curves_off();
         let has_changed =
             self.tree_wide.tell(&self.site, &mut self.links, self.voting.agreement.session(), now);
-        if self.tree_wide.are_curves_off() != were_curves_off {
-            self.voting.agreement.on_setpoints_changed();
-        }
         if has_changed {
             self.voting.agreement.set_clocks(now, self.tree_wide.clock().read(now));
             self.voting.agreement.set_objection(self.objection());

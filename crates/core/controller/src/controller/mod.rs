@@ -19,8 +19,8 @@ use crate::{
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
 use feederwide_model::{
-    BusId, Capability, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session,
-    SessionId, Site,
+    BusId, Capability, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Power,
+    Session, SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
 use saved::Saved;
@@ -66,8 +66,6 @@ pub struct Controller {
     /// The highest of the links' rivals.
     rival: Option<Epoch>,
     iteration: Iteration,
-    /// Whether the one that it booted from is of a session that was issued before the site's last change.
-    is_iterate_before_change: bool,
     voting: Voting,
     tree_wide: TreeWide,
     overloads: Overloads,
@@ -124,8 +122,12 @@ impl Controller {
         let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
-        let iteration = Iteration::boot(&site, method, checkpoint, capabilities, &mut links, now);
-        let is_iterate_before_change = header.is_some_and(|saved| saved.session.issued_ms() < revision);
+        let mut iteration =
+            Iteration::boot(&site, revision > 0, method, checkpoint, capabilities, &mut links, now);
+        if header.is_some_and(|saved| saved.session.issued_ms() < revision) {
+            // The disk is from before the last change, and the devices may have been given other caps meanwhile.
+            (0..site.devices.len()).for_each(|device| _ = iteration.set_device_cap(&site, device, None));
+        }
         let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
             tree_wide
@@ -158,7 +160,6 @@ impl Controller {
             links,
             rival: None,
             iteration,
-            is_iterate_before_change,
             resumed: voting.agreement.session(),
             is_resumed_gainsaid: false,
             voting,
@@ -303,18 +304,9 @@ impl Controller {
         }
     }
 
-    /// Takes, at the boot, a cap that an earlier case gave a device, which may keep that for as long as its own is unknown.
-    /// That it is if the disk is from before the last change: the device may have been given this one meanwhile.
-    pub fn on_earlier_cap(&mut self, device: usize, cap_mw: f64) {
-        if self.is_iterate_before_change {
-            self.iteration.set_device_cap(&self.site, device, None);
-        }
-        self.iteration.add_earlier_cap(&self.site, device, cap_mw);
-    }
-
-    /// Takes, at the boot, narrower voltage limits whose fallback curve a device keeps until it is found without it.
-    pub fn on_earlier_band(&mut self, device: usize, band: [f64; 2]) {
-        self.iteration.set_earlier_band(device, band);
+    /// Takes the least and the most that a device was measured to inject while it would not obey. Its range holds those.
+    pub fn on_device_seen(&mut self, device: usize, seen: Option<[Power; 2]>) {
+        self.iteration.set_device_seen(&self.site, device, seen);
     }
 
     /// Takes, at the boot, what the controller before it [knew](Self::device_caps) of a device.
@@ -413,6 +405,8 @@ impl Controller {
         let has_last_resort = self.tree_wide.settings().policy > Policy::Strict;
         let last_call_at = has_last_resort.then(|| self.voting.last_call_at(&self.links)).flatten();
         self.iteration.set_last_call(last_call_at.is_some_and(|at| at <= now));
+        let assuming_at = self.voting.assuming_at(&self.links);
+        self.iteration.set_assuming(&self.site, assuming_at.is_some_and(|at| at <= now));
         let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
@@ -420,7 +414,7 @@ impl Controller {
             self.voting.agreement.on_setpoints_changed();
             self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
         }
-        wake.into_iter().chain(last_call_at.filter(|at| *at > now)).min()
+        wake.into_iter().chain([last_call_at, assuming_at].into_iter().flatten().filter(|at| *at > now)).min()
     }
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
@@ -432,7 +426,6 @@ impl Controller {
             policy: self.tree_wide.settings().policy,
             is_provisional: self.is_provisional(),
             slopes: self.tree_wide.slopes(),
-            are_curves_off: self.tree_wide.are_curves_off(),
             hindrance: self.hindrance,
         };
         self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)

@@ -8,17 +8,17 @@
 
 use super::tagged::{Tagged, Value};
 use crate::controller::SavedIterate;
-use crate::devices::{Driving, OtherCap, ProvedFallback};
+use crate::devices::{Driving, LeftOut};
 use crate::iteration::{Checkpoint, Published};
 use crate::steppers::Course;
 use crate::tree_wide::{Digest, Parameter, SessionHeader};
 use crate::voting::{Hindrance, Objection, Plan, Premises, Record};
-use crate::{Fallbacks, Followed, ForecastKind, ForecastRecord, Forecasts, Serials, ShownStates, tagged};
+use crate::{Followed, ForecastKind, ForecastRecord, Forecasts, Serials, ShownStates, tagged};
 use feederwide_agreement::{Commit, CommitRecord, CostGap, Failure, Reason, Vote, VoteId, VoteRef};
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_model::{
     BusId, Capability, Connection, DeviceId, DeviceKind, DeviceRange, Edition, Epoch, Fingerprint, Forecast,
-    HostId, Limit, PhaseLoad, Power, Session, SessionId, Setpoint, UnixTime, Violation,
+    HostId, InjectionRange, Limit, PhaseLoad, Power, Session, SessionId, Setpoint, UnixTime, Violation,
 };
 use feederwide_solver::{Method, Solver};
 
@@ -41,9 +41,10 @@ tagged! {
         5 Forgotten, 6 Superseded, 7 OutOfTime, 8 OutOfTouch,
     } else Self::Forgotten;
 
+    // 3 and 7 are retired.
     enum Objection {
-        0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 3 UnknownFallback, 4 Hindered(hindrance),
-        5 Infeasible(violation), 6 Unsound(obstacle), 7 UnknownCap,
+        0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 4 Hindered(hindrance),
+        5 Infeasible(violation), 6 Unsound(obstacle),
     } else Self::Unsound(Obstacle::Residual);
 
     enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };
@@ -63,15 +64,17 @@ tagged! {
 
     struct Premises { 0 digest, 1 driving };
 
-    enum Driving { 0 NoDevices, 1 Driven, 2 Advisory, 3 WithUnknownCap };
+    // 3 is retired.
+    enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
 
+    // 1 and 2 are retired.
     struct Plan {
-        0 setpoints, 1 other_caps, 2 fallbacks, 3 positions, 4 is_provisional, 5 exceeded,
+        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out,
     } unsaved { keeps_current_margin };
 
-    struct OtherCap { 0 device, 1 cap_mw };
+    struct LeftOut { 0 device, 1 forecast, 2 range, 3 is_assumed };
 
-    struct ProvedFallback { 0 device, 1 unhindered_mw, 2 ends_mw };
+    struct InjectionRange { 0 expected, 1 p_mw, 2 q_per_p, 3 q_mvar };
 }
 
 // The iterate.
@@ -113,8 +116,6 @@ tagged! {
     newtype Followed, Serials;
 
     struct ShownStates { 0 inverter, 1 connection };
-
-    struct Fallbacks { 0 caps_mw, 1 band };
 }
 
 // What several records share.
@@ -123,7 +124,7 @@ tagged! {
 
     struct Power { 0 p, 1 q };
 
-    struct Setpoint { 0 p, 1 q, 2 cap, 3 v_pu, 4 slope, 5 most_q };
+    struct Setpoint { 0 p, 1 q, 2 cap, 3 v_pu, 4 slope, 5 most_q, 6 widening_pu };
 
     struct Capability { 0 p_min, 1 p_max, 2 q_min, 3 q_max, 4 s_max };
 

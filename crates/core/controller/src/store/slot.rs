@@ -17,18 +17,15 @@ pub enum Slot {
     Host,
     /// The devices' [serial numbers](crate::Serials).
     Serials,
-    /// The [caps and curves](crate::Fallbacks) that they have been given.
-    Fallbacks,
 }
 
-/// The numbers of the slots after the agreement's. None is ever used again for something else, and 260 is retired.
-const NUMBERS: [(Slot, u32); 6] = [
+/// The numbers of the slots after the agreement's. None is ever used again for something else, and 260 and 262 are retired.
+const NUMBERS: [(Slot, u32); 5] = [
     (Slot::Iterate, 256),
     (Slot::Forecasts, 257),
     (Slot::Followed, 258),
     (Slot::Host, 259),
     (Slot::Serials, 261),
-    (Slot::Fallbacks, 262),
 ];
 
 const _: () = assert!(feederwide_agreement::SLOTS as u32 <= NUMBERS[0].1);

@@ -11,9 +11,6 @@
 //! `s` and `g` have an entry for each phase, the bars take magnitudes entry by entry, and a balanced line has `N = 1`.
 //! With the slope `rating × LOOP_GAIN / G`, no error in the voltages comes back more than `LOOP_GAIN` times as large, in
 //! the linear model. All this changes only with the network. A device whose swing is not yet known has no slope.
-//!
-//! An inverter whose cap is unknown can move the voltages by more than a dead band, and then no curve can be proved to rest.
-//! Its bus then counts itself as a boundless current, which switches off the curves of its feeder.
 
 use feederwide_model::{Device, Port, STEEPEST_SLOPE, Site};
 use nalgebra::{DMatrix, DVector};
@@ -22,9 +19,6 @@ use serde::{Deserialize, Serialize};
 /// A device with the time constant `τ` and the delay `d` is stable while `(1 + gain) (1 - exp(-d/τ)) < 2`. With a response
 /// time of 10 s and a delay of 1 s, that allows a gain of 8.7. On a weak line the AC gain can be twice the linear one.
 const LOOP_GAIN: f64 = 3.0;
-
-/// A current that any reactance turns into a swing above its own root, which no real one is.
-const BOUNDLESS: f64 = 1e24;
 
 /// For each phase of a link: `|N|ᵀ s` towards the source, and `g` away from it. Without curves beyond the link it is
 /// empty, both ways.
@@ -53,10 +47,6 @@ pub(super) struct Slopes {
     heard: Vec<Option<Sum>>,
     to_tell: Vec<Sum>,
     of_devices: Vec<f64>,
-    /// Whether this bus counts as a boundless current.
-    is_boundless: bool,
-    /// Whether it has curves, and some such bus has switched them off.
-    pub are_off: bool,
     is_outdated: bool,
 }
 
@@ -64,28 +54,13 @@ impl Slopes {
     pub fn new(site: &Site) -> Self {
         let ports = site.neighbours.len();
         let of_devices = vec![0.0; site.devices.len()];
-        Self {
-            heard: vec![None; ports],
-            to_tell: vec![Sum::default(); ports],
-            of_devices,
-            is_boundless: false,
-            are_off: false,
-            is_outdated: true,
-        }
+        Self { heard: vec![None; ports], to_tell: vec![Sum::default(); ports], of_devices, is_outdated: true }
     }
 
     /// A child's `sum` must cover its whole subtree.
     pub fn hear(&mut self, port: Port, sum: Sum) {
         self.is_outdated |= self.heard[port].as_ref() != Some(&sum);
         self.heard[port] = Some(sum);
-    }
-
-    /// Switches the feeder's curves off once a session `is_late`, for as long as the bus `has_unknown_cap`. Returns whether that is news.
-    pub fn note_unknown_cap(&mut self, has_unknown_cap: bool, is_late: bool) -> bool {
-        let is_news = self.is_boundless != (has_unknown_cap && (is_late || self.is_boundless));
-        self.is_boundless ^= is_news;
-        self.is_outdated |= is_news;
-        is_news
     }
 
     pub fn to_tell(&self, port: Port) -> Sum {
@@ -119,16 +94,12 @@ impl Slopes {
         for (slope, device) in self.of_devices.iter_mut().zip(&site.devices) {
             *slope = device.s_max_mva * (LOOP_GAIN / shares(site, device).dot(&swings)).min(STEEPEST_SLOPE);
         }
-        self.are_off = site.has_curves() && swings.max() > BOUNDLESS.sqrt();
-        if self.are_off {
-            self.of_devices.fill(0.0);
-        }
     }
 
     /// `s`, once every child has been heard.
     fn rated_currents(&self, site: &Site) -> Option<DVector<f64>> {
         let phases = site.wiring.as_ref().map_or(1, |wiring| wiring.phases.count());
-        let mut currents = DVector::repeat(phases, if self.is_boundless { BOUNDLESS } else { 0.0 });
+        let mut currents = DVector::zeros(phases);
         for port in site.child_ports() {
             let sum = self.heard[port].as_ref()?;
             if !sum.is_empty() {

@@ -6,10 +6,9 @@ use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
-use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics};
-use feederwide_model::{ControlMode, Limit, Policy, Reach, Site, Softness, tolerance};
+use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics, widening_pu};
+use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
-use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -65,8 +64,6 @@ pub(crate) struct Basis<'a> {
     pub is_provisional: bool,
     /// For each device, how steep its curve may be.
     pub slopes: &'a [f64],
-    /// Whether those are all 0, and no dead band need be proved.
-    pub are_curves_off: bool,
     pub hindrance: Option<Hindrance>,
 }
 
@@ -135,9 +132,6 @@ pub(super) fn assess(
     if iteration.has_lost_stepper() {
         return Assessment::Blocked(Objection::UnknownPosition);
     }
-    if problem.has_unknown_fallback {
-        return Assessment::Blocked(Objection::UnknownFallback);
-    }
     // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.
     if request.heard.iter().any(|(_, (theirs, _))| theirs.digest != digest) {
         return Assessment::NotReady;
@@ -145,10 +139,8 @@ pub(super) fn assess(
     let solver = iteration.solver();
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
     let (wanted, estimate) = proposal(solver, &problem.site, &heard);
-    let shortfalls = iteration.shortfalls_at(problem, &estimate);
     let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
-    let driving = if shortfalls.is_empty() { iteration.driving() } else { Driving::WithUnknownCap };
-    let Some(driving) = sides.try_fold(driving, Driving::join) else {
+    let Some(driving) = sides.try_fold(iteration.driving(), Driving::join) else {
         return Assessment::Blocked(Objection::PartlyAdvisory);
     };
     let sensitivity = (request.age >= LATE).then(|| Sensitivity {
@@ -156,15 +148,12 @@ pub(super) fn assess(
         ..Sensitivity::of(solver, &problem.site)
     });
     let injections = problem.injections(&wanted, sensitivity);
-    let mut site = Cow::Borrowed(&problem.site);
-    if basis.are_curves_off {
-        site.to_mut().devices.iter_mut().for_each(|device| device.control = ControlMode::Fixed);
-    }
     let own = Vote {
-        site: &site,
+        site: &problem.site,
         forecast: &problem.forecast,
         setpoints: &injections,
-        shortfalls: &shortfalls,
+        ranges: &iteration.ranges_to_prove(),
+        spread: solver.spread(),
         estimate,
         age: request.age,
         tactics: basis.tactics(request.age),
@@ -183,9 +172,8 @@ pub(super) fn assess(
         }),
     };
     let setpoints = || Plan {
-        setpoints: problem.setpoints(&injections, &own.estimate, slopes),
-        other_caps: problem.other_caps.clone(),
-        fallbacks: problem.fallbacks.clone(),
+        setpoints: problem.setpoints(&injections, &own.estimate, slopes, widening_pu(own.site, own.spread)),
+        left_out: problem.left_out.clone(),
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),
@@ -194,12 +182,7 @@ pub(super) fn assess(
     };
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
-        Err(obstacle) => match Objection::from(obstacle) {
-            Objection::Unsound(Obstacle::Residual) if driving == Driving::WithUnknownCap => {
-                Objection::UnknownCap
-            }
-            objection => objection,
-        },
+        Err(obstacle) => Objection::from(obstacle),
     };
     match request.towards.is_none().then(|| own.bound_cost()) {
         Some(Ok(safe)) if policy > Policy::Strict || safe.is_within_floor() => {

@@ -1,7 +1,7 @@
 //! The certificate of either kind of feeder.
 
 use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, Tactics, unbalanced};
-use feederwide_model::{Forecast, Port, Power, Site};
+use feederwide_model::{Forecast, InjectionRange, Port, Power, Site, Spread};
 use feederwide_solver::{Estimate, Solver};
 use std::time::Duration;
 
@@ -30,7 +30,8 @@ pub(crate) struct Vote<'a> {
     pub site: &'a Site,
     pub forecast: &'a Forecast,
     pub setpoints: &'a [Power],
-    pub shortfalls: &'a [(usize, Power)],
+    pub ranges: &'a [(usize, InjectionRange)],
+    pub spread: &'a Spread,
     pub estimate: Estimate,
     /// How long the session has lasted.
     pub age: Duration,
@@ -62,14 +63,14 @@ impl Vote<'_> {
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,
         if_unbalanced: impl FnOnce(&unbalanced::Frozen, &[(Port, Summary)]) -> T,
     ) -> T {
-        let Self { site, forecast, setpoints, shortfalls, age, tactics, .. } = *self;
+        let Self { site, forecast, setpoints, ranges, spread, age, tactics, .. } = *self;
         match &self.estimate {
             &Estimate::Balanced(estimate) => if_balanced(
-                &Frozen { site, forecast, setpoints, shortfalls, estimate, age, tactics },
+                &Frozen { site, forecast, setpoints, ranges, spread, estimate, age, tactics },
                 &self.heard,
             ),
             Estimate::Unbalanced(estimate) => if_unbalanced(
-                &Frozen { site, forecast, setpoints, shortfalls, estimate, age, tactics },
+                &Frozen { site, forecast, setpoints, ranges, spread, estimate, age, tactics },
                 &self.heard,
             ),
         }

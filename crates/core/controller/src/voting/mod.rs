@@ -9,7 +9,7 @@ pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
 
-use crate::devices::{Driving, OtherCap, ProvedFallback};
+use crate::devices::{Driving, LeftOut};
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
@@ -30,13 +30,18 @@ use std::time::Duration;
 /// The lane that carries the agreement's messages.
 pub(crate) const AGREEMENT_LANE: Lane = 0;
 
+/// From this age on, a session proves the limits only for the expected points of the devices that it leaves out...
+const RANGE_PATIENCE: Duration = Duration::from_secs(35);
+/// ...and far from the centre of a deep tree, from this long before the last call.
+const SOLVING_AGAIN: Duration = Duration::from_secs(3);
+
 /// What one bus votes for.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
     pub setpoints: Vec<Option<Setpoint>>,
-    pub other_caps: Vec<OtherCap>,
-    pub fallbacks: Vec<ProvedFallback>,
+    /// What it takes each of those to do.
+    pub left_out: Vec<LeftOut>,
     /// One for each stepper.
     pub positions: Vec<Position>,
     pub is_provisional: bool,
@@ -269,8 +274,21 @@ impl Voting {
 
     /// When this bus casts about the last vote that can be committed, unless the session is over.
     pub fn last_call_at(&self, links: &[Link]) -> Option<Instant> {
+        self.open_at_age(self.last_call(links)?)
+    }
+
+    /// When this bus gives up proving the ranges, unless the session is over. The tree has time to solve again after that.
+    pub fn assuming_at(&self, links: &[Link]) -> Option<Instant> {
+        let before_last_call = self.last_call(links).map(|age| age.saturating_sub(SOLVING_AGAIN));
+        self.open_at_age(before_last_call.map_or(RANGE_PATIENCE, |age| age.min(RANGE_PATIENCE)))
+    }
+
+    fn last_call(&self, links: &[Link]) -> Option<Duration> {
         let (diameter, hops_to_centre) = self.agreement.diameter().zip(self.agreement.hops_to_centre())?;
-        let age = links.iter().map(|link| Pace::of(link).last_call(diameter, hops_to_centre)).min()?;
+        links.iter().map(|link| Pace::of(link).last_call(diameter, hops_to_centre)).min()
+    }
+
+    fn open_at_age(&self, age: Duration) -> Option<Instant> {
         self.agreement.time_at_age(age).filter(|_| !self.agreement.is_session_over())
     }
 

@@ -19,11 +19,6 @@ pub(crate) enum Objection {
     /// A proof holds only for the positions that it was made for.
     #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
-    /// The end of its range may be all that it can do, or only what a setpoint would hold it to.
-    #[error(
-        "it cannot reach a battery or load that prefers more than its range, and cannot tell what that does"
-    )]
-    UnknownFallback,
     /// It could not carry out a commit.
     #[error(transparent)]
     Hindered(Hindrance),
@@ -33,11 +28,6 @@ pub(crate) enum Objection {
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),
-    /// It cannot prove them both with that cap and without.
-    #[error(
-        "a device is left out, and the limits are not proved whether or not it keeps its fallback_kw, or a limit that it has published, or an earlier curve"
-    )]
-    UnknownCap,
 }
 
 /// What keeps a host from carrying out a commit.

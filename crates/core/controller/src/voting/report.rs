@@ -3,7 +3,7 @@
 use super::{Hindrance, Objection, Plan, Voting};
 use crate::iteration::Iteration;
 use crate::tree_wide::Parameter;
-use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp};
+use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, LeftOut};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, CostGap, Reason, VoteId};
 use feederwide_certificate::{Certificate, Obstacle};
@@ -26,7 +26,7 @@ pub(super) fn event(
             session,
             vote,
             used,
-            setpoints: Plan { setpoints, other_caps, positions, is_provisional, exceeded, .. },
+            setpoints: Plan { setpoints, left_out, positions, is_provisional, exceeded, .. },
         } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
@@ -35,7 +35,7 @@ pub(super) fn event(
                 gap_share,
                 is_unproved: certificate.is_some_and(|certificate| !certificate.proves_cost()),
                 setpoints,
-                other_caps,
+                left_out,
                 positions,
                 is_provisional,
                 exceeded,
@@ -98,12 +98,13 @@ impl Voting {
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
         let exceeded = plan.exceeded.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() });
-        let was_unknown = |place| plan.other_caps.iter().any(|one| (one.device, one.cap_mw) == (place, None));
-        let unsure =
-            plan.fallbacks.iter().filter(|one| was_unknown(one.device) || !iteration.bears_out(site, one));
-        let unsure = unsure.filter_map(|one| site.devices.get(one.device));
+        let left_out = |counts: &dyn Fn(&LeftOut) -> bool| {
+            let counted = plan.left_out.iter().filter(|one| counts(one));
+            counted.filter_map(|one| Some(site.devices.get(one.device)?.id)).collect()
+        };
         Some(Applied {
-            unsure_caps: unsure.map(|device| device.id).collect(),
+            assumed: left_out(&|one| one.is_assumed),
+            unsure_caps: left_out(&|one| !iteration.bears_out(site, one)),
             unsure_positions: doubts.filter_map(|(stepper, at)| at.and(Some(stepper.id))).collect(),
             session: session.number(),
             issued_unix_ms: session.issued_ms(),
@@ -152,7 +153,7 @@ impl From<Objection> for Cause {
         use Obstacle::*;
         match objection {
             Objection::Mismatch(Parameter::Solver | Parameter::Policy, _) => Self::DifferentSettings,
-            Objection::UnknownPosition | Objection::UnknownFallback | Objection::UnknownCap => Self::Silent,
+            Objection::UnknownPosition => Self::Silent,
             Objection::Hindered(Hindrance::NoLease) => Self::NoLease,
             Objection::Hindered(Hindrance::HeldOver) => Self::Silent,
             Objection::PartlyAdvisory | Objection::Hindered(Hindrance::NoDriver) => Self::DifferentSettings,

@@ -1389,7 +1389,6 @@ fn a_saved_cap_is_not_believed_after_a_later_revision() {
         feeder.run(5.0);
         feeder.buses[bus].config.revision = revision;
         feeder.restart(bus);
-        feeder.buses[bus].controller.on_earlier_cap(0, 0.036);
         assert_eq!(feeder.buses[bus].controller.device_caps().count(), usize::from(revision == 1));
     }
 }

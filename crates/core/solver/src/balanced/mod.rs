@@ -21,7 +21,10 @@ use crate::line_end::{LineMessage, Neighbour, Reply};
 use crate::response::{Vector, closed_loop};
 use crate::scale::{Outlay, Scales};
 use crate::session::Task;
-use feederwide_model::{Declaration, Estimate, Forecast, Kink, Limit, Line, Port, Power, Site};
+use crate::spread::OperatingPoint;
+use feederwide_model::{
+    Complex, Declaration, Estimate, Forecast, Kink, Leg, Limit, Line, Phasors, Port, Power, Site,
+};
 use line::Losses;
 use nalgebra::Vector2;
 use serde::{Deserialize, Serialize};
@@ -181,7 +184,8 @@ impl Iterate {
             at: rating + per_l * (at * at - rating * rating),
             slope: slope / per_l,
         };
-        let widened = |by| self.limits.penalties(task, &self.scales, gain, [by, unrest], in_current);
+        let widened =
+            |by| self.limits.penalties(task, &Leg::BALANCED, &self.scales, gain, [by, unrest], in_current);
         if widening == 0.0 {
             return widened(0.0);
         }
@@ -305,6 +309,13 @@ impl Iterate {
 
     pub fn estimate(&self) -> Estimate {
         self.estimate_at(&self.point)
+    }
+
+    pub fn operating_point(&self) -> OperatingPoint {
+        let (voltage, flow) = (Complex::from(self.point.magnitudes().0), self.point.demand);
+        let [voltage, current] =
+            [voltage, Complex::new(flow.x, -flow.y) / voltage].map(|one| Phasors::repeat(1, one));
+        OperatingPoint { parent_voltage: voltage.clone(), voltage, current }
     }
 
     fn estimate_at(&self, point: &Point) -> Estimate {

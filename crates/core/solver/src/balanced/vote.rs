@@ -19,7 +19,7 @@ use super::subproblem::{Point, Subproblem};
 use super::{Iterate, Response, Triple, energy_price};
 use crate::line_end::LineMessage;
 use crate::session::Task;
-use feederwide_model::{Estimate, Limit, Port, Power, SubtreeVote, tolerance};
+use feederwide_model::{Estimate, Limit, Port, Power, Reach, SubtreeVote, tolerance};
 
 impl Iterate {
     pub fn corrected(
@@ -38,13 +38,26 @@ impl Iterate {
         let mut v_range = [own_end(Limit::VoltageLow)?, own_end(Limit::VoltageHigh)?];
         // A range that ends at a margin's edge has no tolerance in it, so a wall there would push on the optimum itself.
         let set_back = if site.softness.voltage.margin > 0.0 { 2.0 * tolerance::VOLTAGE_PU } else { 0.0 };
+        // Whatever the ranges do, the voltage must stay within this.
+        let true_end = |kind| {
+            Some(site.limit_cost(kind)?.bound(self.declared.of(kind).max(Reach::InMargin), 1.0).powi(2))
+        };
+        let mut for_ranges = [true_end(Limit::VoltageLow)?, true_end(Limit::VoltageHigh)?];
         let mut bound = Response::constant(load);
         for port in site.child_ports() {
-            let SubtreeVote { flow, v_range: [low, high], gradient } = vote(port, self.point.supply.z)?;
+            let SubtreeVote { flow, v_range: [low, high], v_range_for_ranges, gradient } =
+                vote(port, self.point.supply.z)?;
             frozen += Triple::new(flow.p, flow.q, 0.0);
             v_range = [v_range[0].max(low - set_back), v_range[1].min(high + set_back)];
+            for_ranges = [for_ranges[0].max(v_range_for_ranges[0]), for_ranges[1].min(v_range_for_ranges[1])];
             bound = bound
                 + gradient.map_or(self.ends[port].response(), |(offset, slope)| Response { offset, slope });
+        }
+
+        if !task.spread.is_none() {
+            let inset = |kind| 2.0 * self.point.magnitudes().0 * task.spread.towards(kind);
+            v_range[0] = v_range[0].max(for_ranges[0] + inset(Limit::VoltageLow));
+            v_range[1] = v_range[1].min(for_ranges[1] - inset(Limit::VoltageHigh));
         }
 
         let devices = self.damping.devices(site, forecast, self.scales.prices);

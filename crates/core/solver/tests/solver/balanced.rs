@@ -57,7 +57,9 @@ fn corrected(rating: f64, more: f64, fall: f64) -> (Solver, Power, Estimate) {
     let Row { sites, solvers: [_, middle, last], .. } = settled(rating, true);
     let flow = Power { p: estimate_of(&last).inflow.p - more, ..estimate_of(&last).inflow };
     let gradient = Some(([flow.p, flow.q, 0.0].into(), Default::default()));
-    let vote = |_, v: f64| Some(SubtreeVote { flow, v_range: [0.0, v - fall], gradient });
+    let vote = |_, v: f64| {
+        Some(SubtreeVote { flow, v_range: [0.0, v - fall], v_range_for_ranges: [0.0, 4.0], gradient })
+    };
     let (setpoints, estimate) = middle.corrected(&sites[1], vote).unwrap();
     (middle, setpoints[0], estimate)
 }

@@ -320,13 +320,6 @@ impl Bundle {
                     .filter_map(|device| Some((device.id, *self.part.moved_in.get(&device.id)?)))
                     .collect(),
                 earlier_timing: self.part.earlier_timers.get(&site.bus).copied().unwrap_or_default().timing(),
-                earlier_caps: (site.devices.iter())
-                    .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
-                    .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))
-                    .collect(),
-                earlier_bands: (site.devices.iter())
-                    .filter_map(|device| Some((device.id, *self.part.earlier_bands.get(&device.id)?)))
-                    .collect(),
                 serials: Serials(site.devices.iter().filter_map(serial).collect()),
             })
         };

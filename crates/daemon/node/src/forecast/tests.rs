@@ -122,7 +122,7 @@ fn a_battery_without_a_reading_is_idle_but_not_taken_to_stop_by_itself() {
     {
         let idle = range(cells, &[battery.id]).unwrap();
         assert!(idle.p_min.abs().max(idle.p_max.abs()) < 1e-8, "{idle:?}");
-        assert_eq!(battery.has_sure_fallback(idle), is_sure, "{cells}");
+        assert_eq!(battery.farthest_fallback_p(idle) == battery.fallback(idle).p, is_sure, "{cells}");
     }
     assert_eq!(range("0,-8,8,,", &[]).unwrap().p_max, 0.008);
     assert_eq!(range("0,-8,8,20,0.5", &[battery.id]).unwrap().p_max, 0.008);

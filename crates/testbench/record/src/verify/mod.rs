@@ -7,6 +7,7 @@
 mod applied;
 mod faults;
 mod left_out;
+mod ranges;
 mod session;
 mod steps;
 mod switching;

@@ -1,5 +1,6 @@
 //! Judging one session of one tree: its votes, its deadline, its reports and its setpoints.
 
+use super::ranges;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
@@ -36,7 +37,9 @@ pub fn judge(
     let assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
     let as_given = Problem::new(history.case.network(), history.tree, &assumed);
     let capped = as_given.with_caps(&own.other_caps);
-    let posed = capped.problem().without(own.left_out.iter().copied());
+    let at_fallbacks = capped.problem().without(own.left_out.iter().copied());
+    let posed =
+        at_fallbacks.problem().with_fixed(own.ranges.iter().map(|(&at, range)| (at, range.expected_mw)));
     let problem = posed.problem();
     let (optimum, stalled) =
         central::optimum(&problem).map_or_else(|why| (None, Some(why)), |found| (found, None));
@@ -56,6 +59,7 @@ pub fn judge(
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
         in_doubt: check.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
         left_out: own.left_out.len(),
+        assumed: own.ranges.values().filter(|range| range.is_assumed).count(),
         provisional: own.provisional.len(),
         certified_gap_percent: own.certified_gap.map(|share| 100.0 * share),
         exceeded: own.exceeded.len(),
@@ -107,7 +111,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
-            self.check_own_caps(as_given);
+            self.check_ranges(as_given);
             row.curve_error_pu = self.check_curves();
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
@@ -239,21 +243,28 @@ impl SessionCheck<'_> {
         Some(gap)
     }
 
-    /// Whatever caps the votes assumed, the plant's devices keep those that the case gives them.
-    fn check_own_caps(&mut self, as_given: Problem) {
-        let Some(setpoints) = self.committed_setpoints().ok().filter(|_| !self.own.other_caps.is_empty())
-        else {
-            return;
-        };
-        let mut injections = powers(&setpoints);
-        for (at, (_, device, range)) in as_given.devices().enumerate() {
-            if self.own.other_caps.contains_key(&at) {
-                injections[at] = device.fallback(range);
-            }
+    /// The limits hold for whatever the devices that were left out may do, and no curve answers that.
+    fn check_ranges(&mut self, as_given: Problem) {
+        let Ok(setpoints) = self.committed_setpoints() else { return };
+        if let Some(fault) = ranges::fault(self.own, as_given) {
+            self.breach(Promise::Converged, fault);
         }
-        let assessment = as_given.assess(&injections);
-        if assessment.worst_excess > 1.0 || self.undeclared_excess(&injections).is_some() {
-            self.breach(Promise::Converged, format!("limits are broken under the case's caps: {assessment}"));
+        let fault =
+            ranges::outcomes(self.own, as_given, &powers(&setpoints)).into_iter().find_map(|injections| {
+                let assessment = as_given.assess(&injections);
+                let is_broken = match as_given.is_best_effort() {
+                    true => self.undeclared_excess(&injections).is_some(),
+                    false => assessment.worst_excess > 1.0,
+                };
+                let curve = ranges::answering_curve(as_given, &setpoints, &injections)
+                    .filter(|_| !self.own.ranges.is_empty());
+                is_broken.then(|| assessment.to_string()).or(curve)
+            });
+        if let Some(fault) = fault {
+            self.breach(
+                Promise::Converged,
+                format!("the proof fails for what a left-out device may do: {fault}"),
+            );
         }
     }
 
@@ -329,7 +340,7 @@ impl SessionCheck<'_> {
         }
         for (at, (_, device, range)) in self.problem.devices().enumerate() {
             if self.own.left_out.contains(&at) {
-                setpoints[at] = Some(device.fallback(range).into());
+                setpoints[at] = Some(device.nearest(range, Power::default()).into());
             }
         }
         let lacking =

@@ -2,7 +2,8 @@
 
 use super::{Breach, NEVER, Promise};
 use crate::{
-    AssumedRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Row, SetpointRow,
+    AssumedRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, RecordedRange, Row,
+    SetpointRow,
 };
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{BusId, DeviceId, HostId, Position, Session, Setpoint, Violation};
@@ -80,6 +81,8 @@ pub struct SessionHistory {
     pub left_out: BTreeSet<usize>,
     /// The caps that some of those were proved with, in place of the case's.
     pub other_caps: BTreeMap<usize, f64>,
+    /// What each of them may do, if the record says.
+    pub ranges: BTreeMap<usize, RecordedRange>,
     /// The buses that solved on their provisional forecasts, likewise.
     pub provisional: BTreeSet<usize>,
     /// The limits that its buses declared to be exceeded, worst first.
@@ -188,7 +191,7 @@ impl<'a> Timeline<'a> {
                 }
                 history.sessions.entry(session).or_default().provisional.insert(bus);
             }
-            Row::Assumed(AssumedRow { session, bus, device: Some(id), fallback_mw }) => {
+            Row::Assumed(AssumedRow { session, bus, device: Some(id), fallback_mw, range }) => {
                 let (history, device) = self.find_device(id)?;
                 if history.bus_id(history.device(device).1) != bus {
                     return Err(format!("device {id} is not at bus {bus}"));
@@ -196,6 +199,7 @@ impl<'a> Timeline<'a> {
                 let own = history.sessions.entry(session).or_default();
                 own.left_out.insert(device);
                 own.other_caps.extend(fallback_mw.map(|cap_mw| (device, cap_mw)));
+                own.ranges.extend(range.map(|range| (device, range)));
             }
             Row::Exceeded(ExceededRow { session, violation }) => {
                 let (history, _) = self.find_bus(violation.bus)?;

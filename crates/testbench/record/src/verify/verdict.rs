@@ -88,6 +88,9 @@ pub struct SessionRow {
     /// The devices that it left out.
     #[serde(default)]
     pub left_out: usize,
+    /// Those of them for which the limits were proved only at the expected point.
+    #[serde(default)]
+    pub assumed: usize,
     /// The buses that solved it on their provisional forecasts.
     #[serde(default)]
     pub provisional: usize,

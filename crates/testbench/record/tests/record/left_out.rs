@@ -28,10 +28,7 @@ fn the_files_name_the_device_and_when_it_fell_back_and_the_optimum_is_without_it
     let (bus, device) = script.case.network().devices()[script.left_out.unwrap()];
     let (record, bus, device) =
         (Record::read(folder.path()).unwrap(), script.case.sites()[bus].bus, device.id);
-    assert_eq!(
-        record.assumed,
-        [AssumedRow { session: Session(2), bus, device: Some(device), fallback_mw: None }]
-    );
+    assert_eq!(record.assumed, [AssumedRow::new(Session(2), bus, Some(device))]);
     assert_eq!(record.fallbacks, [FallbackRow { time_s: 311.0, device }]);
 
     let verdict = verify_folder(&script.case, folder.path(), &with_faults()).unwrap();

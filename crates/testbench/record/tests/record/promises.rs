@@ -589,8 +589,7 @@ fn wasting_the_sun_costs_too_much() {
 
 #[test]
 fn a_provisional_forecast_needs_a_fault_and_is_what_the_setpoints_are_judged_against() {
-    let assume =
-        |session, bus| AssumedRow { session: Session(session), bus, device: None, fallback_mw: None };
+    let assume = |session, bus| AssumedRow::new(Session(session), bus, None);
     assert_found(Converged, "was not held up", |record| record.assumed.push(assume(2, BUS)));
 
     // The script's setpoints answer the real forecast, and so are outside some provisional ranges.

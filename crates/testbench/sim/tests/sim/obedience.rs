@@ -178,68 +178,43 @@ fn a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read
         Vec::from_iter(assumed.iter().map(|row| (row.session.0, row.fallback_mw)))
     };
     assert_eq!(caps("intact"), [(2, None), (3, None)]);
-    assert_eq!(caps("empty"), [(2, None), (3, Some(0.07))]);
+    assert_eq!(caps("empty"), [(2, None), (3, Some(0.05))]);
 }
 
-/// The session is solved with all the sun, which the battery takes. But the inverter does keep its cap.
+/// The battery would take all the sun that the inverter may give, and would then overload the line if that gave less.
+/// It may keep a cap that no bundle knows of, or be dead.
 #[test]
-fn a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved() {
-    let case = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
-    let case = changed(case, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let intact = passed(&case, &losing_it_and_restarting("intact"));
-    let empty = trial(&case, &losing_it_and_restarting("empty")).unwrap();
-    let mut excursions = intact.record.excursions.iter().chain(&empty.record.excursions);
-    assert!(excursions.all(|row| row.session.0 != 3), "a limit is broken");
-    let [Finding::NoRecovery(_, Some(reason))] = &empty.findings[..] else { panic!("{:?}", empty.findings) };
-    assert!(reason.contains("whether or not it keeps its fallback_kw"), "{reason}");
-}
-
-/// The case now gives the inverter a cap of 49 kW, and the record is judged as if it still kept its former 10.
-#[test]
-fn a_lost_inverter_may_keep_a_lower_cap_that_only_its_bundle_remembers() {
+fn a_lost_inverter_that_may_give_less_breaks_no_limit_unless_it_is_marked() {
     let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let options = Options { earlier_caps: vec![(DeviceId(0), 0.01)], ..losing_it_and_restarting("empty") };
-    let uncapped =
-        former.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
-    for case in [former.clone().with_solar_fallback(0.049), uncapped] {
-        let record = record_of(&case, &options);
-        assert!(record.setpoints.iter().all(|row| row.session.0 != 3));
-        let breaches = breaches(&former, &record);
-        assert!(breaches.iter().all(|one| !one.detail.contains("under the case's caps")), "{breaches:?}");
+    for case in [former.clone(), former.clone().with_solar_fallback(0.049)] {
+        let record = record_of(&case, &losing_it_and_restarting("empty"));
+        assert_eq!(marks(&record), [true; 2]);
+        assert!(
+            breaches(&former, &record).iter().all(|one| !one.detail.contains("a left-out device may do"))
+        );
     }
 }
 
-/// The same after provisioning anew, when no bundle remembers the former cap either.
-#[test]
-#[should_panic(expected = "under the case's caps")]
-fn known_issue_a_new_fleet_does_not_know_the_cap_that_a_lost_inverter_has_kept() {
-    let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
-    let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let record = record_of(&former.clone().with_solar_fallback(0.049), &losing_it_and_restarting("empty"));
-    let breaches = breaches(&former, &record);
-    assert!(breaches.iter().all(|one| !one.detail.contains("under the case's caps")), "{breaches:?}");
+/// Whether each device that a session has left out is marked as assumed.
+fn marks(record: &Record) -> Vec<bool> {
+    record.assumed.iter().map(|row| row.range.unwrap().is_assumed).collect()
 }
 
-/// The line has room for the inverter's sun, but not for all that a curve for far lower limits would absorb.
-/// An empty disk stands for the change of those, after which the bus does not know that the inverter has answered.
+/// The line has room for the inverter's sun, and with the higher rating for all that a curve for other limits would absorb.
+/// An empty disk stands for a change of those, after which the bus does not know that the inverter has answered.
 #[test]
-fn a_lost_inverter_may_keep_the_fallback_curve_of_narrower_limits() {
-    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.08,1.08\n\
-                 1,0,0.01,0.01,,0.9,1.1\n2,1,0.01,0.01,0.04,0.9,1.1";
-    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,solar,70,,-15,150,30";
-    let case = small_case(Some(buses), devices, "1,,30,10,,\n2,0,40,,0,40");
-    for (high, disk, commits) in [(1.02, "intact", true), (1.02, "empty", false), (1.07, "empty", true)] {
-        let options =
-            Options { earlier_bands: vec![(DeviceId(0), [0.9, high])], ..losing_it_and_restarting(disk) };
-        let run = trial(&case, &options).unwrap();
-        let has_failed = matches!(run.findings[..], [Finding::NoRecovery(..)]);
-        assert_eq!(
-            (has_failed, run.findings.is_empty()),
-            (!commits, commits),
-            "{high} {disk}: {:?}",
-            run.findings
+fn a_lost_inverter_may_keep_the_fallback_curve_of_other_limits() {
+    for (rating, disk, is_assumed) in [(0.04, "intact", false), (0.04, "empty", true), (0.05, "empty", false)]
+    {
+        let buses = format!(
+            "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.08,1.08
+             1,0,0.01,0.01,,0.9,1.1\n2,1,0.01,0.01,{rating},0.9,1.1"
         );
+        let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,solar,70,,-15,150,30";
+        let case = small_case(Some(&buses), devices, "1,,30,10,,\n2,0,40,,0,40").with_curves();
+        let record = passed(&case, &losing_it_and_restarting(disk)).record;
+        assert_eq!(marks(&record), [false, is_assumed], "{rating} {disk}");
     }
 }
 
@@ -252,7 +227,7 @@ fn with_room_for_either_cap(r_and_x: &str) -> Case {
     small_case(Some(&buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20").with_solar_fallback(0.01)
 }
 
-/// The cap would move the other inverter out of its dead band, so that does without its curve until the cap is known.
+/// The cap would move the other inverter out of its dead band, so that is wider below until the lost one answers.
 #[test]
 fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let case = with_room_for_either_cap("0.2,0.1").with_curves();
@@ -261,30 +236,34 @@ fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let Trial { summary, record, .. } = passed(&case, &with_script(&(lost + &wiped)));
     assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     let of_other = record.setpoints.iter().filter(|row| row.device == DeviceId(1));
-    assert_eq!(Vec::from_iter(of_other.map(|row| row.setpoint.slope > 0.0)), [true, false, true]);
+    let curves = of_other.map(|row| (row.setpoint.slope > 0.0, row.setpoint.widening_pu[0] > 0.009));
+    assert_eq!(Vec::from_iter(curves), [(true, false), (true, true), (true, false)]);
+    assert_eq!(marks(&record), [false]);
 }
 
 #[test]
-#[should_panic(expected = "a safe session fails")]
-fn known_issue_an_unknown_cap_on_an_unbalanced_feeder_fails_a_safe_session() {
-    let ending =
-        |case: Case| trial(&case, &losing_it_and_restarting("empty")).unwrap().summary.sessions[2].outcome;
+fn an_unknown_cap_fails_no_safe_session_on_either_kind_of_feeder() {
     let case = with_room_for_either_cap("0.4,0.2");
-    assert_eq!(ending(case.clone()), Applied);
-    assert_eq!(ending(case.unbalanced(1)), Applied, "a safe session fails");
+    for case in [case.clone().unbalanced(1), case] {
+        assert_eq!(marks(&passed(&case, &losing_it_and_restarting("empty")).record), [false; 2]);
+    }
 }
 
-/// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.
+/// The setpoints suit all the sun, and the record is made to say that they were proved for any less too.
 #[test]
-fn verify_does_not_take_the_votes_word_for_a_cap() {
+fn verify_does_not_take_the_votes_word_for_a_range() {
     let capped = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let capped = changed(capped, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
     let uncapped =
         capped.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
     let mut record = record_of(&uncapped, &losing(0, 2));
-    record.assumed.iter_mut().for_each(|row| row.fallback_mw = Some(0.07));
-    let breaches = breaches(&capped, &record);
-    assert!(breaches.iter().any(|one| one.detail.contains("under the case's caps")), "{breaches:?}");
+    assert_eq!((marks(&record), breaches(&uncapped, &record)), (vec![true; 2], vec![]));
+    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.is_assumed = false);
+    let is_found =
+        |record: &Record, words| breaches(&uncapped, record).iter().any(|one| one.detail.contains(words));
+    assert!(is_found(&record, "a left-out device may do"));
+    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[0] = range.p_mw[1]);
+    assert!(is_found(&record, "leaves out 0"));
 }
 
 /// `verify` knows only the case, so it is given one that has the same limits.
@@ -332,8 +311,8 @@ fn a_lost_battery_is_not_proved_to_spare_its_charge() {
     let case = small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,20,,-40,40");
     let case = case.with_charges([(1, Charge { capacity_mwh: 0.01, soc: 0.5 })].into());
     let lost = script("who = { devices = [1] }; session = 2; for_s = 200", "'unreachable'");
-    let sessions = checked(&case, &with_script(&lost));
-    assert!(sessions[1].reason.as_ref().unwrap().contains("prefers more than its range"), "{sessions:?}");
+    let record = record_of(&case, &with_script(&lost));
+    assert_eq!(Vec::from_iter(record.assumed.iter().map(|row| row.range.unwrap().p_mw)), [[0.0, 0.02]]);
 }
 
 /// Their legs must be held one by one, where those of a large plant must be held pair by pair.
@@ -363,8 +342,7 @@ fn assert_both_ends_hold(other_device: &str, rows: &str, shape: fn(Case) -> Case
     );
     let case = |p_max_kw| shape(small_case(None, &devices, &format!("{rows}\n2,1,-60,,-70,{p_max_kw}")));
     let record = record_of(&case(-10), &taking_at_most(0.005));
-    let is_unsure = record.assumed.iter().all(|row| row.fallback_mw.is_some());
-    assert_eq!(is_unsure, case(0).sites()[2].wiring.is_some(), "a proof for one end must be void");
+    assert_eq!(marks(&record), [false; 3]);
     assert_holds_at(&case(0), &record, [-0.005, -0.06]);
 }
 
@@ -394,15 +372,13 @@ fn a_load_that_is_left_out_may_also_keep_to_its_limit() {
 }
 
 #[test]
-#[should_panic(expected = "at -0.06 MW")]
-fn known_issue_on_an_unbalanced_feeder_a_load_that_is_left_out_is_proved_only_at_its_limit() {
+fn on_an_unbalanced_feeder_a_load_that_is_left_out_may_take_all_too() {
     assert_both_ends_hold("0,2,battery,70,0,300,150,30", "2,,5,1,,\n2,0,0,,0,70", |case| case.unbalanced(1));
 }
 
 /// The setpoints for all that it prefers would also keep the limits while it takes next to nothing.
 #[test]
-#[should_panic(expected = "it is left out")]
-fn known_issue_one_large_load_that_is_left_out_under_a_limit_can_fail_safe_sessions() {
+fn one_large_load_that_is_left_out_under_a_limit_fails_no_safe_session() {
     let chain = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1
                  1,0,0.6,0.3,,0.95,1.05\n2,1,0.6,0.3,,0.95,1.05\n3,2,0.6,0.3,,0.95,1.05";
     let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,3,battery,70,0,300,2000,30\n1,1,flex,40,0,55,3000,100";
@@ -421,13 +397,12 @@ fn known_issue_one_large_load_that_is_left_out_under_a_limit_can_fail_safe_sessi
     }
     let mut limited = taking_at_most(0.001);
     limited.devices.resolution.capability.p_max = 0.07;
-    assert!(!record_of(&case("-40,-10"), &limited).setpoints.is_empty(), "it is left out");
+    assert_eq!(marks(&record_of(&case("-40,-10"), &limited)), [false; 3]);
 }
 
 /// The setpoints for their published limits would also keep the network's if they took all that they prefer.
 #[test]
-#[should_panic(expected = "three loads")]
-fn known_issue_several_loads_that_are_left_out_under_a_limit_can_fail_safe_sessions() {
+fn several_loads_that_are_left_out_under_a_limit_fail_no_safe_session() {
     let recipe = Recipe { buses: 60, depth: 10, sessions: 1, start_hour: 12.0, seed: 8, ..Recipe::default() };
     let case = generate(&recipe).unwrap();
     let devices = case.network().devices().iter().enumerate().rev();

@@ -60,7 +60,8 @@ impl Example {
             forecast,
             setpoints: solver.setpoints(),
             estimate: solver.estimate().balanced().unwrap(),
-            shortfalls: &[],
+            ranges: &[],
+            spread: solver.spread(),
             age: Duration::ZERO,
             tactics: feederwide_certificate::Tactics::USUAL,
         }

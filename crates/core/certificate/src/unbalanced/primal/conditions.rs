@@ -4,39 +4,54 @@
 //! remain, the two that are cheapest to merge are replaced by one that implies both. That is usually cheap, because the
 //! limits along one phase of a feeder all depend on the cut in nearly the same way.
 
-use super::enclosure::{Enclosure, Region, Vector, magnitudes};
+use super::enclosure::{Enclosure, Region, Scope, Vector, magnitudes};
 use super::paraboloid::{Paraboloid, Substitution};
 use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
+use feederwide_model::Limit;
 
-/// Enough for an upper and a lower limit on each of three phases, and one more.
-pub const MOST_CONDITIONS: usize = 7;
+/// Enough for an upper and a lower limit on each of three phases, and one more. A summary that has ranges has no room for that one.
+pub const fn most_conditions(has_ranges: bool) -> usize {
+    if has_ranges { 6 } else { 7 }
+}
+
+/// On the wire, this bit marks a condition that need hold only at the expected point.
+const ONLY_EXPECTED: u8 = 0x10;
 
 #[derive(Clone, Debug)]
 pub struct Condition {
     excess: Paraboloid,
     /// What to report if it cannot hold.
     obstacle: Obstacle,
+    /// Only the edge of a margin need not hold for the ranges.
+    pub scope: Scope,
 }
 
 impl Condition {
-    /// `|phasor|² - limit² <= 0`.
-    pub fn at_most(phasor: &Enclosure, limit: f64, region: &Region, obstacle: Obstacle) -> Self {
-        let excess =
+    /// Keeps `phasor` within a `limit` of this `kind`.
+    ///
+    /// An upper one is `|phasor|² - limit² <= 0`. A lower one holds if it does for the part in the expected direction.
+    pub fn new(kind: Limit, phasor: &Enclosure, limit: f64, region: &Region, scope: Scope) -> Self {
+        let at_most =
             Paraboloid { curvature: Vector::repeat(1, 1.0), ..Paraboloid::constant(-limit * limit, 2) };
-        Self { excess, obstacle }.after(&Substitution::new(phasor, region))
+        let (excess, obstacle) = match kind {
+            Limit::VoltageHigh => (at_most, Obstacle::VoltageHigh),
+            Limit::Current => (at_most, Obstacle::Current),
+            Limit::VoltageLow => {
+                let direction = phasor.value.try_normalize(0.0).unwrap_or_else(|| Vector::zeros(2));
+                (
+                    Paraboloid { value: limit, slope: -direction, curvature: Vector::zeros(1) },
+                    Obstacle::VoltageLow,
+                )
+            }
+        };
+        Self { excess, obstacle, scope }.after(&Substitution::new(phasor, region, scope))
     }
 
-    /// The part of `phasor` in its expected direction is at least `limit`, and so its magnitude is too.
-    pub fn at_least(phasor: &Enclosure, limit: f64, region: &Region, obstacle: Obstacle) -> Self {
-        let direction = phasor.value.try_normalize(0.0).unwrap_or_else(|| Vector::zeros(2));
-        let excess = Paraboloid { value: limit, slope: -direction, curvature: Vector::zeros(1) };
-        Self { excess, obstacle }.after(&Substitution::new(phasor, region))
-    }
-
+    /// The `substitution` must be for its scope.
     pub fn after(&self, substitution: &Substitution) -> Self {
-        Self { excess: self.excess.after(substitution), obstacle: self.obstacle }
+        Self { excess: self.excess.after(substitution), ..*self }
     }
 
     /// The same condition, scaled so that its value is about the distance to its boundary.
@@ -71,12 +86,15 @@ impl Condition {
     }
 
     pub fn write(&self, out: &mut Writer, region: &Region) {
-        out.byte(self.obstacle.code());
-        self.excess.write(out, region);
+        out.byte(self.obstacle.code() | (ONLY_EXPECTED * u8::from(self.scope == Scope::Expected)));
+        self.excess.write(out, &region.widest());
     }
 
     pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
-        Some(Self { obstacle: Obstacle::from_code(input.byte()?)?, excess: Paraboloid::read(input, phases)? })
+        let first = input.byte()?;
+        let scope = if first & ONLY_EXPECTED == 0 { Scope::Ranges } else { Scope::Expected };
+        let obstacle = Obstacle::from_code(first & !ONLY_EXPECTED)?;
+        Some(Self { obstacle, scope, excess: Paraboloid::read(input, phases)? })
     }
 }
 
@@ -87,17 +105,21 @@ struct Raise {
     loss: f64,
 }
 
-/// At most [`MOST_CONDITIONS`] conditions that imply all of `conditions` within `region`. Fails if one holds nowhere.
-pub fn condense(conditions: Vec<Condition>, region: &Region) -> Result<Vec<Condition>, Obstacle> {
-    let expected_offset = LIKELY_OFFSET * region.radii.norm();
+/// At `most` so many conditions that imply all of `conditions` within `region`. Fails if one holds nowhere.
+pub fn condense(
+    conditions: Vec<Condition>,
+    region: &Region,
+    most: usize,
+) -> Result<Vec<Condition>, Obstacle> {
+    let expected_offset = LIKELY_OFFSET * region.widest().norm();
     let mut kept: Vec<Condition> = Vec::new();
     for condition in conditions {
-        match condition.excess.range(region) {
+        match condition.excess.range(region.radii_for(condition.scope)) {
             (_, greatest) if greatest <= 0.0 => continue,
             (least, _) if least <= 0.0 => kept.push(condition.normalised(expected_offset)),
             _ => return Err(condition.obstacle),
         }
-        if kept.len() > MOST_CONDITIONS {
+        if kept.len() > most {
             merge_cheapest_pair(&mut kept, expected_offset);
         }
     }
@@ -107,12 +129,16 @@ pub fn condense(conditions: Vec<Condition>, region: &Region) -> Result<Vec<Condi
 fn merge_cheapest_pair(conditions: &mut Vec<Condition>, expected_offset: f64) {
     conditions.sort_by(|a, b| b.excess.value.total_cmp(&a.excess.value));
     let pairs = (1..conditions.len()).flat_map(|looser| (0..looser).map(move |tighter| (tighter, looser)));
+    // A pair of different scopes would have to hold for the ranges, which the edge of a margin seldom does.
+    let is_mixed =
+        |&(one, other, _): &(usize, usize, Raise)| conditions[one].scope != conditions[other].scope;
     let (tighter, looser, raise) = pairs
         .map(|(tighter, looser)| {
             (tighter, looser, conditions[tighter].covering(&conditions[looser], expected_offset))
         })
-        .min_by(|a, b| a.2.loss.total_cmp(&b.2.loss))
+        .min_by(|a, b| is_mixed(a).cmp(&is_mixed(b)).then(a.2.loss.total_cmp(&b.2.loss)))
         .expect("there are several conditions");
     (conditions[tighter].excess.value, conditions[tighter].excess.curvature) = (raise.value, raise.curvature);
+    conditions[tighter].scope = conditions[tighter].scope.max(conditions[looser].scope);
     conditions.remove(looser);
 }

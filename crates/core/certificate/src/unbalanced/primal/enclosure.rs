@@ -1,7 +1,7 @@
 //! Phasors that are affine in some other phasors, give or take a bounded error.
 
 use derive_more::Add;
-use feederwide_model::{Complex, Phasors, rectangular};
+use feederwide_model::{Complex, Phasors, Zonotope, rectangular};
 use nalgebra::{DMatrix, DVector, Vector2};
 
 pub type Vector = DVector<f64>;
@@ -11,7 +11,19 @@ pub type Matrix = DMatrix<f64>;
 #[derive(Clone, Debug)]
 pub struct Region {
     pub centre: Vector,
+    /// Those that the variable must keep to at the expected point.
     pub radii: Vector,
+    /// Those that it must keep to whatever the devices do within their ranges.
+    pub range_radii: Vector,
+}
+
+/// What a statement holds for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// Every device is at its frozen setpoint.
+    Expected,
+    /// Some may be anywhere in their ranges.
+    Ranges,
 }
 
 impl Region {
@@ -20,7 +32,25 @@ impl Region {
         Self {
             centre: rectangular::vector(estimate).map(crate::wire::nearest),
             radii: Vector::repeat(estimate.len(), radius),
+            range_radii: Vector::repeat(estimate.len(), radius),
         }
+    }
+
+    /// The same discs, with so much more room for the ranges.
+    pub fn widened(self, more: f64) -> Self {
+        Self { range_radii: self.radii.add_scalar(more), ..self }
+    }
+
+    pub fn radii_for(&self, scope: Scope) -> &Vector {
+        match scope {
+            Scope::Expected => &self.radii,
+            Scope::Ranges => &self.range_radii,
+        }
+    }
+
+    /// The radii within which the variable stays in either case.
+    pub fn widest(&self) -> Vector {
+        self.radii.sup(&self.range_radii)
     }
 
     /// The variable itself.
@@ -30,6 +60,7 @@ impl Region {
             value: self.centre.clone(),
             slope: Matrix::identity(size, size),
             error: Vector::zeros(size / 2),
+            spread: Zonotope::zero(size),
         }
     }
 
@@ -42,42 +73,65 @@ impl Region {
         let shift = apart.cap_magnitude(((apart.norm() + *radius - other_radius) / 2.0).max(0.0));
         centre += shift;
         *radius = (*radius - shift.norm()).min(other_radius - (apart - shift).norm());
+        self.range_radii[phasor] = *radius;
         (*radius > 0.0).then_some(())
     }
 
     /// Shrinks the discs until `image`, a function of this variable, stays within `target`. Fails if it does not do
     /// so even at the centre.
     pub fn shrink_to_keep(&mut self, image: &Enclosure, target: &Self) -> Option<()> {
-        let room = &target.radii - &image.error - magnitudes(&(&image.value - &target.centre));
-        for (row, room) in gains(&image.slope).row_iter().zip(&room) {
-            let radius = Some(room / row.sum()).filter(|_| *room > 0.0)?;
-            self.radii
-                .iter_mut()
-                .zip(&row)
-                .filter(|(_, gain)| **gain > 0.0)
-                .for_each(|(own, _)| *own = own.min(radius));
-        }
-        Some(())
+        let (gains, off_centre) = (gains(&image.slope), magnitudes(&(&image.value - &target.centre)));
+        let room = |radii: &Vector| radii - &image.error - &off_centre;
+        shrink(&mut self.radii, &gains, &room(&target.radii))?;
+        shrink(&mut self.range_radii, &gains, &(room(&target.range_radii) - image.spread.reach()))
     }
 }
 
-/// The phasors `value + slope · offset + w`, where each phasor of `w` has a magnitude of at most its `error`.
+/// Shrinks `radii` until these `gains` make no more of them than there is `room` for.
+fn shrink(radii: &mut Vector, gains: &Matrix, room: &Vector) -> Option<()> {
+    for (row, room) in gains.row_iter().zip(room) {
+        let radius = Some(room / row.sum()).filter(|_| *room > 0.0)?;
+        radii
+            .iter_mut()
+            .zip(&row)
+            .filter(|(_, gain)| **gain > 0.0)
+            .for_each(|(own, _)| *own = own.min(radius));
+    }
+    Some(())
+}
+
+/// The phasors `value + slope · offset + w`, where each phasor of `w` has a magnitude of at most its `error`. Away from
+/// the expected point, something in `spread` is added too.
 #[derive(Clone, Debug, Add)]
 pub struct Enclosure {
     pub value: Vector,
     pub slope: Matrix,
     pub error: Vector,
+    pub spread: Zonotope,
 }
 
 impl Enclosure {
     /// Phasors that do not depend on a variable of `columns` coordinates.
     pub fn constant(value: Vector, error: Vector, columns: usize) -> Self {
-        Self { slope: Matrix::zeros(value.len(), columns), value, error }
+        Self { slope: Matrix::zeros(value.len(), columns), spread: Zonotope::zero(value.len()), value, error }
+    }
+
+    /// These phasors with their variable at its centre, as a constant in another of `columns` coordinates.
+    pub fn at_centre(&self, columns: usize) -> Self {
+        Self {
+            spread: self.spread.clone(),
+            ..Self::constant(self.value.clone(), self.error.clone(), columns)
+        }
     }
 
     /// `matrix` times these phasors.
     pub fn mapped(&self, matrix: &Matrix) -> Self {
-        Self { value: matrix * &self.value, slope: matrix * &self.slope, error: gains(matrix) * &self.error }
+        Self {
+            value: matrix * &self.value,
+            slope: matrix * &self.slope,
+            error: gains(matrix) * &self.error,
+            spread: self.spread.mapped(matrix),
+        }
     }
 
     /// These phasors, less a constant.
@@ -91,13 +145,19 @@ impl Enclosure {
             value: self.value.rows(2 * index, 2).into(),
             slope: self.slope.rows(2 * index, 2).into(),
             error: self.error.rows(index, 1).into(),
+            spread: self.spread.phasor(index),
         }
     }
 
     /// The same phasors in terms of another variable, of which this one's `offset` is a function.
     pub fn after(&self, offset: &Self) -> Self {
         let moved = offset.mapped(&self.slope);
-        Self { value: moved.value + &self.value, slope: moved.slope, error: moved.error + &self.error }
+        Self {
+            value: moved.value + &self.value,
+            slope: moved.slope,
+            error: moved.error + &self.error,
+            spread: moved.spread + self.spread.clone(),
+        }
     }
 }
 

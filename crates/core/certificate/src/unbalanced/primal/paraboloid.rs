@@ -4,8 +4,9 @@
 //! Each phasor has its own curvature. One for all would spread to every phase that a lateral passes, and double at
 //! each centre-tapped transformer.
 
-use super::enclosure::{Enclosure, Matrix, Region, Vector, gains, magnitudes};
+use super::enclosure::{Enclosure, Matrix, Region, Scope, Vector, gains, magnitudes};
 use crate::limit::Parabola;
+use crate::tuning::{DISC_SPREADS, LEAST_SPREAD_OFFSET};
 use crate::wire::{Reader, Writer};
 use derive_more::AddAssign;
 
@@ -25,13 +26,21 @@ pub struct Substitution<'a> {
     squared_gains: Matrix,
     /// The most that each phasor can move as the new variable ranges over its region.
     reach: Vector,
+    /// If the offset's spread counts: for each phasor, how far the rest of the offset is likely to take it.
+    likely_beside_spread: Option<Vector>,
 }
 
 impl<'a> Substitution<'a> {
-    pub fn new(offset: &'a Enclosure, region: &Region) -> Self {
+    pub fn new(offset: &'a Enclosure, region: &Region, scope: Scope) -> Self {
         let gains = gains(&offset.slope);
         let squared_gains = Matrix::from_diagonal(&gains.column_sum()) * &gains;
-        Self { offset, squared_gains, reach: gains * &region.radii }
+        let reach = &gains * region.radii_for(scope);
+        let likely_beside_spread = (scope == Scope::Ranges && !offset.spread.is_zero()).then(|| {
+            let for_ranges = (&reach - &gains * &region.radii) / DISC_SPREADS;
+            for_ranges.sup(&(LEAST_SPREAD_OFFSET * &reach)).sup(&offset.spread.radii().inf(&reach))
+                + &offset.error
+        });
+        Self { offset, squared_gains, reach, likely_beside_spread }
     }
 }
 
@@ -49,7 +58,7 @@ impl Paraboloid {
             slope,
             curvature: gains(&twice_symmetric).column_sum() / 2.0,
         };
-        about_value.after(&Substitution::new(&x.less(&x.value), region))
+        about_value.after(&Substitution::new(&x.less(&x.value), region, Scope::Expected))
     }
 
     /// A bound on `f(|x|²)`, for one phasor `x` and a convex parabola `f` whose centre is `|likely|²`.
@@ -57,7 +66,7 @@ impl Paraboloid {
     /// With `x = likely + d`, the square rises by `2 likely·d + |d|²`, which is at most `|d| (2 |likely| + |d|)` in size.
     pub fn of_square(f: Parabola, x: &Enclosure, likely: &Vector, region: &Region) -> Self {
         let d = x.less(likely);
-        let substitution = Substitution::new(&d, region);
+        let substitution = Substitution::new(&d, region, Scope::Expected);
         let longest = d.value.norm() + substitution.reach[0] + d.error[0];
         let curvature = f.slope.max(0.0) + f.curvature * (2.0 * likely.norm() + longest).powi(2);
         Self { value: f.value, slope: 2.0 * f.slope * likely, curvature: Vector::repeat(1, curvature) }
@@ -65,29 +74,53 @@ impl Paraboloid {
     }
 
     /// A bound on this one, in the new variable.
-    pub fn after(&self, Substitution { offset, squared_gains, reach }: &Substitution) -> Self {
-        let bend = Vector::from_fn(offset.value.len(), |at, _| self.curvature[at / 2] * offset.value[at]);
-        let gradient = &self.slope + 2.0 * &bend;
-        let steepest = magnitudes(&gradient) + self.curvature.component_mul(&(2.0 * reach + &offset.error));
-        let shifted = self.value + (&self.slope + bend).dot(&offset.value);
+    ///
+    /// A spread moves the offset to its middle, and adds a change `w` from there. The term that is linear in `w` is bounded
+    /// exactly. With `a` for the rest of the offset, `|a + w|² <= (1 + |w| / L) |a|² + |w| (|w| + L)` for any positive `L`.
+    pub fn after(&self, substitution: &Substitution) -> Self {
+        let Substitution { offset, squared_gains, reach, likely_beside_spread } = substitution;
+        let mut moved = self.about(&offset.value);
+        if let Some(likely) = likely_beside_spread {
+            moved = moved.about(&offset.spread.middle());
+            moved.value += offset.spread.half_width(&moved.slope);
+            for ((curvature, w), likely) in moved.curvature.iter_mut().zip(&offset.spread.radii()).zip(likely)
+            {
+                moved.value += *curvature * w * (w + likely);
+                // Without a likely offset there is none at all.
+                *curvature *= if *likely > 0.0 { 1.0 + w / likely } else { 1.0 };
+            }
+        }
+        let steepest =
+            magnitudes(&moved.slope) + moved.curvature.component_mul(&(2.0 * reach + &offset.error));
         Self {
-            value: shifted + steepest.dot(&offset.error),
-            slope: offset.slope.tr_mul(&gradient),
-            curvature: squared_gains.tr_mul(&self.curvature),
+            value: moved.value + steepest.dot(&offset.error),
+            slope: offset.slope.tr_mul(&moved.slope),
+            curvature: squared_gains.tr_mul(&moved.curvature),
         }
     }
 
-    /// Bounds on the least and the greatest value within `region`.
-    pub fn range(&self, region: &Region) -> (f64, f64) {
-        let swing = magnitudes(&self.slope).dot(&region.radii);
-        let bend = self.curvature.dot(&region.radii.component_mul(&region.radii));
+    /// The same function, with the offset measured from `origin`.
+    fn about(&self, origin: &Vector) -> Self {
+        let bend = Vector::from_fn(origin.len(), |at, _| self.curvature[at / 2] * origin[at]);
+        let slope = &self.slope + 2.0 * &bend;
+        Self {
+            value: self.value + (&self.slope + bend).dot(origin),
+            slope,
+            curvature: self.curvature.clone(),
+        }
+    }
+
+    /// Bounds on the least and the greatest value within these `radii`.
+    pub fn range(&self, radii: &Vector) -> (f64, f64) {
+        let swing = magnitudes(&self.slope).dot(radii);
+        let bend = self.curvature.dot(&radii.component_mul(radii));
         (self.value - swing, self.value + swing + bend)
     }
 
-    /// Writes a paraboloid that is no lower within `region`.
-    pub fn write(&self, out: &mut Writer, region: &Region) {
+    /// Writes a paraboloid that is no lower within these `radii`.
+    pub fn write(&self, out: &mut Writer, radii: &Vector) {
         let error: f64 =
-            self.slope.iter().enumerate().map(|(at, slope)| out.near(*slope) * region.radii[at / 2]).sum();
+            self.slope.iter().enumerate().map(|(at, slope)| out.near(*slope) * radii[at / 2]).sum();
         out.up(self.value + error);
         self.curvature.iter().for_each(|curvature| _ = out.up(*curvature));
     }
@@ -119,7 +152,7 @@ mod tests {
         let through = |paraboloid: Paraboloid, ratio: Matrix| {
             let region = Region::around(&Phasors::repeat(ratio.ncols(), Complex::ZERO), 0.01);
             let offset = region.variable().mapped(&rectangular::matrix(&ratio));
-            paraboloid.after(&Substitution::new(&offset, &region))
+            paraboloid.after(&Substitution::new(&offset, &region, Scope::Expected))
         };
         let on_leg = Paraboloid { curvature: Vector::repeat(1, 1.0), ..Paraboloid::constant(0.0, 2) };
         let on_both = through(on_leg, Matrix::from_row_slice(1, 2, &[1.0, 0.0]));

@@ -1,15 +1,16 @@
 //! What the primal half says about one side of a cut.
 
-use super::conditions::{Condition, MOST_CONDITIONS, condense};
-use super::enclosure::{Enclosure, Matrix, Region, Vector};
+use super::conditions::{Condition, condense, most_conditions};
+use super::enclosure::{Enclosure, Matrix, Region, Scope, Vector};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
-use crate::wire::{Reader, Writer};
-use feederwide_model::MOST_PHASES;
+use crate::wire::{Reader, Writer, nearest};
+use feederwide_model::rectangular::phasors;
+use feederwide_model::{MOST_PHASES, Phasors, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
 /// can have: every bus on this side is near its estimate and within its limits, and the side answers with `output` at
-/// no more than `cost`.
+/// no more than `cost`. For the ranges, the region and the conditions are those of that [`Scope`], and the cost is not bounded.
 ///
 /// A subtree's input is the voltage at the cut, and its output is the current. For the rest of the tree it is the reverse.
 #[derive(Clone, Debug)]
@@ -26,7 +27,15 @@ impl Side {
     pub const MAX_BYTES: usize = {
         let (phases, coordinates) = (MOST_PHASES, 2 * MOST_PHASES);
         let (paraboloid, region) = (4 * (coordinates + 1 + phases), 4 * (coordinates + phases));
-        2 * region + 4 * coordinates * coordinates + paraboloid + 4 + 1 + MOST_CONDITIONS * (1 + paraboloid)
+        let ranges = 4 * phases * (1 + Zonotope::BOX_NUMBERS);
+        assert!(ranges >= (most_conditions(false) - most_conditions(true)) * (1 + paraboloid));
+        2 * region
+            + 4 * coordinates * coordinates
+            + paraboloid
+            + 4
+            + 1
+            + ranges
+            + most_conditions(true) * (1 + paraboloid)
     };
 
     /// A side that has nothing in it yet.
@@ -44,17 +53,30 @@ impl Side {
     pub(super) fn include(&mut self, part: &Self, input: &Enclosure) -> Result<(), Obstacle> {
         self.region.shrink_to_keep(input, &part.region).ok_or(Obstacle::Residual)?;
         let offset = input.less(&part.region.centre);
-        let substitution = Substitution::new(&offset, &self.region);
-        self.conditions.extend(part.conditions.iter().map(|condition| condition.after(&substitution)));
-        self.cost += part.cost.after(&substitution);
+        let substitutions =
+            [Scope::Expected, Scope::Ranges].map(|scope| Substitution::new(&offset, &self.region, scope));
+        self.conditions
+            .extend(part.conditions.iter().map(|one| one.after(&substitutions[one.scope as usize])));
+        self.cost += part.cost.after(&substitutions[Scope::Expected as usize]);
         self.fixed_load += part.fixed_load;
         Ok(())
     }
 
     /// Leaves few enough conditions for the wire. Where the input has no phases they are numbers, and are all checked.
     pub(super) fn condensed(mut self) -> Result<Self, Obstacle> {
-        self.conditions = condense(self.conditions, &self.region)?;
+        let most = most_conditions(self.has_ranges());
+        self.conditions = condense(self.conditions, &self.region, most)?;
         Ok(self)
+    }
+
+    /// Whether it says anything else of the ranges than of the expected point.
+    pub fn has_ranges(&self) -> bool {
+        !self.output.spread.is_zero() || self.region.range_radii != self.region.radii
+    }
+
+    /// The voltages at the cut, as the wire carries them. The box about the spread lies along these.
+    fn axes(region: &Region, output: &Vector, is_subtree: bool) -> Phasors {
+        phasors(if is_subtree { &region.centre } else { output }.map(nearest).as_slice())
     }
 
     pub fn phases(&self) -> usize {
@@ -70,36 +92,46 @@ impl Side {
         self.fixed_load
     }
 
-    pub fn write(&self, out: &mut Writer) {
+    pub fn write(&self, out: &mut Writer, is_subtree: bool) {
         let (Self { region, output, .. }, mut error) = (self, self.output.error.clone());
+        let widest = region.widest();
         let moved: f64 = region.centre.iter().map(|coordinate| out.near(*coordinate)).sum();
         assert!(moved == 0.0, "a region's centre is chosen from what the wire can carry");
         region.radii.iter().for_each(|radius| _ = out.down(*radius));
         for (row, slopes) in output.slope.row_iter().enumerate() {
-            error[row / 2] += slopes
-                .iter()
-                .enumerate()
-                .map(|(at, slope)| out.near(*slope) * region.radii[at / 2])
-                .sum::<f64>();
+            error[row / 2] +=
+                slopes.iter().enumerate().map(|(at, slope)| out.near(*slope) * widest[at / 2]).sum::<f64>();
         }
         output.value.iter().enumerate().for_each(|(row, value)| error[row / 2] += out.near(*value));
         error.iter().for_each(|error| _ = out.up(*error));
-        self.cost.write(out, region);
+        self.cost.write(out, &region.radii);
         out.down(self.fixed_load);
         out.byte(self.conditions.len() as u8);
         self.conditions.iter().for_each(|condition| condition.write(out, region));
+        if self.has_ranges() {
+            region.range_radii.iter().for_each(|radius| _ = out.down(*radius));
+            let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree));
+            extents.into_iter().for_each(|extent| _ = out.up(extent));
+        }
     }
 
-    pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
+    pub fn read(input: &mut Reader, phases: usize, is_subtree: bool, has_ranges: bool) -> Option<Self> {
         let size = 2 * phases;
         let mut numbers = |length, number| -> Option<Vector> { read_vector(input, length, number) };
-        let region = Region { centre: numbers(size, Reader::finite)?, radii: numbers(phases, Reader::size)? };
+        let (centre, radii) = (numbers(size, Reader::finite)?, numbers(phases, Reader::size)?);
+        let mut region = Region { centre, range_radii: radii.clone(), radii };
         let slope = Matrix::from_row_slice(size, size, numbers(size * size, Reader::finite)?.as_slice());
-        let output =
-            Enclosure { slope, value: numbers(size, Reader::finite)?, error: numbers(phases, Reader::size)? };
+        let (value, error) = (numbers(size, Reader::finite)?, numbers(phases, Reader::size)?);
+        let mut output = Enclosure { slope, value, error, spread: Zonotope::zero(size) };
         let (cost, fixed_load) = (Paraboloid::read(input, phases)?, input.finite()?);
-        let count = input.byte().filter(|count| usize::from(*count) <= MOST_CONDITIONS)?;
+        let count = input.byte().filter(|count| usize::from(*count) <= most_conditions(has_ranges))?;
         let conditions = (0..count).map(|_| Condition::read(input, phases)).collect::<Option<_>>()?;
+        if has_ranges {
+            region.range_radii = read_vector(input, phases, Reader::size)?;
+            let extents = read_vector(input, Zonotope::BOX_NUMBERS * phases, Reader::size)?;
+            output.spread =
+                Zonotope::from_box(extents.as_slice(), &Self::axes(&region, &output.value, is_subtree));
+        }
         Some(Self { region, conditions, output, cost, fixed_load })
     }
 }

@@ -175,8 +175,6 @@ impl Fleet {
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
             moved_in: BTreeMap::new(),
             earlier_timing: DeviceTiming::NONE,
-            earlier_caps: Vec::new(),
-            earlier_bands: Vec::new(),
             serials: Default::default(),
         });
         let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);

@@ -1,0 +1,219 @@
+//! What a session takes a device to do that it leaves out.
+//!
+//! The limits are proved for the device's whole [range](InjectionRange). The session is solved and costed for one point
+//! of that, which is the device's fallback. But a limit that the device has published may hold or pass, and a cap that has
+//! not lately been read back may or may not be there. It then has two likely points. A session begins at the higher, since
+//! most limits that bind are on export, and turns to the lower if it is late and its prices call for that.
+//!
+//! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
+
+use super::{Devices, State};
+use feederwide_model::{Device, DeviceRange, InjectionRange, Power, Site};
+use serde::{Deserialize, Serialize};
+
+/// A device that a vote gives no setpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// Its place among its bus's devices.
+    pub device: usize,
+    /// Its rows of the forecast.
+    pub forecast: DeviceRange,
+    /// What it may do, with the point that the session is solved for.
+    pub range: InjectionRange,
+    /// Whether the limits are proved only for that point.
+    pub is_assumed: bool,
+}
+
+/// Which of a device's likely points a session is solved for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Doubt {
+    /// The one at which it injects most.
+    #[default]
+    Higher,
+    /// The other, which counts on the case's cap.
+    Lower,
+}
+
+impl Devices {
+    pub(super) fn leave_out(&self, place: usize, device: &Device, forecast: DeviceRange) -> LeftOut {
+        let state = &self.states[place];
+        let mut range = state.range(device, forecast);
+        if !state.has_answered && device.q_per_p.is_none() && (device.has_curve() || self.has_changed) {
+            range = range.with_any_curve(device);
+        }
+        let unhindered_mw = range.expected.p;
+        let case_cap_mw =
+            device.fallback_mw.filter(|_| state.cap_mw.is_none() && state.doubt == Doubt::Lower);
+        let hindered_mw = state.within_limits(device, unhindered_mw.min(case_cap_mw.unwrap_or(f64::MAX)));
+        let p = match state.doubt {
+            _ if self.is_assuming => hindered_mw,
+            Doubt::Higher => unhindered_mw.max(hindered_mw),
+            Doubt::Lower => unhindered_mw.min(hindered_mw),
+        };
+        range.expected = Power { p, q: range.q_per_p * p };
+        LeftOut { device: place, forecast, range, is_assumed: self.is_assuming && !range.is_point() }
+    }
+
+    /// For the rest of the session, solves for the lower of a device's likely points.
+    pub fn solve_for_lower_point(&mut self, device: usize) {
+        self.states[device].doubt = Doubt::Lower;
+    }
+
+    /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
+    pub fn bear_out(&self, site: &Site, proved: &LeftOut) -> bool {
+        let present = site.devices.get(proved.device).zip(self.states.get(proved.device));
+        present.is_none_or(|(device, state)| proved.range.covers(&state.range(device, proved.forecast)))
+    }
+}
+
+impl State {
+    fn range(&self, device: &Device, forecast: DeviceRange) -> InjectionRange {
+        let corners = |[least, most]: [Power; 2]| {
+            [least, most, Power { p: least.p, q: most.q }, Power { p: most.p, q: least.q }]
+        };
+        let unmeasured = InjectionRange::without_setpoint(device, forecast, self.cap_mw);
+        self.seen.into_iter().flat_map(corners).fold(unmeasured, InjectionRange::including)
+    }
+
+    /// The nearest to the real power `p` that the device was last measured or said to give.
+    fn within_limits(&self, device: &Device, p: f64) -> f64 {
+        if let Some([least, most]) = self.seen {
+            return p.min(most.p).max(least.p).clamp(-device.most_p(), device.most_p());
+        }
+        let fixed = Device { q_per_p: device.q_per_p.or(Some(0.0)), ..*device };
+        let able =
+            self.capability.confine(fixed, DeviceRange { p_ref: p, p_min: p.min(0.0), p_max: p.max(0.0) });
+        able.map_or(0.0, |(_, able)| p.min(able.p_max).max(able.p_min))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DeviceCondition;
+    use feederwide_model::{BusId, Capability, ControlMode, DeviceId, DeviceKind, Forecast, Resolution};
+
+    const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };
+    const CHARGING: DeviceRange = DeviceRange { p_ref: -0.025, p_min: -0.04, p_max: 0.04 };
+
+    struct Bus {
+        site: Site,
+        devices: Devices,
+        range: DeviceRange,
+    }
+
+    impl Bus {
+        /// An inverter has a cap of 8 kW in its case.
+        fn with_one(kind: DeviceKind, range: DeviceRange) -> Self {
+            let fallback_mw = (kind == DeviceKind::Solar).then_some(0.008);
+            let device = Device { fallback_mw, ..Device::new(DeviceId(0), kind, 0.04) };
+            let site = Site { devices: vec![device], ..Site::new(BusId(1)) };
+            Self { devices: Devices::new(&site, false), site, range }
+        }
+
+        fn publishing(mut self, p_min: f64, p_max: f64) -> Self {
+            let capability = Capability { p_min, p_max, ..Capability::default() };
+            self.devices
+                .set_condition(0, DeviceCondition::Ready(Resolution { capability, ..Resolution::default() }));
+            self
+        }
+
+        fn lost(mut self, cap_mw: Option<f64>) -> Self {
+            self.devices.set_cap(0, cap_mw);
+            self.devices.set_condition(0, DeviceCondition::OutOfReach);
+            self
+        }
+
+        fn left_out(&self) -> LeftOut {
+            let forecast = Forecast { ranges: vec![self.range], ..Forecast::default() };
+            let problem = self.devices.problem(&self.site, &forecast);
+            let one = problem.left_out[0];
+            assert_eq!(problem.injections(&[Power { p: 1.0, q: 1.0 }], None), [one.range.expected]);
+            assert!(one.range.contains(one.range.expected));
+            one
+        }
+
+        /// The least that it is proved for, what it is solved for, and the most, in kW.
+        fn kilowatts(&self) -> [f64; 3] {
+            let InjectionRange { expected, p_mw: [least, most], .. } = self.left_out().range;
+            [least, expected.p, most].map(|p| (p * 1e3).round())
+        }
+    }
+
+    #[test]
+    fn a_lost_inverter_may_be_dead_and_keeps_only_a_cap_that_was_lately_read() {
+        for (cap_mw, most) in [(Some(0.008), 8.0), (Some(0.02), 20.0), (None, 30.0)] {
+            assert_eq!(Bus::with_one(DeviceKind::Solar, SUN).lost(cap_mw).kilowatts(), [0.0, most, most]);
+        }
+    }
+
+    #[test]
+    fn a_lost_battery_may_take_anything_up_to_what_it_prefers_whatever_it_has_published() {
+        assert_eq!(Bus::with_one(DeviceKind::Battery, CHARGING).lost(None).kilowatts(), [-25.0, -25.0, 0.0]);
+        let limited = Bus::with_one(DeviceKind::Battery, CHARGING).publishing(-0.005, 0.04);
+        assert_eq!(limited.lost(None).kilowatts(), [-25.0, -5.0, 0.0]);
+    }
+
+    #[test]
+    fn a_battery_that_prefers_more_than_its_range_may_take_that() {
+        let bus = Bus::with_one(DeviceKind::Battery, DeviceRange { p_min: -0.01, ..CHARGING });
+        assert_eq!(bus.lost(None).kilowatts(), [-25.0, -10.0, 0.0]);
+    }
+
+    #[test]
+    fn a_tripped_inverter_is_solved_for_its_sun_until_its_session_turns_to_the_trip_or_assumes_it() {
+        let tripped = || Bus::with_one(DeviceKind::Solar, SUN).publishing(0.0, 0.0);
+        assert_eq!((tripped().kilowatts(), tripped().left_out().is_assumed), ([0.0, 30.0, 30.0], false));
+        let (mut late, mut assuming) = (tripped(), tripped());
+        late.devices.solve_for_lower_point(0);
+        assert_eq!((late.kilowatts(), late.left_out().is_assumed), ([0.0, 0.0, 30.0], false));
+        assuming.devices.is_assuming = true;
+        assert_eq!((assuming.kilowatts(), assuming.left_out().is_assumed), ([0.0, 0.0, 30.0], true));
+    }
+
+    #[test]
+    fn a_device_that_can_do_only_one_thing_is_never_marked() {
+        let mut idle = Bus::with_one(DeviceKind::Battery, DeviceRange { p_ref: 0.0, ..CHARGING }).lost(None);
+        idle.devices.is_assuming = true;
+        assert!(!idle.left_out().is_assumed);
+    }
+
+    #[test]
+    fn what_a_device_was_measured_to_give_is_in_its_range() {
+        let mut bus = Bus::with_one(DeviceKind::Battery, CHARGING).lost(None);
+        let stuck = [Power { p: 0.009, q: -0.004 }, Power { p: 0.01, q: -0.002 }];
+        bus.devices.set_seen(0, Some(stuck));
+        assert_eq!(bus.kilowatts(), [-25.0, 9.0, 10.0]);
+        assert!(stuck.iter().all(|&power| bus.left_out().range.contains(power)));
+    }
+
+    #[test]
+    fn an_inverter_that_is_found_without_its_cap_voids_the_proof_and_one_that_trips_does_not() {
+        let is_borne_out = |sun_mw, upset: fn(Bus) -> Bus| {
+            let range = DeviceRange { p_ref: sun_mw, p_min: 0.0, p_max: sun_mw };
+            let bus = Bus::with_one(DeviceKind::Solar, range).lost(Some(0.008));
+            let (proved, bus) = (bus.left_out(), upset(bus));
+            bus.devices.bear_out(&bus.site, &proved)
+        };
+        assert!(is_borne_out(0.03, |bus| bus.publishing(0.0, 0.0)));
+        assert!(is_borne_out(0.005, |bus| bus.lost(None)));
+        assert!(!is_borne_out(0.03, |bus| bus.lost(None)));
+        assert!(!is_borne_out(0.03, |bus| bus.lost(Some(0.04))));
+    }
+
+    #[test]
+    fn an_earlier_curve_counts_until_the_inverter_is_found_without_it() {
+        for (control, has_changed, keeps_other_curve, most_q) in [
+            (ControlMode::Curve, false, true, 0.0176),
+            (ControlMode::Curve, true, false, 0.0),
+            (ControlMode::Fixed, true, true, 0.0176),
+            (ControlMode::Fixed, false, true, 0.0),
+        ] {
+            let mut bus = Bus::with_one(DeviceKind::Solar, SUN);
+            (bus.site.devices[0].control, bus.devices.has_changed) = (control, has_changed);
+            let resolution = Resolution { keeps_other_curve, ..Resolution::default() };
+            bus.devices.set_condition(0, DeviceCondition::Ready(resolution));
+            assert_eq!(bus.lost(None).left_out().range.q_mvar, [-most_q, most_q]);
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! What the controller knows of its devices.
+//!
+//! **Probes.** When a forecast arrives, the host is asked to contact every device. The bus solves meanwhile, but does
+//! not vote until it has heard about each one that was in reach before.
+//!
+//! **Devices out of reach** are *left out*: they get no setpoint, and the limits are proved for [all that they may
+//! do](left_out). Such a device may still hold an older setpoint when the bus votes. That is safe, because the bus confirms
+//! its release only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the
+//! device's revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
+//!
+//! [`problem`] has what all that does to the problem of a session.
+
+mod left_out;
+mod problem;
+mod rounding;
+
+pub use left_out::LeftOut;
+pub(crate) use problem::Problem;
+pub(crate) use rounding::Sensitivity;
+
+use crate::Order;
+use crate::steppers::{Course, Steering};
+use feederwide_model::{Capability, Position, Power, Resolution, Site};
+use left_out::Doubt;
+use serde::{Deserialize, Serialize};
+
+/// What a host has found out about one device.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceCondition {
+    /// It has not been contacted yet. The bus does not vote until it has.
+    Unknown,
+    /// It takes orders, and its registers can express these setpoints.
+    Ready(Resolution),
+    /// It does not answer, or cannot be driven. Of a stepper: nobody knows where it stands.
+    OutOfReach,
+    /// A stepper stands here, and takes orders.
+    Movable(Position),
+    /// A stepper stands here, and cannot be moved.
+    Fixed(Position),
+    /// A stepper has taken an order for a step, and still shows this position. It has jammed, or its indicator has.
+    Doubted(Position),
+}
+
+/// Whether the devices of some buses get their setpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Driving {
+    NoDevices,
+    Driven,
+    /// Their hosts only show the setpoints, and so have never told of a device's condition.
+    Advisory,
+}
+
+impl Driving {
+    /// Of two sets of buses together, unless they differ.
+    pub fn join(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::NoDevices, any) | (any, Self::NoDevices) => Some(any),
+            _ => (self == other).then_some(self),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Devices {
+    states: Vec<State>,
+    pub steppers: Vec<Steering>,
+    /// Whether the bus has had another site, which may have given any of its devices a curve.
+    has_changed: bool,
+    /// Whether the session has given up proving the ranges.
+    pub is_assuming: bool,
+    needs_probe: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
+    /// `None` if the host has never said. Such a device takes any setpoint, and is not probed.
+    condition: Option<DeviceCondition>,
+    /// Whether the host has yet to answer this session's probe.
+    is_probing: bool,
+    is_left_out: bool,
+    /// The most that it injects without a setpoint, if that has lately been read back.
+    cap_mw: Option<f64>,
+    /// Whether it has been ready since its site last changed, and then kept no other fallback curve than that site's.
+    has_answered: bool,
+    /// Its published limits, when it last answered.
+    capability: Capability,
+    /// The least and the most that it was measured to inject while it would not obey.
+    seen: Option<[Power; 2]>,
+    doubt: Doubt,
+}
+
+impl Devices {
+    pub fn new(site: &Site, has_changed: bool) -> Self {
+        Self {
+            states: vec![State::default(); site.devices.len()],
+            steppers: Steering::of(site),
+            has_changed,
+            is_assuming: false,
+            needs_probe: false,
+        }
+    }
+
+    /// Leaves out the devices that a former incarnation had left out of its session, and takes up the caps that it knew
+    /// and its steppers' courses.
+    pub fn restore(&mut self, left_out: &[bool], caps_mw: &[Option<f64>], courses: &[Course]) {
+        self.states.iter_mut().zip(caps_mw).for_each(|(state, &saved)| state.cap_mw = saved);
+        self.steppers.iter_mut().zip(courses).for_each(|(stepper, &saved)| stepper.restore(saved));
+        self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
+    }
+
+    pub fn driving(&self) -> Driving {
+        let of_stepper = self.steppers.first().map(|stepper| stepper.condition);
+        match self.states.first().map(|state| state.condition).or(of_stepper) {
+            None => Driving::NoDevices,
+            Some(Some(_)) => Driving::Driven,
+            Some(None) => Driving::Advisory,
+        }
+    }
+
+    pub fn courses(&self) -> Vec<Course> {
+        self.steppers.iter().map(|stepper| stepper.course).collect()
+    }
+
+    /// Whether nobody knows where some stepper stands. No proof is then worth anything.
+    pub fn has_lost_stepper(&self) -> bool {
+        self.steppers.iter().any(Steering::is_lost)
+    }
+
+    /// Takes the steps of doubted steppers out of an order, which a restart repeats. Each could move one farther unseen.
+    pub fn spare_doubted(&self, order: &mut Order) {
+        if let Order::Apply { positions, .. } = order {
+            for (position, stepper) in positions.iter_mut().zip(&self.steppers) {
+                *position = stepper.doubted_at().unwrap_or(*position);
+            }
+        }
+    }
+
+    /// For each stepper, the position that it shows, if that is doubted.
+    pub fn doubts(&self) -> Vec<Option<Position>> {
+        self.steppers.iter().map(Steering::doubted_at).collect()
+    }
+
+    pub fn left_out(&self) -> Vec<bool> {
+        self.states.iter().map(|state| state.is_left_out).collect()
+    }
+
+    pub fn answered(&self) -> Vec<bool> {
+        self.states.iter().map(|state| state.has_answered).collect()
+    }
+
+    pub fn recall_answered(&mut self, answered: &[bool]) {
+        self.states.iter_mut().zip(answered).for_each(|(state, &saved)| state.has_answered = saved);
+    }
+
+    pub fn caps(&self) -> Vec<Option<f64>> {
+        self.states.iter().map(|state| state.cap_mw).collect()
+    }
+
+    pub fn capabilities(&self) -> Vec<Capability> {
+        self.states.iter().map(|state| state.capability).collect()
+    }
+
+    /// Takes up limits that have not come with a condition, as from a former incarnation.
+    pub fn recall_capability(&mut self, device: usize, capability: Capability) {
+        self.states.get_mut(device).into_iter().for_each(|state| state.capability = capability);
+    }
+
+    /// Returns whether that is news.
+    pub fn set_cap(&mut self, device: usize, cap_mw: Option<f64>) -> bool {
+        std::mem::replace(&mut self.states[device].cap_mw, cap_mw) != cap_mw
+    }
+
+    /// Returns whether that is news.
+    pub fn set_seen(&mut self, device: usize, seen: Option<[Power; 2]>) -> bool {
+        std::mem::replace(&mut self.states[device].seen, seen) != seen
+    }
+
+    pub fn begin_session(&mut self, unproved: u32) {
+        self.is_assuming = false;
+        for state in &mut self.states {
+            state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
+            state.is_probing = state.condition.is_some();
+            state.doubt = Doubt::default();
+            self.needs_probe |= state.is_probing;
+        }
+        for stepper in &mut self.steppers {
+            stepper.begin_session(unproved);
+            self.needs_probe |= stepper.is_probing;
+        }
+    }
+
+    /// Whether the host is to be asked for a probe now.
+    pub fn take_probe(&mut self) -> bool {
+        std::mem::take(&mut self.needs_probe)
+    }
+
+    /// Returns whether that changes the problem.
+    pub fn set_condition(&mut self, device: usize, mut condition: DeviceCondition) -> bool {
+        if let Some(stepper) = device.checked_sub(self.states.len()).map(|place| &mut self.steppers[place]) {
+            let before = (stepper.position(), stepper.is_lost(), stepper.doubted_at());
+            stepper.set_condition(condition);
+            return (stepper.position(), stepper.is_lost(), stepper.doubted_at()) != before;
+        }
+        let state = &mut self.states[device];
+        let before = (state.resolution(), state.capability);
+        if let DeviceCondition::Ready(resolution) = &mut condition {
+            // That is taken out, since it does not change the problem.
+            state.has_answered = !std::mem::take(&mut resolution.keeps_other_curve);
+            state.capability = resolution.capability;
+        }
+        state.condition = Some(condition);
+        if condition != DeviceCondition::Unknown {
+            let stays_out = state.is_left_out && !state.is_probing;
+            state.is_probing = false;
+            state.is_left_out = stays_out || condition == DeviceCondition::OutOfReach;
+        }
+        (state.resolution(), state.capability) != before
+    }
+
+    /// Whether every device that would get a setpoint has been heard of since the forecast arrived.
+    pub fn are_known(&self) -> bool {
+        let is_awaited =
+            |state: &State| state.is_probing || state.condition == Some(DeviceCondition::Unknown);
+        let is_unread = |one: &Steering| one.is_probing || one.condition == Some(DeviceCondition::Unknown);
+        self.states.iter().all(|state| state.is_left_out || !is_awaited(state))
+            && !self.steppers.iter().any(is_unread)
+    }
+}
+
+impl State {
+    fn resolution(&self) -> Option<Resolution> {
+        match self.condition {
+            _ if self.is_left_out => None,
+            Some(DeviceCondition::Ready(resolution)) => Some(resolution),
+            _ => Some(Resolution::default()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{BusId, Connection, DeviceId, Session, Stepper, StepperKind};
+
+    fn with_a_regulator() -> Devices {
+        let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
+        let stepper =
+            Stepper { id, kind, connection, step: 0.01, lowest: -4, highest: 4, position: 0, wear: 0.0 };
+        Devices { steppers: vec![Steering::new(stepper)], ..Devices::new(&Site::new(BusId(1)), false) }
+    }
+
+    /// A new supervisor knows of no step, and believes what it reads.
+    #[test]
+    fn a_doubted_position_outlasts_a_restart_and_ends_with_a_move() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        assert!(former.set_condition(0, DeviceCondition::Doubted(0)));
+        devices.restore(&[], &[], &former.courses());
+        for (at, doubt, ordered) in [(0, Some(0), 0), (2, None, 1)] {
+            devices.set_condition(0, DeviceCondition::Movable(at));
+            devices.begin_session(5);
+            let order = |position| Order::Apply {
+                session: Session(1),
+                setpoints: Vec::new(),
+                positions: vec![position],
+            };
+            let mut repeated = order(1);
+            devices.spare_doubted(&mut repeated);
+            assert_eq!((devices.doubts(), repeated), (vec![doubt], order(ordered)));
+        }
+    }
+
+    /// The first move may be the step that did not show, with its step back yet to come.
+    #[test]
+    fn after_a_restart_a_doubt_outlasts_one_step() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        former.set_condition(0, DeviceCondition::Doubted(0));
+        devices.restore(&[], &[], &former.courses());
+        for (at, doubt) in [(0, Some(0)), (1, Some(1)), (1, Some(1)), (0, None)] {
+            devices.set_condition(0, DeviceCondition::Movable(at));
+            assert_eq!((devices.steppers[0].position(), devices.doubts()), (at, vec![doubt]));
+        }
+    }
+
+    /// The session that follows must mend the commit that counted on the step.
+    #[test]
+    fn a_jammed_stepper_is_solved_where_it_shows_whatever_a_step_would_save() {
+        let mut devices = with_a_regulator();
+        devices.set_condition(0, DeviceCondition::Doubted(2));
+        for unproved in 0..5 {
+            devices.steppers[0].note_feasible(1e3, true);
+            devices.begin_session(unproved);
+            devices.set_condition(0, DeviceCondition::Movable(2));
+            assert!(devices.are_known() && !devices.has_lost_stepper());
+            assert_eq!(devices.steppers[0].position(), 2);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "gets another step")]
+    fn known_issue_a_bus_that_has_lost_its_disk_steps_a_doubted_stepper_again() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        former.set_condition(0, DeviceCondition::Doubted(0));
+        devices.set_condition(0, DeviceCondition::Movable(0));
+        devices.steppers[0].note_feasible(1e3, true);
+        devices.begin_session(0);
+        assert_eq!(devices.steppers[0].position(), former.steppers[0].position(), "it gets another step");
+    }
+}

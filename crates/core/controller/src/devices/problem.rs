@@ -1,0 +1,130 @@
+//! One bus's part of a session's problem, as its devices' conditions have shaped it.
+//!
+//! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
+//!
+//! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
+//! answer is [rounded](super::rounding) before the vote. The certificate gets the range without that, so the cost is still
+//! measured against the optimum without any steps.
+//!
+//! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
+
+use super::{Devices, LeftOut, Sensitivity};
+use feederwide_model::{DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site};
+use feederwide_solver::Estimate;
+
+/// An inverter that may go uncapped is not curtailed by less than this share of its rating.
+const LEAST_CURTAILMENT_SHARE: f64 = 1e-3;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Problem {
+    /// With each device that is left out fixed at its expected point, and each stepper where the bus aims it.
+    pub site: Site,
+    /// Likewise.
+    pub forecast: Forecast,
+    /// The ranges for the solver.
+    pub narrowed: Vec<DeviceRange>,
+    pub left_out: Vec<LeftOut>,
+    /// `None` for a device that gets no setpoint.
+    resolutions: Vec<Option<Resolution>>,
+}
+
+impl Devices {
+    pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
+        let mut site = site.narrowed(forecast.jump_factor).expect("the forecast was validated for this site");
+        let mut forecast = forecast.clone();
+        if let Some(wiring) = &mut site.wiring {
+            wiring.set_positions(&forecast.phase_loads);
+            for (place, stepper) in self.steppers.iter().enumerate() {
+                wiring.move_stepper(place, stepper.position());
+            }
+        }
+        let (mut narrowed, mut resolutions, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
+            // A device that cannot be told any setpoint in its range is left out too.
+            let usable = self.states[place].resolution().and_then(|resolution| {
+                let (device, range) = resolution.confine(*device, *range)?;
+                Some((resolution, (device, range), resolution.narrow(&device, range)?))
+            });
+            (*device, *range) = match usable {
+                Some((_, able, _)) => able,
+                None => {
+                    let one = self.leave_out(place, device, *range);
+                    left_out.push(one);
+                    device.fixed_at(*range, one.range.expected.p)
+                }
+            };
+            narrowed.push(usable.map_or(*range, |(.., range)| range));
+            resolutions.push(usable.map(|(resolution, ..)| resolution));
+        }
+        Problem { site, forecast, narrowed, left_out, resolutions }
+    }
+}
+
+impl Problem {
+    pub fn leaves_out(&self, device: usize) -> bool {
+        self.resolutions[device].is_none()
+    }
+
+    /// What the devices that are left out may do, by their places, where that is more than one point.
+    pub fn ranges(&self) -> Vec<(usize, InjectionRange)> {
+        let uncertain = self.left_out.iter().filter(|one| !one.range.is_point());
+        uncertain.map(|one| (one.device, one.range)).collect()
+    }
+
+    /// The forecast as the solver is to see it.
+    pub fn narrowed_forecast(&self) -> Forecast {
+        Forecast { ranges: self.narrowed.clone(), ..self.forecast.clone() }
+    }
+
+    /// Whether any device's steps are so coarse that the direction of rounding matters.
+    pub fn has_coarse_steps(&self, sensitivity: &Sensitivity) -> bool {
+        self.resolutions
+            .iter()
+            .flatten()
+            .any(|&resolution| sensitivity.coarse_steps(resolution) != Power::default())
+    }
+
+    /// What each device will inject if the solver's `wanted` setpoints are committed. Given a `sensitivity`, coarse steps
+    /// are rounded in the direction that relieves the limits.
+    pub fn injections(&self, wanted: &[Power], sensitivity: Option<Sensitivity>) -> Vec<Power> {
+        let injection = |(index, &wanted): (usize, &Power)| {
+            let (device, range) = (&self.site.devices[index], self.narrowed[index]);
+            let Some(resolution) = self.resolutions[index] else { return device.nearest(range, wanted) };
+            // Near the top of its circle, a little more real power costs much of the reactive power.
+            let whole = device.nearest(range, Power { p: range.p_ref, ..wanted });
+            let change = (range.p_ref - wanted.p).max((whole.q - wanted.q).abs());
+            let is_nearly_whole = change < LEAST_CURTAILMENT_SHARE * device.s_max_mva
+                && resolution.lifted_cap(device, self.forecast.ranges[index]).is_some();
+            let wanted = if is_nearly_whole { whole } else { wanted };
+            let leaning = sensitivity.as_ref().map(|by| by.lean(index, device, resolution, wanted));
+            resolution.round(device, range, leaning.unwrap_or(wanted))
+        };
+        wanted.iter().enumerate().map(injection).collect()
+    }
+
+    /// What each device is to be told, for these [`injections`](Self::injections). Each dead band gets this widening.
+    pub fn setpoints(
+        &self,
+        injections: &[Power],
+        estimate: &Estimate,
+        slopes: &[f64],
+        widening_pu: [f64; 2],
+    ) -> Vec<Option<Setpoint>> {
+        let setpoint = |(index, &power): (usize, &Power)| {
+            let (device, range) = (&self.site.devices[index], self.narrowed[index]);
+            let resolution = self.resolutions[index]?;
+            let cap =
+                resolution.lifted_cap(device, self.forecast.ranges[index]).filter(|_| power.p == range.p_ref);
+            let setpoint = Setpoint { cap, ..power.into() };
+            if device.has_curve() && !resolution.lacks_curves && slopes[index] > 0.0 {
+                return Some(Setpoint { widening_pu, ..setpoint }.with_curve(
+                    device,
+                    estimate.terminal_voltage(&self.site, device),
+                    slopes[index],
+                ));
+            }
+            Some(setpoint)
+        };
+        injections.iter().enumerate().map(setpoint).collect()
+    }
+}

@@ -1,0 +1,227 @@
+//! How far the devices that cannot be commanded may move each bus, found from what neighbours tell each other.
+//!
+//! The certificate proves the limits for all that those devices may do. An iterate that rested on a limit would fail that,
+//! so each limit is moved inwards by as much as their [ranges](InjectionRange) can move its magnitude outwards. In the
+//! linear circuit that takes one sum towards the source, and one away from it:
+//!
+//! ```text
+//! δI_j = what the ranges at j can change + Σ over its children c of N_cᵀ δI_c
+//! δV_j = N_j δV_parent - Z_j δI_j             and δV = 0 at the source
+//! ```
+//!
+//! Each is a set, and travels as a box about each phasor, along the voltage at the cut. The boxes are not symmetric. An
+//! inverter that is expected at all its sun can only lower the voltages, so it takes no room from their upper limits.
+//! A balanced feeder counts as one phase. All this only steers the search: no proof rests on it.
+
+use feederwide_model::{
+    Complex, InjectionRange, Leg, Legs, Limit, Phasors, Port, Site, Spread, Tie, Zonotope, rectangular,
+};
+use nalgebra::DMatrix;
+use serde::{Deserialize, Serialize};
+
+/// A box that has changed by this share of its longest side is worth a message.
+const LEAST_CHANGE: f64 = 0.02;
+
+/// The linear circuit leaves out the losses, and how loads answer their voltages. So a magnitude is taken to move farther
+/// by this share of the way that it can go...
+const OUTWARD_SHARE: f64 = 0.1;
+/// ...and by this share of the way that its phasor can go in any direction, times the bus's caution.
+const ASIDE_SHARE: f64 = 0.05;
+
+/// No honest extent comes near this.
+const LARGEST: f32 = 1e6;
+
+/// A set of changes as it travels: the extents of its box, each in the three highest bytes of an `f32`. Most are empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpreadMessage(Vec<[u8; 3]>);
+
+impl SpreadMessage {
+    fn of(changes: &Zonotope, axes: &Phasors) -> Self {
+        let shortened = |extent: f64| {
+            let [_, high @ ..] = ((extent as f32).clamp(0.0, LARGEST).to_bits() + 0x80).to_le_bytes();
+            high
+        };
+        Self(if changes.is_zero() {
+            Vec::new()
+        } else {
+            changes.boxed(axes).into_iter().map(shortened).collect()
+        })
+    }
+
+    /// Whether no range lies behind it.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn extents(&self) -> impl Iterator<Item = f64> {
+        self.0.iter().map(|&[low, middle, high]| f32::from_le_bytes([0, low, middle, high]).into())
+    }
+
+    /// One that makes no sense for a cut with these voltages counts for nothing.
+    fn changes(&self, axes: &Phasors) -> Zonotope {
+        let is_sane = self.0.len() == Zonotope::BOX_NUMBERS * axes.len()
+            && self.extents().all(|extent| (0.0..=LARGEST.into()).contains(&extent));
+        if is_sane {
+            Zonotope::from_box(&Vec::from_iter(self.extents()), axes)
+        } else {
+            Zonotope::zero(2 * axes.len())
+        }
+    }
+
+    /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
+    pub fn news(&self, last_sent: &Self) -> f64 {
+        let longest = self.extents().chain(last_sent.extents()).fold(f64::MIN_POSITIVE, f64::max);
+        let changes = self.extents().zip(last_sent.extents()).map(|(new, old)| (new - old).abs() / longest);
+        changes.fold(f64::from(self.0.len() != last_sent.0.len()), f64::max) / LEAST_CHANGE
+    }
+}
+
+/// Where an iterate has its bus.
+pub struct OperatingPoint {
+    /// The voltages at the bus.
+    pub voltage: Phasors,
+    /// Those at the parent's end of its line.
+    pub parent_voltage: Phasors,
+    /// The currents that arrive over the line.
+    pub current: Phasors,
+}
+
+/// One bus's part in those sums. It outlasts a session, and the solver's iterate.
+#[derive(Clone, Debug)]
+pub struct Spreads {
+    heard: Vec<SpreadMessage>,
+    to_tell: Vec<SpreadMessage>,
+    own: Spread,
+}
+
+impl Spreads {
+    /// For a bus that knows of no range.
+    pub fn new(site: &Site) -> Self {
+        let empty = vec![SpreadMessage::default(); site.neighbours.len()];
+        Self { heard: empty.clone(), to_tell: empty, own: Spread::default() }
+    }
+
+    /// Takes a neighbour's newest message.
+    pub fn hear(&mut self, port: Port, message: &SpreadMessage) {
+        self.heard[port].clone_from(message);
+    }
+
+    /// What the neighbour on `port` should be told.
+    pub fn message(&self, port: Port) -> &SpreadMessage {
+        &self.to_tell[port]
+    }
+
+    /// How far the bus itself may be moved.
+    pub fn own(&self) -> &Spread {
+        &self.own
+    }
+
+    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` than 1 keeps farther from the limits.
+    pub fn update(
+        &mut self,
+        site: &Site,
+        ranges: &[(usize, InjectionRange)],
+        caution: f64,
+        point: impl FnOnce() -> OperatingPoint,
+    ) {
+        if site.line.is_none() || (ranges.is_empty() && self.heard.iter().all(SpreadMessage::is_empty)) {
+            self.to_tell.fill(SpreadMessage::default());
+            self.own = Spread::default();
+            return;
+        }
+        let (circuit, point) = (Circuit::of(site), point());
+        let mut currents =
+            Zonotope::of_devices(&circuit.legs, &point.voltage, ranges, |_, range| range.expected);
+        for (port, selection) in site.child_ports().zip(&circuit.selections) {
+            let of_child = self.heard[port].changes(&picked(selection, &point.voltage));
+            currents = currents + of_child.mapped(&selection.transpose());
+        }
+        let voltages = self.heard[0].changes(&point.parent_voltage).mapped(&circuit.ratio)
+            + currents.mapped(&-circuit.impedance);
+        self.to_tell[0] =
+            SpreadMessage::of(&currents.mapped(&circuit.ratio.transpose()), &point.parent_voltage);
+        for (port, selection) in site.child_ports().zip(&circuit.selections) {
+            self.to_tell[port] =
+                SpreadMessage::of(&voltages.mapped(selection), &picked(selection, &point.voltage));
+        }
+        self.own = Spread {
+            voltage_pu: voltages.reach().max(),
+            current_pu: currents.reach().max(),
+            ..Spread::default()
+        };
+        for leg in &circuit.limited {
+            self.own.towards_limits[leg.place()] = towards_limits(leg, &point, &voltages, &currents, caution);
+        }
+    }
+}
+
+/// How far the magnitudes of one limited `leg` may move towards each of [`Limit::ALL`].
+fn towards_limits(
+    leg: &Leg,
+    point: &OperatingPoint,
+    voltages: &Zonotope,
+    currents: &Zonotope,
+    caution: f64,
+) -> [f64; 3] {
+    let with_caution =
+        |outward: f64, farthest: f64| (1.0 + OUTWARD_SHARE) * outward + caution * ASIDE_SHARE * farthest;
+    let across = voltages.mapped(&rectangular::matrix(&(leg.incidence(point.voltage.len()) / leg.nominal)));
+    let [up, down, left, right] = across.extents(0, leg.voltage(point.voltage.as_slice()));
+    let current = point.current[leg.from];
+    let [more, less, one_side, other_side] = currents.extents(leg.from, current);
+    let (magnitude, aside) = (current.norm(), one_side.max(other_side));
+    let greatest = (magnitude + more).max(less - magnitude).hypot(aside);
+    let farthest = up.max(down).hypot(left.max(right));
+    Limit::ALL.map(|kind| match kind {
+        Limit::VoltageHigh => with_caution(up, farthest),
+        Limit::VoltageLow => with_caution(down, farthest),
+        // The same power takes more current at a lower voltage.
+        Limit::Current => with_caution(greatest - magnitude + magnitude * down, more.max(less).hypot(aside)),
+    })
+}
+
+fn picked(selection: &DMatrix<f64>, voltage: &Phasors) -> Phasors {
+    rectangular::phasors((selection * rectangular::vector(voltage)).as_slice())
+}
+
+/// A fed bus of either kind of feeder, with its matrices in [`rectangular`] coordinates.
+struct Circuit {
+    ratio: DMatrix<f64>,
+    impedance: DMatrix<f64>,
+    /// They pick each child's phases.
+    selections: Vec<DMatrix<f64>>,
+    legs: Legs,
+    limited: Vec<Leg>,
+}
+
+impl Circuit {
+    fn of(site: &Site) -> Self {
+        let Some((wiring, branch)) =
+            site.wiring.as_ref().and_then(|wiring| Some((wiring, wiring.branch.as_ref()?)))
+        else {
+            let z = site.line.map_or(Complex::ZERO, |line| Complex::new(line.r_pu, line.x_pu));
+            return Self {
+                ratio: DMatrix::identity(2, 2),
+                impedance: rectangular::matrix(&DMatrix::repeat(1, 1, z)),
+                selections: vec![DMatrix::identity(2, 2); site.child_ports().len()],
+                legs: Legs {
+                    all: vec![Leg::BALANCED],
+                    loads: Vec::new(),
+                    of_device: vec![vec![0]; site.devices.len()],
+                },
+                limited: vec![Leg::BALANCED],
+            };
+        };
+        let selection = |tie: &Tie| rectangular::matrix(&wiring.phases.selection(&tie.phases));
+        // Loads between any two phases may be forecast.
+        let pairs = (0..wiring.phases.count()).flat_map(|to| (0..to).map(move |from| (from, Some(to))));
+        let terminals = (0..wiring.phases.count()).map(|phase| (phase, None)).chain(pairs);
+        Self {
+            ratio: rectangular::matrix(&branch.ratio),
+            impedance: rectangular::matrix(&branch.impedance),
+            selections: wiring.children.iter().map(selection).collect(),
+            legs: wiring.legs(&site.devices, &[]),
+            limited: terminals.map(|(from, to)| wiring.leg(from, to)).collect(),
+        }
+    }
+}
