@@ -489,7 +489,7 @@ impl Iteration {
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
         self.update_spread(urgency, now);
         let problem = self.problem.as_ref().expect("that is checked above");
-        self.solver.step_at_time_scale(&problem.site, self.time_scale, now);
+        self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
             if awaited == 0 || self.awaits(&self.peers[port]) {

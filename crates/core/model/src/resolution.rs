@@ -3,7 +3,7 @@
 //! A register holds a whole number of steps. With steps of 100 W, a device can be told 1.2 kW or 1.3 kW, and nothing
 //! between. So controllers round *before* they vote, and the proof is about what the device will really be told.
 
-use crate::{Cone, Corner, Curve, Device, DeviceRange, Power, tolerance};
+use crate::{Cone, Corner, Curve, Device, DeviceRange, HalfCircle, Power, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// A value this close to a level, in steps, differs from it only by floating-point error.
@@ -43,6 +43,9 @@ pub struct Resolution {
     /// The least power factor that it publishes.
     #[serde(default)]
     pub cone: Option<Cone>,
+    /// Of a battery, the lower of its two rates in VA.
+    #[serde(default)]
+    pub half_circle: Option<HalfCircle>,
 }
 
 /// The limits that a device publishes, in MW, Mvar and MVA. Each pair encloses 0.
@@ -130,8 +133,37 @@ impl Resolution {
         Self { p: levels, q: levels, ..Self::default() }
     }
 
-    /// `device` and its `range` within all that it publishes, unless that leaves it nothing.
+    /// Whether its published limits and rates allow this, within the tolerance.
+    pub fn allows(self, power: Power) -> bool {
+        self.capability.allows(power) && self.half_circle.is_none_or(|half| half.allows(power))
+    }
+
+    /// Of the convex [parts](HalfCircle) of a [confined](Self::confine) device, the one that comes nearest to `wanted`, with
+    /// its range [narrowed](Self::narrow). Most devices are all one part.
+    pub fn nearest_part(
+        self,
+        device: Device,
+        range: DeviceRange,
+        wanted: Power,
+    ) -> Option<(Device, DeviceRange)> {
+        let narrowed = |(part, range): (Device, DeviceRange)| {
+            Some((part, self.narrow(&part, range).filter(|_| range.p_min <= range.p_max)?))
+        };
+        let Some(half) = self.half_circle.filter(|_| device.q_per_p.is_none()) else {
+            return narrowed((device, range));
+        };
+        let distance = |(part, range): &(Device, DeviceRange)| {
+            let nearest = part.nearest(*range, part.within_circle(wanted));
+            (nearest.p - wanted.p).hypot(nearest.q - wanted.q)
+        };
+        let parts = half.parts(device, range).into_iter().filter_map(narrowed);
+        parts.min_by(|one, other| distance(one).total_cmp(&distance(other)))
+    }
+
+    /// `device` and its `range` within all that it publishes, unless that leaves it nothing. That is convex, so a battery
+    /// with a [`HalfCircle`] cannot do all of it.
     pub fn confine(self, device: Device, range: DeviceRange) -> Option<(Device, DeviceRange)> {
+        let range = self.half_circle.map_or(range, |half| half.cut(&device, range));
         let Some(cone) = self.cone.filter(|_| device.q_per_p.is_none()) else {
             return self.capability.confine(device, range);
         };

@@ -253,6 +253,12 @@ impl Device {
         (device, DeviceRange { p_min: p, p_max: p, ..range })
     }
 
+    /// `wanted`, scaled down to its rating if it is beyond that.
+    pub fn within_circle(&self, wanted: Power) -> Power {
+        let share = (self.s_max_mva / wanted.p.hypot(wanted.q)).min(1.0);
+        Power { p: share * wanted.p, q: share * wanted.q }
+    }
+
     /// The nearest that it can come to `wanted` within `range`, with real power first.
     pub fn nearest(&self, range: DeviceRange, wanted: Power) -> Power {
         let p = wanted.p.min(range.p_max).max(range.p_min);

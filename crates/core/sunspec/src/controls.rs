@@ -9,7 +9,7 @@ use crate::ratings::PowerLimit;
 use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
-use feederwide_model::{Capability, Cone, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
+use feederwide_model::{Capability, Cone, Curve, HalfCircle, RELEASED_RAMP_SHARE, Resolution, Setpoint};
 use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
@@ -34,6 +34,7 @@ pub(crate) struct Controls {
     pub rivals: Rivals,
     pub capability: Capability,
     pub cone: Option<Cone>,
+    pub half_circle: Option<HalfCircle>,
     /// The most that it injects under no `power_limit`, also once a derating has passed.
     pub lasting_mw: f64,
     pub power_limit: Option<PowerLimit>,
@@ -109,7 +110,7 @@ impl Controls {
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
         if let Some(limit) = &self.power_limit {
-            cap_mw = limit.at_rest(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
+            cap_mw = limit.lasting(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
             if self.is_limit_foreign
                 && let Some(limit) = limit.now(device).await?
             {
@@ -138,6 +139,7 @@ impl Controls {
                 keeps_other_curve,
                 capability,
                 cone: self.cone,
+                half_circle: self.half_circle,
             },
             lacks_fallback: lacks_cap || lacks_curve || has_rivals,
             lacks_cap,

@@ -53,7 +53,8 @@ async fn controls_704(
     let w_max = ratings.as_ref().and_then(ratings::w_max);
     // Nothing but its case may tell what a limit in per cent is a share of.
     let rating_w = device.s_max_mva * WATTS_PER_MEGAWATT;
-    let power_limit = PowerLimit::of(model, at, w_max.or(older.w_max).unwrap_or(rating_w));
+    let nameplate_w = ratings.as_ref().and_then(ratings::nameplate_w).unwrap_or(rating_w);
+    let power_limit = PowerLimit::of(model, at, w_max.or(older.w_max).unwrap_or(rating_w), nameplate_w);
     let mut limit = w_max.filter(|_| needs_limit).and_then(|w_max| limit_704(model, at, w_max));
     let curves = if device.has_curve() { models.read::<Model705>(unit).await? } else { None };
     let volt_var = curves.zip(ratings.as_ref()).and_then(|(curves, ratings)| {
@@ -84,6 +85,7 @@ async fn controls_704(
         rivals: Rivals::default(),
         capability,
         cone: older.cone,
+        half_circle: ratings.as_ref().and_then(|model| ratings::half_circle(model, device, capability)),
         lasting_mw: ratings::lasting_mw(device, capability, ratings.as_ref()),
         power_limit,
         is_limit_foreign: is_limit_idle && former_cap(model, at).is_empty(),
@@ -116,6 +118,7 @@ async fn controls_123(unit: &mut Connection, models: &Models, device: &Device) -
         rivals: Rivals::default(),
         capability: older.capability,
         cone: older.cone,
+        half_circle: None,
         lasting_mw: ratings::lasting_mw(device, older.capability, None),
         power_limit: None,
         is_limit_foreign: false,

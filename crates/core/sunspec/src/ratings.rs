@@ -3,8 +3,7 @@
 use crate::Fault;
 use crate::connection::{Connection, Register};
 use crate::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
-use feederwide_model::{Capability, Device, DeviceKind, tolerance};
-use std::f64::consts::FRAC_1_SQRT_2;
+use feederwide_model::{Capability, Device, DeviceKind, HalfCircle};
 use sunspec::ModelAddr;
 use sunspec::models::{model702::Model702, model704::Model704};
 
@@ -32,6 +31,11 @@ pub(crate) fn w_max(model: &Model702) -> Option<f64> {
     Some(f64::from(setting.or(nameplate)?) * 10_f64.powi(model.w_sf?.into()))
 }
 
+/// What `WMax` may rise to, in W.
+pub(crate) fn nameplate_w(model: &Model702) -> Option<f64> {
+    Some(f64::from(real_size(model)[1]?) * 10_f64.powi(model.w_sf?.into()))
+}
+
 pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
     let kind = device.kind;
     let mut p_max = least(real_size(model), model.w_sf);
@@ -54,50 +58,28 @@ pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
         q_max: least([model.var_max_inj, model.var_max_inj_rtg], model.var_sf),
         s_max: least([model.va_max, model.va_max_rtg].map(sized), model.va_sf),
     };
-    // One that is full or empty shows that in its rates in W.
-    let rate = |rates: [Option<u16>; 2]| least(rates.map(sized), model.va_sf);
-    let charge_mva = rate([model.va_cha_rte_max, model.va_cha_rte_max_rtg]);
-    match kind {
-        DeviceKind::Battery => {
-            let discharge_mva = rate([model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg]);
-            within_rates(able, charge_mva, discharge_mva, device)
-        }
-        DeviceKind::Flex => within_rates(able, charge_mva, charge_mva, device),
-        _ => able,
-    }
+    let [charge_mva, discharge_mva] = rates_mva(model);
+    let rate_mva = match kind {
+        DeviceKind::Battery => charge_mva.max(discharge_mva),
+        DeviceKind::Flex => charge_mva,
+        DeviceKind::Solar => f64::MAX,
+    };
+    Capability { s_max: able.s_max.min(rate_mva), ..able }
 }
 
-/// A battery has a half circle for each way, but the proof has one circle. That is the larger, and a box is fitted into
-/// the smaller. To take the smaller circle would keep a battery that is nearly full from discharging.
-fn within_rates(mut able: Capability, charge_mva: f64, discharge_mva: f64, device: &Device) -> Capability {
-    able.s_max = able.s_max.min(charge_mva.max(discharge_mva));
-    let (radius, is_charge) = (charge_mva.min(discharge_mva), charge_mva < discharge_mva);
-    if radius >= able.s_max {
-        return able;
-    }
-    let beside = |side: f64| (radius.powi(2) - side.min(radius).powi(2)).sqrt();
-    let most_p = if is_charge { -able.p_min } else { able.p_max };
-    let all_q = able.q_max.max(-able.q_min);
-    let most_q = beside(most_p).max(radius * FRAC_1_SQRT_2).min(all_q);
-    // So small a box would cost more reactive power than the charge is worth. Reactive power alone may count as a
-    // discharge, so that way cannot be given up likewise.
-    if is_charge && radius < able.s_max / 2.0 && most_q < all_q.min(usable_mvar(device)) {
-        return Capability { p_min: 0.0, ..able };
-    }
-    (able.q_min, able.q_max) = (able.q_min.max(-most_q), able.q_max.min(most_q));
-    if is_charge {
-        able.p_min = able.p_min.max(-beside(most_q));
-    } else {
-        able.p_max = able.p_max.min(beside(most_q));
-    }
-    able
+/// Of charge and of discharge. One that is full or empty shows that in its rates in W.
+fn rates_mva(model: &Model702) -> [f64; 2] {
+    let charge = [model.va_cha_rte_max, model.va_cha_rte_max_rtg];
+    let discharge = [model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg];
+    [charge, discharge].map(|rates| least(rates.map(sized), model.va_sf))
 }
 
-/// The most reactive power, either way, that its case lets a device give.
-fn usable_mvar(device: &Device) -> f64 {
-    let bounded = |bound: Option<f64>| bound.map_or(f64::MAX, f64::abs);
-    let share = device.q_per_p.map_or(1.0, |ratio| ratio.abs() / ratio.hypot(1.0));
-    (share * device.s_max_mva).min(bounded(device.q_min_mvar).max(bounded(device.q_max_mvar)))
+/// The lower of a battery's rates in VA, if that is less than it is otherwise `able` to give.
+pub(crate) fn half_circle(model: &Model702, device: &Device, able: Capability) -> Option<HalfCircle> {
+    let [charge_mva, discharge_mva] = rates_mva(model);
+    let half =
+        HalfCircle { is_charging: charge_mva < discharge_mva, radius_mva: charge_mva.min(discharge_mva) };
+    (device.kind == DeviceKind::Battery && half.radius_mva < able.s_max.min(device.s_max_mva)).then_some(half)
 }
 
 /// What is within both.
@@ -112,12 +94,10 @@ pub(crate) fn narrower(one: Capability, other: Capability) -> Capability {
 }
 
 /// The most that a device injects by itself. An inverter's or a battery's settings may show a derating that will pass, so
-/// only its nameplate counts, unless its case caps it just where they do. A lower cap counts once it is read back.
+/// only its nameplate counts. A lower cap counts once it is read back.
 pub(crate) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model702>) -> f64 {
-    let set_mw = able.p_max.min(able.s_max);
-    let is_meant = device.fallback_mw.is_some_and(|cap_mw| (cap_mw - set_mw).abs() <= tolerance::DEVICE_MW);
-    if is_meant || device.kind == DeviceKind::Flex {
-        return set_mw;
+    if device.kind == DeviceKind::Flex {
+        return able.p_max.min(able.s_max);
     }
     model.map_or(f64::MAX, |model| {
         let discharge = model.w_dis_cha_rte_max_rtg.filter(|_| device.kind == DeviceKind::Battery);
@@ -131,19 +111,22 @@ pub(crate) struct PowerLimit {
     enable: Register,
     value: Register,
     step_mw: f64,
+    /// The step is a share of `WMax`, and grows by this factor if that returns to the nameplate.
+    growth: f64,
     timer: Option<Register>,
     /// What the switch and the value become when the timer runs out.
     reversion: Option<[Register; 2]>,
 }
 
 impl PowerLimit {
-    pub fn of(model: &Model704, at: ModelAddr<Model704>, w_max: f64) -> Option<Self> {
+    pub fn of(model: &Model704, at: ModelAddr<Model704>, w_max: f64, nameplate_w: f64) -> Option<Self> {
         model.w_max_lim_pct_ena.and(model.w_max_lim_pct)?;
 
         Some(Self {
             enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
             value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
             step_mw: limit(model.w_max_lim_pct_sf?, w_max)?.step,
+            growth: (nameplate_w / w_max).max(1.0),
             timer: (model.w_max_lim_pct_rvrt_tms)
                 .map(|_| Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS)),
             reversion: model.w_max_lim_pct_ena_rvrt.and(model.w_max_lim_pct_rvrt).map(|_| {
@@ -160,8 +143,12 @@ impl PowerLimit {
         self.if_enabled([self.enable, self.value], device).await
     }
 
-    /// The one that is in force once nobody renews it.
-    pub async fn at_rest(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
+    /// The most that it may be once nobody renews it, and any derating has passed.
+    pub async fn lasting(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
+        Ok(self.at_rest(device).await?.map(|limit_mw| limit_mw * self.growth))
+    }
+
+    async fn at_rest(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
         let Some(now) = self.now(device).await? else { return Ok(None) };
         match (self.timer, self.reversion) {
             (None, _) => Ok(Some(now)),

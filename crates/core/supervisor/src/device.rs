@@ -711,7 +711,8 @@ impl DeviceVisits {
             DeviceCondition::Ready(self.counted_on())
         };
         self.tell(condition, turn);
-        let able = self.ability.in_service(&self.device, self.resolution.capability);
+        let capability = self.ability.in_service(&self.device, self.resolution.capability);
+        let able = Resolution { capability, ..self.resolution };
         let problem = match (state, self.goal) {
             (DeviceState::Following, Goal::Hold(_, Setpoint { p, q, .. })) => {
                 (!able.allows(Power { p, q })).then(|| DERATED.into())

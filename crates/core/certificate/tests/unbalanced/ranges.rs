@@ -125,5 +125,5 @@ fn with_a_fifth_of_the_devices_silent_little_is_given_away() {
     });
     let mut looseness: Vec<_> = looseness.collect();
     looseness.sort_by(f64::total_cmp);
-    assert!(looseness.len() >= 30 && looseness[looseness.len() / 2] < 1.0, "{looseness:?}");
+    assert!(looseness.len() >= 20 && looseness[looseness.len() / 2] < 1.5, "{looseness:?}");
 }

@@ -87,6 +87,8 @@ struct State {
     /// The least and the most that it was measured to inject while it would not obey.
     seen: Option<[Power; 2]>,
     doubt: Doubt,
+    /// If it has two rates, the session keeps it to the convex part that is nearest to this.
+    part_near: Option<Power>,
 }
 
 impl Devices {
@@ -180,13 +182,18 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            state.doubt = Doubt::default();
+            (state.doubt, state.part_near) = Default::default();
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
             stepper.begin_session(unproved);
             self.needs_probe |= stepper.is_probing;
         }
+    }
+
+    /// For the rest of the session, keeps a battery with two rates to the convex part that is nearest to `wanted`.
+    pub fn keep_to_part_near(&mut self, device: usize, wanted: Power) {
+        self.states[device].part_near.get_or_insert(wanted);
     }
 
     /// Whether the host is to be asked for a probe now.

@@ -6,6 +6,9 @@
 //! answer is [rounded](super::rounding) before the vote. The certificate gets the range without that, so the cost is still
 //! measured against the optimum without any steps.
 //!
+//! **Half circles.** The solver begins with all that the certificate allows a battery with [two rates](feederwide_model::HalfCircle),
+//! and the vote takes the nearest point that the battery can give. A late session solves within that point's convex part.
+//!
 //! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
 
 use super::{Devices, LeftOut, Sensitivity};
@@ -21,6 +24,8 @@ pub(crate) struct Problem {
     pub site: Site,
     /// Likewise.
     pub forecast: Forecast,
+    /// The site for the solver, if that differs.
+    narrowed_site: Option<Site>,
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub left_out: Vec<LeftOut>,
@@ -39,11 +44,16 @@ impl Devices {
             }
         }
         let (mut narrowed, mut resolutions, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut parts = Vec::new();
         for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = self.states[place].resolution().and_then(|resolution| {
                 let (device, range) = resolution.confine(*device, *range)?;
-                Some((resolution, (device, range), resolution.narrow(&device, range)?))
+                let near = self.states[place].part_near;
+                let (part, of_part) = resolution.nearest_part(device, range, near.unwrap_or_default())?;
+                parts.extend(near.map(|_| (place, part)));
+                let narrowed = if near.is_some() { of_part } else { resolution.narrow(&device, range)? };
+                Some((resolution, (device, range), narrowed))
             });
             (*device, *range) = match usable {
                 Some((_, able, _)) => able,
@@ -56,7 +66,11 @@ impl Devices {
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
-        Problem { site, forecast, narrowed, left_out, resolutions }
+        let mut narrowed_site = None;
+        for (place, part) in parts {
+            narrowed_site.get_or_insert_with(|| site.clone()).devices[place] = part;
+        }
+        Problem { site, narrowed_site, forecast, narrowed, left_out, resolutions }
     }
 }
 
@@ -69,6 +83,17 @@ impl Problem {
     pub fn ranges(&self) -> Vec<(usize, InjectionRange)> {
         let uncertain = self.left_out.iter().filter(|one| !one.range.is_point());
         uncertain.map(|one| (one.device, one.range)).collect()
+    }
+
+    /// The places of the batteries that have two rates.
+    pub fn half_circles(&self) -> impl Iterator<Item = usize> {
+        let has_one = |&place: &usize| self.resolutions[place].is_some_and(|one| one.half_circle.is_some());
+        (0..self.resolutions.len()).filter(has_one)
+    }
+
+    /// The site as the solver is to see it.
+    pub fn narrowed_site(&self) -> &Site {
+        self.narrowed_site.as_ref().unwrap_or(&self.site)
     }
 
     /// The forecast as the solver is to see it.
@@ -90,6 +115,10 @@ impl Problem {
         let injection = |(index, &wanted): (usize, &Power)| {
             let (device, range) = (&self.site.devices[index], self.narrowed[index]);
             let Some(resolution) = self.resolutions[index] else { return device.nearest(range, wanted) };
+            let part = resolution.half_circle.and_then(|_| resolution.nearest_part(*device, range, wanted));
+            let (device, range, wanted) = part.as_ref().map_or((device, range, wanted), |(part, range)| {
+                (part, *range, part.nearest(*range, part.within_circle(wanted)))
+            });
             // Near the top of its circle, a little more real power costs much of the reactive power.
             let whole = device.nearest(range, Power { p: range.p_ref, ..wanted });
             let change = (range.p_ref - wanted.p).max((whole.q - wanted.q).abs());

@@ -56,30 +56,34 @@ impl Iteration {
         if urgency == Urgency::SessionOpen && !self.is_deep { now - self.started_at } else { Duration::ZERO }
     }
 
-    /// Takes the next stage of an open session that ranges bear on, if that is due. Returns when the next is.
+    /// Takes the next stage of an open session that ranges or half circles bear on, if that is due. Returns when the next is.
     ///
-    /// Each is more cautious. Each also turns to the lower of a device's likely points, unless the prices
-    /// there call for less injection.
+    /// Each is more cautious. Each also turns to the lower of a device's likely points, unless the prices there call for less
+    /// injection. The first keeps each battery with two rates to one convex part.
     pub(super) fn review_ranges_if_due(
         &mut self,
         site: &Site,
         urgency: Urgency,
         now: Instant,
     ) -> Option<Instant> {
-        let is_wanted =
-            urgency == Urgency::SessionOpen && !self.devices.is_assuming && !self.spreads.own().is_none();
-        let &(age, _) = CAUTIONS.get(self.range_reviews + 1).filter(|_| is_wanted)?;
+        let problem =
+            self.problem.as_ref().filter(|_| urgency == Urgency::SessionOpen && !self.devices.is_assuming)?;
+        let has_choices = !problem.left_out.is_empty() || problem.half_circles().next().is_some();
+        let &(age, _) =
+            CAUTIONS.get(self.range_reviews + 1).filter(|_| has_choices || !self.spreads.own().is_none())?;
         if self.started_at + age > now {
             return Some(self.started_at + age);
         }
         (self.range_reviews, self.needs_step) = (self.range_reviews + 1, true);
-        let problem = self.problem.as_ref()?;
-        if !problem.left_out.is_empty() {
+        if has_choices {
             let premiums = self.solver.device_premiums(site);
             for one in &problem.left_out {
                 if premiums[one.device].p + one.range.q_per_p * premiums[one.device].q >= 0.0 {
                     self.devices.solve_for_lower_point(one.device);
                 }
+            }
+            for device in problem.half_circles() {
+                self.devices.keep_to_part_near(device, self.solver.setpoints()[device]);
             }
             self.pose_again(site);
         }

@@ -138,7 +138,7 @@ pub(super) fn assess(
     }
     let solver = iteration.solver();
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
-    let (wanted, estimate) = proposal(solver, &problem.site, &heard);
+    let (wanted, estimate) = proposal(solver, problem.narrowed_site(), &heard);
     let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
     let Some(driving) = sides.try_fold(iteration.driving(), Driving::join) else {
         return Assessment::Blocked(Objection::PartlyAdvisory);

@@ -72,8 +72,7 @@ fn a_derating_is_not_read_as_a_battery_s_cap() {
 fn a_derating_is_not_read_as_an_inverter_s_cap() {
     let rig = Rig::new();
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
-    for (fallback_mw, cap_mw) in
-        [(None, 0.01), (Some(0.006), 0.01), (Some(0.004), 0.004), (Some(0.002), 0.01)]
+    for (fallback_mw, cap_mw) in [(None, 0.01), (Some(0.006), 0.01), (Some(0.004), 0.01), (Some(0.002), 0.01)]
     {
         let reading = rig.unit(Device { fallback_mw, ..DEVICE }).read().unwrap();
         assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(cap_mw)));
@@ -124,8 +123,7 @@ fn a_resting_cap_is_not_taken_for_a_setpoint_under_a_deeper_derating() {
 
 /// The inverter refuses the new share, or is lost before it gets that.
 #[test]
-#[should_panic(expected = "its cap will rise again")]
-fn known_issue_a_cap_that_a_derating_has_lowered_is_taken_to_last() {
+fn a_cap_that_a_derating_has_lowered_is_not_taken_to_last() {
     for (w_max, has_w_set) in [(8000, true), (1000, true), (8000, false), (1000, false)] {
         let (rig, device) = (Rig::new(), Device { fallback_mw: Some(0.002), ..DEVICE });
         rig.served().words[at(RATINGS, Model702::W_MAX_RTG)] = 10_000;
@@ -152,8 +150,7 @@ fn a_step_of_w_max_does_not_confine_an_inverter_to_its_resting_cap() {
 
 /// `WMaxLimPct` is a share of `WMax`, so the cap rises with that.
 #[test]
-#[should_panic(expected = "its cap has risen")]
-fn known_issue_a_cap_that_was_set_during_a_derating_is_taken_to_last() {
+fn a_cap_that_was_set_during_a_derating_is_read_as_a_share_of_the_nameplate() {
     let (rig, device) = (Rig::new(), Device { fallback_mw: Some(0.002), ..DEVICE });
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 4000;
     assert!(!rig.unit(device).visit(Change::Fallback).lacks_cap);

@@ -51,45 +51,47 @@ fn a_battery_and_a_load_keep_to_their_rates_in_va() {
         rig.served().words[at(RATINGS, Model702::W_CHA_RTE_MAX)] = charge_w;
         rig.served().words[at(RATINGS, Model702::VA_CHA_RTE_MAX_RTG)] = charge_va;
         rig.served().words[at(RATINGS, Model702::VA_DIS_CHA_RTE_MAX)] = discharge_va;
-        rig.unit(device).read().unwrap().resolution.capability
+        rig.unit(device).read().unwrap().resolution
     };
     let whole = able(BATTERY, ABSENT, ABSENT, ABSENT);
     for rate in [0, 10_000, 12_000] {
         assert_eq!(able(BATTERY, ABSENT, rate, rate), whole, "{rate}");
     }
-    assert_eq!(able(BATTERY, ABSENT, 5000, 5000), Capability { s_max: 0.005, ..whole });
-    assert_eq!(able(load, ABSENT, 5000, 1000).s_max, 0.005);
-    assert_eq!(able(DEVICE, ABSENT, 5000, 5000).s_max, 0.01);
-    let gives = |able: Capability, p: f64, q: f64| able.allows(Power { p: p / 1e6, q: q / 1e6 });
+    assert_eq!(able(BATTERY, ABSENT, 5000, 5000).capability, Capability { s_max: 0.005, ..whole.capability });
+    assert_eq!(able(load, ABSENT, 5000, 1000).capability.s_max, 0.005);
+    assert_eq!(able(DEVICE, ABSENT, 5000, 5000).capability.s_max, 0.01);
+    let gives =
+        |able: feederwide_model::Resolution, p: f64, q: f64| able.allows(Power { p: p / 1e6, q: q / 1e6 });
     let slow_charge = able(BATTERY, 3000, 5000, 8000);
     assert!(gives(slow_charge, -3000.0, 4000.0) && gives(slow_charge, 8000.0, 0.0));
     let nearly_full = able(BATTERY, 500, 500, ABSENT);
-    assert_eq!(nearly_full, Capability { p_min: 0.0, ..whole }, "it keeps its reactive power");
+    assert!(
+        gives(nearly_full, 0.0, 9000.0) && gives(nearly_full, -500.0, 0.0),
+        "it keeps its reactive power"
+    );
     let slow_discharge = able(BATTERY, ABSENT, ABSENT, 5000);
     assert!(gives(slow_discharge, 3500.0, -3500.0) && gives(slow_discharge, -10_000.0, 0.0));
     for (p, q) in (-50..=50).flat_map(|p| (-50..=50).map(move |q| (200.0 * p as f64, 200.0 * q as f64))) {
         for (able, rates) in [(slow_charge, [5000.0, 8000.0]), (slow_discharge, [10_000.0, 5000.0])] {
-            assert!(!gives(able, p, q) || p.hypot(q) <= rates[usize::from(p > 0.0)] + 1.0, "{p}, {q}");
+            assert!(!gives(able, p, q) || p.hypot(q) <= rates[usize::from(p >= 0.0)] + 1.0, "{p}, {q}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "it can charge at 4 kVA")]
-fn known_issue_a_battery_with_a_low_rate_of_charge_in_va_is_not_charged() {
+fn a_battery_with_a_low_rate_of_charge_in_va_is_charged() {
     let rig = Rig::new();
     rig.served().words[at(RATINGS, Model702::VA_CHA_RTE_MAX)] = 4000;
-    let able = rig.unit(BATTERY).read().unwrap().resolution.capability;
+    let able = rig.unit(BATTERY).read().unwrap().resolution;
     assert!(able.allows(Power { p: -0.004, q: 0.0 }), "it can charge at 4 kVA");
 }
 
 /// A setpoint in force that the limits do not allow voids the proof.
 #[test]
-#[should_panic(expected = "it is within both rates")]
-fn known_issue_a_charging_battery_is_taken_not_to_follow_when_its_rate_of_discharge_in_va_falls() {
+fn a_charging_battery_still_follows_when_its_rate_of_discharge_in_va_falls() {
     let rig = Rig::new();
     rig.served().words[at(RATINGS, Model702::VA_DIS_CHA_RTE_MAX)] = 500;
-    let able = rig.unit(BATTERY).read().unwrap().resolution.capability;
+    let able = rig.unit(BATTERY).read().unwrap().resolution;
     assert!(able.allows(Power { p: -0.002, q: -0.002 }), "it is within both rates");
 }
 

@@ -433,3 +433,19 @@ fn an_inverter_that_is_left_out_under_a_derating_fails_no_session_in_which_a_low
     let record = record_of(&case(10), &Options { devices, ..Options::default() });
     assert_holds_at(&case(0), &record, [0.005, 0.03]);
 }
+
+/// The battery is needed to charge beside the sun, and has a rate of charge of well under half its rating.
+#[test]
+fn a_battery_with_two_rates_in_va_is_charged_within_the_lower() {
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,solar,70,0,-15,150,30\n1,2,battery,40,,45,100,3000";
+    let case = small_case(None, devices, "2,,1,1,,\n2,0,65,,0,65\n2,1,0,,-40,40");
+    let half = feederwide_model::HalfCircle { is_charging: true, radius_mva: 0.015 };
+    let resolution = Resolution { half_circle: Some(half), ..Resolution::default() };
+    let devices = DeviceOptions { resolution, ..DeviceOptions::default() };
+    let record = record_of(&case, &Options { devices, ..Options::default() });
+    let told =
+        record.setpoints.iter().filter(|row| row.device == DeviceId(1)).map(|row| row.setpoint.power());
+    assert_eq!(Vec::from_iter(told.map(|power| half.allows(power) && power.p < -0.012)), [true; 3]);
+    let outer = changed(case, 1..=3, |conditions| conditions.ranges[1].p_min = -0.015);
+    assert_eq!(breaches(&outer, &record), []);
+}
