@@ -487,7 +487,7 @@ impl Iteration {
         let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
         assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
-        self.update_spread(urgency, now);
+        self.update_spread();
         let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));

@@ -22,11 +22,12 @@ use serde::{Deserialize, Serialize};
 /// A box that has changed by this share of its longest side is worth a message.
 const LEAST_CHANGE: f64 = 0.02;
 
-/// The linear circuit leaves out the losses, and how loads answer their voltages. So a magnitude is taken to move farther
-/// by this share of the way that it can go...
-const OUTWARD_SHARE: f64 = 0.1;
-/// ...and by this share of the way that its phasor can go in any direction, times the bus's caution.
-const ASIDE_SHARE: f64 = 0.05;
+/// The linear circuit leaves out the losses, and how loads answer their voltages, and the proof gives a little away. So for
+/// each unit of caution, a magnitude is taken to move farther by this share of the way that it can go...
+const OUTWARD_SHARE: f64 = 0.08;
+/// ...and by this share of the way that its phasor can go in any direction, on a balanced and on an unbalanced feeder.
+const BALANCED_ASIDE_SHARE: f64 = 0.02;
+const UNBALANCED_ASIDE_SHARE: f64 = 0.06;
 
 /// No honest extent comes near this.
 const LARGEST: f32 = 1e6;
@@ -116,7 +117,7 @@ impl Spreads {
         &self.own
     }
 
-    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` than 1 keeps farther from the limits.
+    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` keeps farther from the limits.
     pub fn update(
         &mut self,
         site: &Site,
@@ -149,8 +150,10 @@ impl Spreads {
             current_pu: currents.reach().max(),
             ..Spread::default()
         };
+        let aside_share = if site.wiring.is_some() { UNBALANCED_ASIDE_SHARE } else { BALANCED_ASIDE_SHARE };
+        let with_caution = |outward: f64, farthest: f64| outward + caution * (OUTWARD_SHARE * outward + aside_share * farthest);
         for leg in &circuit.limited {
-            self.own.towards_limits[leg.place()] = towards_limits(leg, &point, &voltages, &currents, caution);
+            self.own.towards_limits[leg.place()] = towards_limits(leg, &point, &voltages, &currents, with_caution);
         }
     }
 }
@@ -161,10 +164,8 @@ fn towards_limits(
     point: &OperatingPoint,
     voltages: &Zonotope,
     currents: &Zonotope,
-    caution: f64,
+    with_caution: impl Fn(f64, f64) -> f64,
 ) -> [f64; 3] {
-    let with_caution =
-        |outward: f64, farthest: f64| (1.0 + OUTWARD_SHARE) * outward + caution * ASIDE_SHARE * farthest;
     let across = voltages.mapped(&rectangular::matrix(&(leg.incidence(point.voltage.len()) / leg.nominal)));
     let [up, down, left, right] = across.extents(0, leg.voltage(point.voltage.as_slice()));
     let current = point.current[leg.from];

@@ -2,13 +2,14 @@
 //!
 //! The limits are proved for the device's whole [range](InjectionRange). The session is solved and costed for one point
 //! of that, which is the device's fallback. But a limit that the device has published may hold or pass, and a cap that has
-//! not lately been read back may or may not be there. It then has two likely points. A session begins at the higher, since
-//! most limits that bind are on export, and turns to the lower if it is late and its prices call for that.
+//! not lately been read back may or may not be there. Its fallback is then *doubtful*, and the session takes the end of the
+//! range that needs no further room. It begins at the higher, since most limits that bind are on export, and turns to the
+//! lower if it is late and its prices call for that.
 //!
 //! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
 
 use super::{Devices, State};
-use feederwide_model::{Device, DeviceRange, InjectionRange, Power, Site};
+use feederwide_model::{Device, DeviceRange, InjectionRange, Power, Site, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// A device that a vote gives no setpoint.
@@ -24,13 +25,13 @@ pub struct LeftOut {
     pub is_assumed: bool,
 }
 
-/// Which of a device's likely points a session is solved for.
+/// Which end a session takes of a device whose fallback is doubtful.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Doubt {
     /// The one at which it injects most.
     #[default]
     Higher,
-    /// The other, which counts on the case's cap.
+    /// The other. If the session then assumes a point, it counts on the case's cap.
     Lower,
 }
 
@@ -42,19 +43,23 @@ impl Devices {
             range = range.with_any_curve(device);
         }
         let unhindered_mw = range.expected.p;
-        let case_cap_mw =
-            device.fallback_mw.filter(|_| state.cap_mw.is_none() && state.doubt == Doubt::Lower);
-        let hindered_mw = state.within_limits(device, unhindered_mw.min(case_cap_mw.unwrap_or(f64::MAX)));
-        let p = match state.doubt {
-            _ if self.is_assuming => hindered_mw,
-            Doubt::Higher => unhindered_mw.max(hindered_mw),
-            Doubt::Lower => unhindered_mw.min(hindered_mw),
+        let case_cap_mw = device.fallback_mw.filter(|_| state.cap_mw.is_none());
+        let [limited_mw, capped_mw] = [None, case_cap_mw]
+            .map(|cap_mw| state.within_limits(device, unhindered_mw.min(cap_mw.unwrap_or(f64::MAX))));
+        let is_doubtful = (capped_mw - unhindered_mw).abs() > tolerance::DEVICE_MW;
+        let p = match (state.doubt, self.is_assuming) {
+            _ if !is_doubtful => unhindered_mw,
+            (Doubt::Higher, false) => range.p_mw[1],
+            (Doubt::Lower, false) => range.p_mw[0],
+            (Doubt::Higher, true) => limited_mw,
+            (Doubt::Lower, true) => capped_mw,
         };
+        let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
         LeftOut { device: place, forecast, range, is_assumed: self.is_assuming && !range.is_point() }
     }
 
-    /// For the rest of the session, solves for the lower of a device's likely points.
+    /// For the rest of the session, solves for the lower end of a device whose fallback is doubtful.
     pub fn solve_for_lower_point(&mut self, device: usize) {
         self.states[device].doubt = Doubt::Lower;
     }
@@ -78,7 +83,7 @@ impl State {
     /// The nearest to the real power `p` that the device was last measured or said to give.
     fn within_limits(&self, device: &Device, p: f64) -> f64 {
         if let Some([least, most]) = self.seen {
-            return p.min(most.p).max(least.p).clamp(-device.most_p(), device.most_p());
+            return p.min(most.p).max(least.p);
         }
         let fixed = Device { q_per_p: device.q_per_p.or(Some(0.0)), ..*device };
         let able =
@@ -151,7 +156,7 @@ mod tests {
     fn a_lost_battery_may_take_anything_up_to_what_it_prefers_whatever_it_has_published() {
         assert_eq!(Bus::with_one(DeviceKind::Battery, CHARGING).lost(None).kilowatts(), [-25.0, -25.0, 0.0]);
         let limited = Bus::with_one(DeviceKind::Battery, CHARGING).publishing(-0.005, 0.04);
-        assert_eq!(limited.lost(None).kilowatts(), [-25.0, -5.0, 0.0]);
+        assert_eq!(limited.lost(None).kilowatts(), [-25.0, 0.0, 0.0]);
     }
 
     #[test]
@@ -183,7 +188,7 @@ mod tests {
         let mut bus = Bus::with_one(DeviceKind::Battery, CHARGING).lost(None);
         let stuck = [Power { p: 0.009, q: -0.004 }, Power { p: 0.01, q: -0.002 }];
         bus.devices.set_seen(0, Some(stuck));
-        assert_eq!(bus.kilowatts(), [-25.0, 9.0, 10.0]);
+        assert_eq!(bus.kilowatts(), [-25.0, 10.0, 10.0]);
         assert!(stuck.iter().all(|&power| bus.left_out().range.contains(power)));
     }
 

@@ -5,13 +5,21 @@ use crate::pace::Urgency;
 use feederwide_model::{InjectionRange, Instant, Site, Spread};
 use std::time::Duration;
 
-/// The solver only estimates how far the ranges move the limits. From each of these ages on, it is so much more cautious.
-const CAUTIONS: [(Duration, f64); 4] = [
-    (Duration::ZERO, 1.0),
-    (Duration::from_secs(12), 2.0),
-    (Duration::from_secs(20), 4.0),
-    (Duration::from_secs(28), 7.0),
+/// The solver only estimates how far the ranges move the limits, and room that is not needed costs some of the 1%. So a
+/// session that stays open tries each of these cautions from its age on, and again after its [`TURN`].
+const CAUTIONS: [(Duration, f64); 6] = [
+    (Duration::ZERO, 0.0),
+    (Duration::from_secs(5), 1.0),
+    (Duration::from_secs(10), 3.0),
+    (TURN, 0.0),
+    (Duration::from_secs(21), 1.0),
+    (Duration::from_secs(27), 3.0),
 ];
+/// A deep tree would not come to rest again, so it has only this one.
+const DEEP_CAUTION: f64 = 1.0;
+
+/// The age at which a session turns to the other ends of doubtful devices, and to one part of each battery with two rates.
+const TURN: Duration = Duration::from_secs(15);
 
 impl Iteration {
     /// The ranges that a vote must prove, by their devices' places.
@@ -39,27 +47,16 @@ impl Iteration {
     }
 
     /// Gives the solver its spread. The neighbours are told of the ranges even once those are given up, for the next session.
-    pub(super) fn update_spread(&mut self, urgency: Urgency, now: Instant) {
+    pub(super) fn update_spread(&mut self) {
         let Some(problem) = &self.problem else { return };
-        let (solver, age) = (&self.solver, self.caution_age(urgency, now));
-        let caution = CAUTIONS.iter().rfind(|(from, _)| *from <= age).map_or(1.0, |&(_, caution)| caution);
-        self.spreads.update(&problem.site, &problem.ranges(), caution, || solver.operating_point());
-        self.solver.set_spread(if self.devices.is_assuming {
-            Spread::default()
-        } else {
-            *self.spreads.own()
-        });
-    }
-
-    /// A deep tree would not come to rest again.
-    fn caution_age(&self, urgency: Urgency, now: Instant) -> Duration {
-        if urgency == Urgency::SessionOpen && !self.is_deep { now - self.started_at } else { Duration::ZERO }
+        let caution = if self.is_deep { DEEP_CAUTION } else { CAUTIONS[self.range_reviews].1 };
+        self.spreads.update(&problem.site, &problem.ranges(), caution, || self.solver.operating_point());
+        self.solver.set_spread(if self.devices.is_assuming { Spread::default() } else { *self.spreads.own() });
     }
 
     /// Takes the next stage of an open session that ranges or half circles bear on, if that is due. Returns when the next is.
     ///
-    /// Each is more cautious. Each also turns to the lower of a device's likely points, unless the prices there call for less
-    /// injection. The first keeps each battery with two rates to one convex part.
+    /// At the [`TURN`], a device goes to its lower end unless the prices there call for less injection.
     pub(super) fn review_ranges_if_due(
         &mut self,
         site: &Site,
@@ -75,7 +72,7 @@ impl Iteration {
             return Some(self.started_at + age);
         }
         (self.range_reviews, self.needs_step) = (self.range_reviews + 1, true);
-        if has_choices {
+        if has_choices && age == TURN {
             let premiums = self.solver.device_premiums(site);
             for one in &problem.left_out {
                 if premiums[one.device].p + one.range.q_per_p * premiums[one.device].q >= 0.0 {

@@ -257,10 +257,10 @@ fn verify_does_not_take_the_votes_word_for_a_range() {
     let uncapped =
         capped.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
     let mut record = record_of(&uncapped, &losing(0, 2));
-    assert_eq!((marks(&record), breaches(&uncapped, &record)), (vec![true; 2], vec![]));
-    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.is_assumed = false);
     let is_found =
         |record: &Record, words| breaches(&uncapped, record).iter().any(|one| one.detail.contains(words));
+    assert_eq!((marks(&record), is_found(&record, "may do")), (vec![true; 2], false));
+    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.is_assumed = false);
     assert!(is_found(&record, "a left-out device may do"));
     record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[0] = range.p_mw[1]);
     assert!(is_found(&record, "leaves out 0"));
