@@ -155,7 +155,14 @@ tests:
       - { series: 'feederwide_fallback_problem_devices{job="feederwide", instance="a"}', values: 0 1x10 }
       - { series: 'feederwide_left_out_devices{job="feederwide", instance="a"}', values: 0 1x35 }
       - { series: 'feederwide_left_out_devices{job="feederwide", instance="b"}', values: 0 2x35 }
+      - { series: 'feederwide_assumed_devices{job="feederwide", instance="b"}', values: 0 2x5 }
     alert_rule_test:
+      - { eval_time: 1m, alertname: DevicesAssumed, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: DevicesAssumed
+        exp_alerts:
+          - exp_labels: { job: feederwide, severity: ticket }
+            exp_annotations: { summary: "The limits are proved only for what 2 left-out devices are assumed to do." }
       - { eval_time: 5m, alertname: DeviceUnconfirmed, exp_alerts: [] }
       - eval_time: 6m
         alertname: DeviceUnconfirmed

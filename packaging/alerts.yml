@@ -70,6 +70,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} devices are left out of the sessions, and are at their fallbacks." }
 
+      - alert: DevicesAssumed
+        expr: sum by (job) (feederwide_assumed_devices) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The limits are proved only for what {{ $value }} left-out devices are assumed to do." }
+
       # A failure is the same on every node of a tree, so these alert once. Add your label for the tree to `by`.
       - alert: SessionsFailing
         expr: sum by (job, cause) (max_over_time(feederwide_failed_buses[5m])) > 0

@@ -112,7 +112,7 @@ pub struct Event {
     pub is_unproved: bool,
     /// With `Converged` and `Apply`, the setpoints that the vote is for. A device that it leaves out has none.
     pub setpoints: Vec<Option<Setpoint>>,
-    /// With `Converged`, what the vote takes each of the latter to do.
+    /// With `Converged` and `Apply`, what the vote takes each of the latter to do.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub left_out: Vec<LeftOut>,
     /// With `Converged`, the position of each stepper that the vote is for.

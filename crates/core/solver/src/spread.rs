@@ -151,9 +151,12 @@ impl Spreads {
             ..Spread::default()
         };
         let aside_share = if site.wiring.is_some() { UNBALANCED_ASIDE_SHARE } else { BALANCED_ASIDE_SHARE };
-        let with_caution = |outward: f64, farthest: f64| outward + caution * (OUTWARD_SHARE * outward + aside_share * farthest);
+        let with_caution = |outward: f64, farthest: f64| {
+            outward + caution * (OUTWARD_SHARE * outward + aside_share * farthest)
+        };
         for leg in &circuit.limited {
-            self.own.towards_limits[leg.place()] = towards_limits(leg, &point, &voltages, &currents, with_caution);
+            self.own.towards_limits[leg.place()] =
+                towards_limits(leg, &point, &voltages, &currents, with_caution);
         }
     }
 }

@@ -48,6 +48,9 @@ pub struct NodeStatus {
     pub devices: BTreeMap<DeviceState, usize>,
     /// How many devices the setpoints in force leave out.
     pub left_out_devices: usize,
+    /// For how many of those the limits are proved only at an assumed point.
+    #[serde(default)]
+    pub assumed_devices: usize,
     /// At how many buses the newest proof does not describe what the devices do.
     pub proof_void_buses: usize,
     /// At how many buses a voltage or a current is measured beyond its limit.

@@ -51,7 +51,11 @@ impl Iteration {
         let Some(problem) = &self.problem else { return };
         let caution = if self.is_deep { DEEP_CAUTION } else { CAUTIONS[self.range_reviews].1 };
         self.spreads.update(&problem.site, &problem.ranges(), caution, || self.solver.operating_point());
-        self.solver.set_spread(if self.devices.is_assuming { Spread::default() } else { *self.spreads.own() });
+        self.solver.set_spread(if self.devices.is_assuming {
+            Spread::default()
+        } else {
+            *self.spreads.own()
+        });
     }
 
     /// Takes the next stage of an open session that ranges or half circles bear on, if that is due. Returns when the next is.

@@ -47,8 +47,8 @@ pub(super) fn event(
             Event { gap_share, ..committed(EventKind::Decide, commit, Some(commit.candidate)) }
         }
         Released { commit, vote } => committed(EventKind::Release, commit, vote),
-        Applied { commit, vote, setpoints: Plan { setpoints, exceeded, .. } } => {
-            Event { setpoints, exceeded, ..committed(EventKind::Apply, commit, Some(vote)) }
+        Applied { commit, vote, setpoints: Plan { setpoints, left_out, exceeded, .. } } => {
+            Event { setpoints, left_out, exceeded, ..committed(EventKind::Apply, commit, Some(vote)) }
         }
         Failed(failure) => Event {
             reason: Some(failure.reason.to_string()),

@@ -25,6 +25,16 @@ impl EventLog {
     /// Only the first bus to report each step of a session is logged. An apply says what the case `differs_in`.
     pub fn note(&mut self, bus: BusId, event: &Event, differs_in: Option<&str>) {
         *self.counts.entry(event.kind).or_default() += 1;
+        let devices = event.left_out.iter().filter(|one| one.is_assumed).count();
+        if event.kind == EventKind::Apply && devices > 0 {
+            let (bus, session) = (bus.0, event.session.0);
+            tracing::warn!(
+                session,
+                bus,
+                devices,
+                "the limits are proved only for what left-out devices are assumed to do"
+            );
+        }
         if self.logged.contains(&(event.kind, event.id)) {
             return;
         }

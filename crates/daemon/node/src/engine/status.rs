@@ -45,6 +45,7 @@ impl Engine {
             phases,
             devices,
             left_out_devices: applied().map(|applied| applied.left_out.len()).sum(),
+            assumed_devices: applied().map(|applied| applied.assumed.len()).sum(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),
             unproved_buses: applied().filter(|applied| applied.is_unproved).count(),

@@ -67,6 +67,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
             "is_unproved": applied.is_unproved,
             "gap_share": applied.gap_share,
             "left_out": applied.left_out,
+            "assumed": applied.assumed,
         })
     });
     let device = |status: &DeviceStatus| {

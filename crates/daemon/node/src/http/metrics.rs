@@ -105,6 +105,8 @@ impl Page {
         self.gauges("devices", "Real devices by state", states);
         let left_out = node.left_out_devices;
         self.count("left_out_devices", "Devices that the setpoints in force leave out", left_out);
+        let help = "Left-out devices for which the limits are proved only at an assumed point";
+        self.count("assumed_devices", help, node.assumed_devices);
         let void = node.proof_void_buses;
         self.count("proof_void_buses", "Buses whose devices do not do what the newest proof counts on", void);
         let beyond = node.beyond_limit_buses;

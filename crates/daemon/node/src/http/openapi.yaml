@@ -206,6 +206,7 @@ components:
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         broker_problem: { type: [string, "null"], description: "Why no forecast can come from its MQTT broker, if it has one and none can." }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
+        assumed_devices: { type: integer, description: Those of them for which the limits are proved only at an assumed point. }
         beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         exceeded_limits: { type: integer, description: Limits that the setpoints in force are declared to exceed. }
@@ -288,7 +289,11 @@ components:
               description: By number, the committed position of each regulator and capacitor that the bus commands.
               additionalProperties: { type: integer }
             left_out:
-              description: The devices without a setpoint. The session was solved and proved with each at its fallback.
+              description: The devices without a setpoint. The limits were proved for all that each may do, and the cost for its fallback.
+              type: array
+              items: { type: integer }
+            assumed:
+              description: Those of them, if any, for which the limits could be proved only at one assumed point. The bus then has a proof_void too.
               type: array
               items: { type: integer }
         beyond_limit: { type: [string, "null"], description: The voltage or current that its meter or a device measures beyond a limit. }
@@ -320,6 +325,7 @@ components:
         v_pu: { type: number, description: "Its volt-var curve, if it has one, gives q_kvar within 0.004 pu of this voltage." }
         slope_kvar_per_pu: { type: number, description: By how much that curve falls for each unit that the voltage rises beyond that. }
         most_q_kvar: { type: number, description: "The most reactive power on that curve, either way." }
+        widening_pu: { type: array, items: { type: number }, description: "By how much that curve's dead band is wider than usual, below and above, if it is." }
     Device:
       type: object
       required: [device, state, age_s, problem, failures]

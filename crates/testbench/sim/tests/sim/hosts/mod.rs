@@ -1542,7 +1542,7 @@ fn known_issue_without_standbys_a_pause_that_no_clock_shows_and_a_cut_let_an_old
     wake_a_replaced_machine_with_a_setpoint_in_hand(true, true);
 }
 
-/// The inverter of bus 1 is lost, and a reload changes its price and scales its rating. Returns its host's unsure caps.
+/// The inverter of bus 1 is lost, and a reload changes its price and scales its rating. Returns the uncapped devices.
 fn lose_an_inverter_in_a_reload(growth: f64) -> Vec<DeviceId> {
     let with_inverters = |price, growth| {
         let case = chains(&[2]).with_each_bus(|spec| {
@@ -1564,7 +1564,13 @@ fn lose_an_inverter_in_a_reload(growth: f64) -> Vec<DeviceId> {
     fleet.run_session(2);
     let applied = fleet.statuses(1).remove(0).applied.unwrap();
     assert_eq!((applied.session, fleet.held([1])), (Session(2), vec![None]));
-    applied.unsure_caps
+    proved_uncapped(&fleet)
+}
+
+/// The inverter of bus 1, if session 2 has left it out and has not counted on a cap of 10 kW.
+fn proved_uncapped(fleet: &Fleet) -> Vec<DeviceId> {
+    let left_out = fleet.reports.iter().rev().find_map(|(_, event)| event.left_out.first());
+    left_out.filter(|one| one.range.p_mw[1] > 0.011).map(|_| DeviceId(1)).into_iter().collect()
 }
 
 #[test]
@@ -1633,14 +1639,14 @@ fn with_inverters(cap_mw: Option<f64>, v_max_pu: f64, control: ControlMode) -> C
     crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny))
 }
 
-/// Restarts machine 1 without its inverter, and returns the unsure caps of the next session, if that is applied.
+/// Restarts machine 1 without its inverter, and returns the uncapped devices of the next session, if that is applied.
 fn unsure_caps_after_a_restart(fleet: &mut Fleet) -> Option<Vec<DeviceId>> {
     fleet.machines[1].out_of_reach.insert(1);
     fleet.start(1);
     fleet.run_for(60);
     fleet.run_session(2);
     let applied = fleet.statuses(1).remove(0).applied;
-    applied.filter(|applied| applied.session == Session(2)).map(|applied| applied.unsure_caps)
+    applied.filter(|applied| applied.session == Session(2)).map(|_| proved_uncapped(fleet))
 }
 
 #[test]
@@ -1654,51 +1660,6 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
         own.config.buses[0].serials = serials;
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }
-}
-
-/// The inverter gets a cap, and is lost. The next change stems from a backup from before that.
-#[test]
-fn a_host_remembers_a_cap_that_its_new_bundle_has_forgotten() {
-    let mut fleet = Fleet::new(with_inverters(None, 1.05, ControlMode::Fixed), &[0, 1], false);
-    fleet.case = with_inverters(Some(0.01), 1.05, ControlMode::Fixed);
-    change_both(&mut fleet, 1, true);
-    fleet.run_session(1);
-    fleet.case = with_inverters(None, 1.05, ControlMode::Fixed);
-    change_both(&mut fleet, 2, false);
-    assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(vec![DeviceId(1)]));
-}
-
-/// Likewise with a curve for a far lower limit. The line has no room for what that would absorb.
-#[test]
-fn a_host_remembers_a_curve_that_its_new_bundle_has_forgotten() {
-    let case = |v_max_pu| {
-        with_inverters(None, v_max_pu, ControlMode::Curve).with_each_bus(|spec| {
-            spec.v_min_pu = if spec.feed.is_some() { 0.85 } else { spec.v_min_pu };
-            spec.feed.iter_mut().for_each(|(_, line)| line.i_max_pu = Some(0.066));
-        })
-    };
-    for (v_max_pu, commits) in [(0.93, false), (1.04, true)] {
-        let mut fleet = Fleet::new(case(1.05), &[0, 1], false);
-        fleet.case = case(v_max_pu);
-        change_both(&mut fleet, 1, true);
-        fleet.case = case(1.05);
-        change_both(&mut fleet, 2, false);
-        assert_eq!(unsure_caps_after_a_restart(&mut fleet).is_some(), commits, "{v_max_pu}");
-    }
-}
-
-/// Gives both machines the case under this revision. Machine 1 may get it only at its next start.
-fn change_both(fleet: &mut Fleet, revision: u64, reloads: bool) {
-    for machine in 0..2 {
-        let mut config = fleet.config(machine, false);
-        config.buses[0].revision = revision;
-        if reloads || machine == 0 {
-            fleet.reload(machine, config);
-        } else {
-            fleet.machines[machine].config = config;
-        }
-    }
-    fleet.run_for(30);
 }
 
 /// A change has been made and undone before any host had it.
