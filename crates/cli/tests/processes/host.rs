@@ -84,7 +84,9 @@ impl Host {
 impl Host {
     /// Starts it, and waits for its API. It is the daemon itself, unless the bundle is for a test bench.
     pub fn start(&self) {
-        let program = if self.read("node.toml").contains("record_dir") { "node" } else { "feederwided run" };
+        let is_for_bench =
+            ["record_dir", "next_release"].iter().any(|key| self.read("node.toml").contains(key));
+        let program = if is_for_bench { "node" } else { "feederwided run" };
         self.spawn(&mut self.bench.command(&format!("{program} {}", self.bundle)));
     }
 

@@ -20,3 +20,4 @@ mod run;
 mod steppers;
 mod support;
 mod switching;
+mod upgrade;

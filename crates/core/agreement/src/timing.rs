@@ -42,9 +42,9 @@ pub struct Link {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MessageTiming {
     /// The time since the first forecast of the message's session that the sender knows of.
-    pub(crate) age_ms: Option<u32>,
+    pub age_ms: Option<u32>,
     /// Inward: the sender's path delay.
-    pub(crate) path_delay: PathDelay,
+    pub path_delay: PathDelay,
 }
 
 impl MessageTiming {
@@ -64,8 +64,10 @@ impl MessageTiming {
 /// The mean and variance of the time that news takes along a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PathDelay {
-    mean_us: u32,
-    variance_ms2: u32,
+    /// The mean.
+    pub mean_us: u32,
+    /// The variance.
+    pub variance_ms2: u32,
 }
 
 impl PathDelay {

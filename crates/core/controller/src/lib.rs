@@ -38,6 +38,7 @@ mod store;
 mod time_scale;
 mod tree_wide;
 mod voting;
+mod wire;
 
 pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use controller::{Config, Controller};
@@ -45,7 +46,8 @@ pub use devices::{DeviceCondition, LeftOut};
 pub use farewell::Farewell;
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{
-    Address, Counters, Identity, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
+    Address, Counters, FRAMING, Identity, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION,
+    WireVersions, addressee, version_of,
 };
 pub use feederwide_model::timings::LONGEST_LEAD;
 pub use feederwide_solver::{Estimate, Message, Method, Solver};

@@ -122,8 +122,16 @@ mod tests {
         let is_news = |waited_s, age_ms| {
             let bytes = &postcard::to_allocvec(&Message { per_mille: 100, age_ms }).unwrap();
             let (mut overloads, age) = (Overloads::default(), Duration::from_secs(waited_s));
-            overloads.hear(Update { lane: OVERLOAD_LANE, bytes, age, excess: Duration::ZERO }, now)
-                && overloads.due(now).is_some()
+            overloads.hear(
+                Update {
+                    lane: OVERLOAD_LANE,
+                    wire_version: crate::WIRE_VERSION,
+                    bytes,
+                    age,
+                    excess: Duration::ZERO,
+                },
+                now,
+            ) && overloads.due(now).is_some()
         };
         assert_eq!([is_news(4, 50_000), is_news(5, 0), is_news(1, 59_000)], [true, false, false]);
     }

@@ -56,6 +56,9 @@ pub struct Status {
     pub lacks_setpoints: bool,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
+    /// The newest wire version that every host of its tree speaks, once it has caught up.
+    #[serde(default)]
+    pub wire_version: Option<u8>,
     /// What each device would inject if it were free to, by the newest forecast.
     #[serde(skip)]
     pub preferred_mw: Vec<f64>,
@@ -102,6 +105,7 @@ impl Status {
             held_up_by: None,
             lacks_setpoints: false,
             corrupt_records: 0,
+            wire_version: None,
             preferred_mw: Vec::new(),
             meter: None,
             measured: None,

@@ -6,7 +6,7 @@ use crate::seat::Seat;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Group, Lease, RecordKey, Refill};
-use feederwide_link::{Key, LinkKeys};
+use feederwide_link::{Key, LinkKeys, WireVersions};
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -79,6 +79,8 @@ pub struct Failover {
     pub(crate) rejected: u64,
     /// The seed of the next new peer's secret.
     secret: Key,
+    /// The wire versions that it speaks. Set them before it is first configured.
+    pub speaks: WireVersions,
     rate_bit_s: Option<u64>,
     pub(crate) has_working_disk: bool,
     device_timing_s: [u16; 2],
@@ -110,6 +112,7 @@ impl Failover {
             takeovers: 0,
             rejected: 0,
             secret: Key(seed),
+            speaks: WireVersions::OWN,
             rate_bit_s: None,
             has_working_disk: true,
             device_timing_s: [0; 2],
@@ -143,7 +146,7 @@ impl Failover {
             let kept = peers.extract_if(.., |peer| peer.host == other).next();
             let mut peer = kept.unwrap_or_else(|| {
                 self.secret = self.secret.derive(&"next");
-                Peer::new(host, other, keys, self.secret.derive(&"peer"), now)
+                Peer::new(host, other, keys, self.secret.derive(&"peer"), self.speaks, now)
             });
             peer.set_keys(keys);
             seats.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));

@@ -3,8 +3,8 @@
 use crate::lease::Process;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
-use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encoded_len};
-use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES};
+use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode};
+use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES, WireVersions};
 use feederwide_model::timings::HOST_HEARTBEAT;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train, sending_time};
 use std::collections::BTreeSet;
@@ -88,7 +88,14 @@ pub(crate) enum Arrival {
 }
 
 impl Peer {
-    pub fn new(own: HostId, host: HostId, keys: LinkKeys, secret: Key, now: Instant) -> Self {
+    pub fn new(
+        own: HostId,
+        host: HostId,
+        keys: LinkKeys,
+        secret: Key,
+        speaks: WireVersions,
+        now: Instant,
+    ) -> Self {
         Self {
             host,
             outbox: Outbox::default(),
@@ -97,7 +104,7 @@ impl Peer {
             heard_other_copy_at: None,
             asks_of_refills: false,
             is_urgent: false,
-            envelope: Envelope::new(own, host, keys),
+            envelope: Envelope::new(own, host, keys, speaks),
             secrecy: Secrecy::new(KeyExchange::new(secret, keys, own.0.into(), host.0.into())),
             stamp: None,
             heard_at: None,
@@ -143,6 +150,12 @@ impl Peer {
             Some(known) if is_same_process => message.stamp.at > known.at,
             _ => fresh_echo.is_some() || !self.is_heard(now),
         };
+        // A process that has been rolled back cannot echo anything until it is written to in its version. A replay can only
+        // lower that until the next message.
+        let common = message.speaks.common(self.envelope.speaks).unwrap_or(self.envelope.version);
+        if is_newest || (!is_same_process && common < self.envelope.version) {
+            self.envelope.version = common;
+        }
         if is_newest {
             self.stamp = Some(message.stamp);
             self.wall = fresh_echo.map(|echo| Reading::new(message.news.wall, echo.at, now));
@@ -205,7 +218,7 @@ impl Peer {
         if message.copies.is_empty() {
             return Vec::new();
         }
-        let fragments = self.secrecy.open(&message.copies);
+        let fragments = self.secrecy.open(&message.copies, message.version);
         if fragments.is_some() {
             self.owe_ack(message.batch, now);
         } else if self.stamp == Some(message.stamp) {
@@ -255,7 +268,10 @@ impl Peer {
     }
 
     fn compose(&mut self, stamp: Moment, news: LeaseNews) -> Message {
+        let Envelope { speaks, version, .. } = self.envelope;
         let message = Message {
+            speaks,
+            version,
             stamp,
             echo: self.stamp,
             is_echo_proved: self.heard_at.is_some(),
@@ -266,12 +282,13 @@ impl Peer {
             batch: u32::MAX,
             copies: Vec::new(),
         };
-        let taken = self.envelope.overhead() + encoded_len(&message) + COPIES_OVERHEAD_BYTES;
+        let taken = self.envelope.overhead() + encode(&message, version).len() + COPIES_OVERHEAD_BYTES;
         if !self.takes_copies(stamp.at) {
             self.outbox.clear();
         }
-        let (batch, fragments) = self.outbox.next_batch(MAX_PAYLOAD_BYTES.saturating_sub(taken), stamp.at);
-        Message { batch, copies: self.secrecy.seal(&fragments), ..message }
+        let (batch, fragments) =
+            self.outbox.next_batch(MAX_PAYLOAD_BYTES.saturating_sub(taken), version, stamp.at);
+        Message { batch, copies: self.secrecy.seal(fragments, version), ..message }
     }
 
     fn heartbeat(&self, now: Instant) -> Duration {
@@ -299,7 +316,17 @@ mod tests {
     impl Process {
         fn new(host: u32, nonce: u8) -> Self {
             let (keys, secret) = (Key([7; 32]).into(), Key([nonce; 32]));
-            Self { nonce, peer: Peer::new(HostId(host), HostId(1 - host), keys, secret, Instant::default()) }
+            Self {
+                nonce,
+                peer: Peer::new(
+                    HostId(host),
+                    HostId(1 - host),
+                    keys,
+                    secret,
+                    WireVersions::OWN,
+                    Instant::default(),
+                ),
+            }
         }
 
         /// Sends a message, with a record if it may. Returns whether it had one, and whether that was read.
@@ -334,6 +361,23 @@ mod tests {
             );
             assert_eq!(sent[2], [(true, true); 2]);
         }
+    }
+
+    #[test]
+    fn a_host_that_is_rolled_back_is_written_to_in_its_version_at_once() {
+        let (mut now, mut ends) = (Instant::default(), [Process::new(0, 1), Process::new(1, 2)]);
+        ends.iter_mut().for_each(|end| end.peer.envelope.speaks = WireVersions::REHEARSAL);
+        let [a, b] = &mut ends;
+        let sent = [(); 3].map(|()| exchange(a, b, &mut now));
+        assert_eq!((sent[2], a.peer.envelope.version), ([(true, true); 2], WireVersions::REHEARSAL.newest));
+
+        let mut earlier = Process::new(1, 3);
+        let is_read = |by: &Process, of: &Process| {
+            by.peer.envelope.open(&of.peer.envelope.seal(&Body::Refills(Vec::new())))
+        };
+        assert_eq!(is_read(&earlier, a), None);
+        earlier.send(a, &mut now);
+        assert!(is_read(&earlier, a).is_some());
     }
 
     #[test]

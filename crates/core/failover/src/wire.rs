@@ -1,26 +1,65 @@
 //! The datagram between two hosts, as set out in `docs/develop/wire-format.md`.
 
-use crate::lease::{Claim, Grant, RefillNews};
-use feederwide_link::{KeyReply, KeyRequest, LinkKeys, TAG_BYTES, WIRE_VERSION};
+use crate::lease::{Claim, Grant, RefillNews, Stage};
+use crate::replication::Fragment;
+use feederwide_link::{
+    FRAMING, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
+};
 use feederwide_model::{HostId, Instant, UnixTime};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
-const KIND: u8 = WIRE_VERSION << 4 | 8;
+const KIND: u8 = FRAMING << 4 | 8;
+
+/// The protocol between hosts.
+pub(crate) enum Hosts {}
+
+layout! {
+    for Hosts;
+
+    enum Body { 0 Message(message), 1 Forward(echo, forward), 2 Refills(refills) };
+
+    struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
+
+    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable };
+
+    struct HostState { is_ready, has_working_disk, device_timing_s, revisions };
+
+    struct Claim { number, stage };
+
+    enum Stage { 0 Asking, 1 Chosen(epoch), 2 Released };
+
+    struct Grant { number, stamp, highest };
+
+    struct Forward { host, datagram };
+
+    struct RefillNews { number, is_in_effect };
+
+    struct Fragment { shard, key, version, index, count, bytes };
+}
+
+/// A random number is shorter in eight bytes than as a varint.
+impl Layout<Hosts> for Moment {
+    fn put(&self, out: &mut Writer<Hosts>) {
+        out.put(&(self.nonce.to_le_bytes(), self.at));
+    }
+
+    fn take(input: &mut Reader<Hosts>) -> Option<Self> {
+        input.take().map(|(nonce, at)| Self { nonce: u64::from_le_bytes(nonce), at })
+    }
+}
 
 /// A moment in one process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Moment {
     /// The process's random number.
-    #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
     /// The time on its clock.
     pub at: Instant,
 }
 
 /// What a host has to say about leases. Shards are named by their homes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct LeaseNews {
     pub state: HostState,
     /// The sender's own wall clock.
@@ -37,7 +76,7 @@ pub(crate) struct LeaseNews {
 }
 
 /// What a host says of itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct HostState {
     /// Whether it has run for long enough to grant and claim leases.
     pub is_ready: bool,
@@ -63,7 +102,7 @@ pub(crate) struct Fitness {
 }
 
 /// What a datagram holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "none is kept, and most are the large one")]
 pub(crate) enum Body {
     Message(Message),
@@ -74,7 +113,7 @@ pub(crate) enum Body {
 }
 
 /// A link's datagram, which a standby is to pass on. The link's own key protects it from end to end.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Forward {
     /// The host that it is for; `None` for every host that may run its addressee.
     pub host: Option<HostId>,
@@ -83,8 +122,11 @@ pub struct Forward {
 }
 
 /// All that one host has to tell another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Message {
+    pub speaks: WireVersions,
+    /// The version that it has come in, and its `copies` too.
+    pub version: u8,
     /// When it was sent. No two messages from a process to a host have the same stamp.
     pub stamp: Moment,
     /// The newest stamp that the sender has had from the receiver. It shows that this message is no replay.
@@ -110,12 +152,21 @@ pub(crate) struct Envelope {
     header_out: Vec<u8>,
     header_in: Vec<u8>,
     keys: LinkKeys,
+    pub speaks: WireVersions,
+    /// The wire version that it writes. Each datagram names its own, since either host may have restarted meanwhile.
+    pub version: u8,
 }
 
 impl Envelope {
-    pub fn new(own: HostId, other: HostId, keys: LinkKeys) -> Self {
-        let header = |from, to| encode(&(KIND, from, to), Vec::new());
-        Self { header_out: header(own, other), header_in: header(other, own), keys: keys.derive(&"hosts") }
+    pub fn new(own: HostId, other: HostId, keys: LinkKeys, speaks: WireVersions) -> Self {
+        let header = |from, to| encode(&(KIND, (from, to)), FRAMING);
+        Self {
+            header_out: header(own, other),
+            header_in: header(other, own),
+            keys: keys.derive(&"hosts"),
+            speaks,
+            version: speaks.oldest,
+        }
     }
 
     pub fn set_keys(&mut self, keys: LinkKeys) {
@@ -124,33 +175,40 @@ impl Envelope {
 
     /// The bytes of a datagram that are not its message.
     pub fn overhead(&self) -> usize {
-        self.header_out.len() + 1 + TAG_BYTES
+        self.header_out.len() + 2 + TAG_BYTES
     }
 
     pub fn seal(&self, body: &Body) -> Vec<u8> {
-        let mut datagram = Vec::with_capacity(128);
-        datagram.extend(&self.header_out);
-        self.keys.current.seal(encode(body, datagram), self.header_out.len())
+        let mut out = Writer::after(Vec::with_capacity(128), self.version);
+        out.bytes.extend(self.header_out.iter().chain([&self.version]));
+        out.put(body);
+        self.keys.current.seal(out.bytes, self.header_out.len())
     }
 
-    /// The body, if the datagram is authentic.
+    /// The body, if the datagram is authentic and this host speaks that.
     pub fn open(&self, datagram: &[u8]) -> Option<Body> {
-        let sealed = datagram.strip_prefix(&self.header_in[..])?;
-        postcard::from_bytes(&self.keys.open(&self.header_in, sealed)?).ok()
+        let plain = self.keys.open(&self.header_in, datagram.strip_prefix(&self.header_in[..])?)?;
+        let (&version, body) =
+            plain.split_first().filter(|(version, _)| self.speaks.all().contains(version))?;
+        Some(match decode(body, version)? {
+            Body::Message(message) => Body::Message(Message { version, ..message }),
+            other => other,
+        })
     }
 }
 
 /// The host that a datagram claims to be from, if it is for [`Failover::on_datagram`](crate::Failover::on_datagram) and
 /// not for a controller.
 pub fn sender_of(datagram: &[u8]) -> Option<HostId> {
-    postcard::from_bytes(datagram.strip_prefix(&[KIND])?).ok()
+    Reader::<Hosts>::new(datagram.strip_prefix(&[KIND])?, FRAMING).take()
 }
 
-pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("plain data has a size")
+pub(crate) fn encode(value: &impl Layout<Hosts>, version: u8) -> Vec<u8> {
+    let mut out = Writer::after(Vec::with_capacity(128), version);
+    out.put(value);
+    out.bytes
 }
 
-pub(crate) fn encode(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, out).expect("plain data always serialises")
+pub(crate) fn decode<T: Layout<Hosts>>(bytes: &[u8], version: u8) -> Option<T> {
+    Reader::new(bytes, version).take_last()
 }

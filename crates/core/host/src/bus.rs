@@ -175,6 +175,7 @@ impl Bus {
             method: settings.method,
             policy: settings.policy,
             keys: self.config.keys.clone(),
+            speaks: settings.speaks,
             link_rate_bit_s: settings.link_rate_bit_s,
             epoch,
             host,

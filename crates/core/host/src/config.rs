@@ -4,7 +4,7 @@ use crate::bus::Bus;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, LinkKeys, Method, Serials};
+use feederwide_controller::{Address, ClockId, LinkKeys, Method, Serials, WireVersions};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +37,8 @@ pub struct Settings {
     pub policy: Policy,
     /// What each link can carry in each direction, if that is limited.
     pub link_rate_bit_s: Option<u64>,
+    /// The wire versions that it speaks. A reload does not change them.
+    pub speaks: WireVersions,
     /// The name of the host's wall clock.
     pub clock: ClockId,
     /// The timings of the devices, unless the host only advises.
@@ -100,6 +102,7 @@ impl<T: Tap> Host<T> {
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
         let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
             config;
+        let settings = Settings { speaks: self.settings.speaks, ..settings };
         self.gather_serials();
         self.part_from(&unsupplied, former_sites.clone(), former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
@@ -132,6 +135,7 @@ impl<T: Tap> Host<T> {
             self.number = failover.host;
             self.failover = Failover::boot(self.number, self.entropy.draw(), clock_epoch(now), now.instant);
         }
+        self.failover.speaks = settings.speaks;
         self.failover.configure(&failover, now.instant);
         self.failover.set_device_timing(settings.devices.unwrap_or(DeviceTiming::NONE));
         // The buses' places have changed.

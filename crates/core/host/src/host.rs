@@ -9,7 +9,7 @@ use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
-    Action, Address, Controller, Serials, ShownStates, Slot, WIRE_VERSION, addressee, version_of,
+    Action, Address, Controller, FRAMING, Serials, ShownStates, Slot, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
@@ -148,7 +148,7 @@ impl<T: Tap> Host<T> {
         let place = self.place_of(to).ok_or(Refusal::Stray)?;
         let Bus { config, shard, running, .. } = &mut self.buses[place];
         let port = config.site.neighbours.iter().position(|&other| other == from).ok_or(Refusal::Stray)?;
-        if version_of(datagram) != Some(WIRE_VERSION) {
+        if version_of(datagram) != Some(FRAMING) {
             return Err(Refusal::OtherVersion);
         }
         if let Some(Running { controller, is_caught_up, .. }) =

@@ -143,7 +143,8 @@ impl<T: Tap> Host<T> {
             };
             if present != Some(epoch) {
                 let host = if has_standbys { self.number } else { home };
-                let identity = Identity { epoch, host, entropy: self.entropy.draw() };
+                let identity =
+                    Identity { epoch, host, entropy: self.entropy.draw(), speaks: self.settings.speaks };
                 let farewell =
                     Farewell::new(address, keys, self.settings.link_rate_bit_s, identity, now.instant);
                 partings.farewells.insert(address, (epoch, farewell));

@@ -27,6 +27,7 @@
 use crate::delays::Stamp;
 use crate::keys::{Key, LinkKeys};
 use crate::noise::{KeyExchange, KeyRequest};
+use crate::versions::WireVersions;
 use crate::wire::{Address, Echo, Hello, Incarnation, Purpose};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::cmp::Ordering;
@@ -46,6 +47,8 @@ pub struct Identity {
     pub host: HostId,
     /// Random bytes that have never been used before.
     pub entropy: [u8; 16],
+    /// The versions of the wire format that its host speaks.
+    pub speaks: WireVersions,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +56,7 @@ pub(crate) struct Handshake {
     exchange: Box<KeyExchange>,
     incarnation: Incarnation,
     host: HostId,
+    pub speaks: WireVersions,
     accepted: Option<Incarnation>,
     /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
@@ -119,6 +123,7 @@ impl Handshake {
             exchange: Box::new(KeyExchange::new(secret, keys, address.from.0, address.to.0)),
             incarnation: Incarnation { epoch: identity.epoch, name },
             host: identity.host,
+            speaks: identity.speaks,
             accepted: None,
             mutual: false,
             rival: None,
@@ -228,9 +233,22 @@ impl Handshake {
         outgoing.sent_at = now;
         let (heard, to) = (outgoing.heard.as_deref().copied(), outgoing.to.take());
         self.attempt = self.attempt.wrapping_add(1);
-        let Self { incarnation, host, attempt, accepted, .. } = *self;
+        let Self { incarnation, host, attempt, accepted, speaks, .. } = *self;
         let (request, echo) = (self.exchange.request(), heard.map(|heard| self.echo(heard)));
-        (Hello { purpose, incarnation, host, attempt, stamp: Stamp::at(now), request, echo, accepted }, to)
+        (
+            Hello {
+                purpose,
+                incarnation,
+                host,
+                attempt,
+                stamp: Stamp::at(now),
+                request,
+                echo,
+                accepted,
+                speaks,
+            },
+            to,
+        )
     }
 
     fn echo(&mut self, heard: Heard) -> Echo {

@@ -15,7 +15,8 @@ pub(crate) type Version = u64;
 /// The sending side.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
-    pub bytes: Vec<u8>,
+    /// The value in each wire version that this end speaks, oldest first. The neighbour may restart with any of them.
+    pub forms: Vec<Vec<u8>>,
     pub version: Version,
     pub latency_budget: Duration,
     pub offered_at: Instant,
@@ -28,8 +29,9 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn offer(&mut self, bytes: &[u8], latency_budget: Duration, now: Instant) {
-        bytes.clone_into(&mut self.bytes);
+    pub fn offer(&mut self, forms: impl Iterator<Item = Vec<u8>>, latency_budget: Duration, now: Instant) {
+        self.forms.clear();
+        self.forms.extend(forms);
         self.version += 1;
         (self.latency_budget, self.offered_at) = (latency_budget, now);
         self.start_over(now);

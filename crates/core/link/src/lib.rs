@@ -7,6 +7,7 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `wire`, `keys`, `replay` | the layout of a datagram, its encryption, and taking it only once |
+//! | `versions`, `layout` | which version of the format two ends use, and how a value is written in it |
 //! | `noise` | fetching the key that the other end sends under |
 //! | `handshake` | which incarnation of the neighbour is the present one |
 //! | `lane` | versions, acknowledgements and retries |
@@ -17,12 +18,14 @@ mod delays;
 mod handshake;
 mod keys;
 mod lane;
+mod layout;
 mod link;
 mod noise;
 mod pacing;
 mod pairing;
 mod replay;
 mod status;
+mod versions;
 mod wire;
 
 pub use delays::OneWayDelay;
@@ -30,7 +33,9 @@ pub use feederwide_model::timings::SILENCE;
 pub use handshake::Identity;
 pub use keys::{Key, LinkKeys, TAG_BYTES};
 pub use lane::{LANES, Lane};
+pub use layout::{Layout, Reader, Writer};
 pub use link::{Link, Received, Transmission, Update};
 pub use noise::{KeyExchange, KeyReply, KeyRequest};
 pub use status::{Counters, LinkStatus};
-pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};
+pub use versions::{WIRE_VERSION, WireVersions};
+pub use wire::{Address, FRAMING, MAX_VALUE_BYTES, addressee, version_of};

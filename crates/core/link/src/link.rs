@@ -86,6 +86,8 @@ pub struct Update<'a> {
     pub lane: Lane,
     /// The value, which is authentic but otherwise unchecked.
     pub bytes: &'a [u8],
+    /// The version that it is written in.
+    pub wire_version: u8,
     /// An estimate of the time since the neighbour offered it.
     pub age: Duration,
     /// The part of that which is a delay beyond the least, or else a pause of the neighbour's clock that has yet to show.
@@ -150,8 +152,25 @@ impl Link {
     /// Replaces a lane's value. `latency_budget` is the mean delay above the link's minimum delay that it can afford; zero
     /// makes it urgent.
     pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
-        assert!(bytes.len() <= MAX_VALUE_BYTES, "a value of {} bytes does not fit a datagram", bytes.len());
-        self.outboxes[lane].offer(bytes, latency_budget, now);
+        self.offer_in(lane, |_| bytes.to_vec(), latency_budget, now);
+    }
+
+    /// The same for a value that `write` gives in each wire version.
+    pub fn offer_in(
+        &mut self,
+        lane: Lane,
+        write: impl Fn(u8) -> Vec<u8>,
+        latency_budget: Duration,
+        now: Instant,
+    ) {
+        let forms = self.handshake.speaks.all().map(write).inspect(|bytes| {
+            assert!(
+                bytes.len() <= MAX_VALUE_BYTES,
+                "a value of {} bytes does not fit a datagram",
+                bytes.len()
+            );
+        });
+        self.outboxes[lane].offer(forms, latency_budget, now);
         self.schedule();
     }
 
@@ -171,8 +190,11 @@ impl Link {
         let received = match envelope.kind {
             Kind::Hello { tag } => {
                 let Some(hello) = Hello::decode(body) else { return self.refuse_malformed() };
+                let Some(version) = hello.speaks.common(self.handshake.speaks) else {
+                    return self.refuse_malformed();
+                };
                 self.note_arrival(now);
-                self.take_hello(&hello, tag, now)
+                self.take_hello(&hello, version, tag, now)
             }
             Kind::Data { sequence } => {
                 let Some(data) = Data::decode(sequence, body) else { return self.refuse_malformed() };
@@ -218,7 +240,13 @@ impl Link {
         self.keys.derive(&"hello")
     }
 
-    fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
+    fn take_hello(
+        &mut self,
+        hello: &Hello,
+        version: u8,
+        tag: u64,
+        now: Instant,
+    ) -> Option<Received<'static>> {
         let accepted = self.handshake.hear(hello, tag, now);
         if hello.purpose == Purpose::Inquiry {
             self.suspect_until = now + SUSPICION;
@@ -230,7 +258,7 @@ impl Link {
             self.suspect_until = now;
         }
         let accepted = accepted?;
-        self.pairing = Some(Pairing::new(&self.keys, &accepted, now));
+        self.pairing = Some(Pairing::new(&self.keys, &accepted, version, now));
         self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
         Some(Received::NewIncarnation)
     }
@@ -345,11 +373,12 @@ impl Link {
         assert!(outbox.version > 0, "only a value that was offered is sent");
         let urgent = outbox.latency_budget.is_zero();
         let least_budget = if outbox.tries == 0 { Duration::ZERO } else { ACK_LATENCY_BUDGET };
-        let copies = copies(pairing, outbox.bytes.len(), outbox.latency_budget.max(least_budget));
+        let form = usize::from(pairing.wire_version - self.handshake.speaks.oldest);
+        let copies = copies(pairing, outbox.forms[form].len(), outbox.latency_budget.max(least_budget));
         outbox.tries = outbox.tries.saturating_add(1);
         outbox.due = Some(now + pacing::retry_wait(&pairing.delays, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
-        let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.bytes };
+        let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.forms[form] };
         Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
     }
 
@@ -366,6 +395,11 @@ impl Link {
     /// Whether either end has lately waited in vain for the other. Its datagrams had then better go by other ways too.
     pub fn is_suspect(&self, now: Instant) -> bool {
         now < self.suspect_until
+    }
+
+    /// The wire version that it has agreed with the neighbour's last incarnation.
+    pub fn wire_version(&self) -> Option<u8> {
+        self.pairing.as_ref().map(|pairing| pairing.wire_version)
     }
 
     /// When the neighbour was last heard, if ever.

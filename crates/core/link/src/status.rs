@@ -33,7 +33,7 @@ pub struct Counters {
     pub received: u64,
     /// Dropped as further copies or replays of a datagram already received.
     pub duplicate: u64,
-    /// Dropped as unreadable, or of another version.
+    /// Dropped as unreadable, or from a host that speaks none of the same versions.
     pub malformed: u64,
     /// Dropped as forged, under an unknown key, or from a former incarnation of either end.
     pub unauthentic: u64,

@@ -4,6 +4,7 @@ use crate::delays::{Report, Stamp};
 use crate::keys::{Key, TAG_BYTES};
 use crate::lane::{LANES, Lane, Version};
 use crate::noise::{KeyReply, KeyRequest};
+use crate::versions::WireVersions;
 use feederwide_model::{BusId, Epoch, HostId};
 use serde::{Deserialize, Serialize};
 
@@ -11,11 +12,11 @@ use serde::{Deserialize, Serialize};
 /// with room for a standby's envelope round it.
 pub const MAX_VALUE_BYTES: usize = 1040;
 
-/// The version of the format that this build speaks.
-pub const WIRE_VERSION: u8 = 5;
+/// The wire version that last changed what this module lays out. Later ones are agreed inside it, so it stays.
+pub const FRAMING: u8 = 6;
 
-/// The first byte holds the format's version in its high half and the kind of datagram in its low half.
-const HELLO: u8 = WIRE_VERSION << 4;
+/// The first byte holds that in its high half and the kind of datagram in its low half.
+const HELLO: u8 = FRAMING << 4;
 const DATA: u8 = HELLO + 1;
 
 /// The flags of a data datagram. The first say which lanes are acknowledged.
@@ -44,7 +45,7 @@ pub fn addressee(datagram: &[u8]) -> Option<Address> {
     take(&mut datagram.get(1..)?)
 }
 
-/// The version that a datagram claims. It and the address keep their places in every version.
+/// The [framing](FRAMING) that a datagram claims. It and the address keep their places in every version.
 pub fn version_of(datagram: &[u8]) -> Option<u8> {
     datagram.first().map(|kind| kind >> 4)
 }
@@ -89,6 +90,7 @@ pub(crate) struct Hello {
     pub echo: Option<Echo>,
     /// The incarnation of the receiver that the sender has accepted.
     pub accepted: Option<Incarnation>,
+    pub speaks: WireVersions,
 }
 
 /// Shows that a hello is no older than the receiver's present request.
@@ -159,8 +161,9 @@ impl Hello {
         key.seal(out, header_bytes)
     }
 
+    /// A later release may add fields at the end.
     pub fn decode(mut body: &[u8]) -> Option<Self> {
-        take(&mut body).filter(|_| body.is_empty())
+        take(&mut body)
     }
 }
 
@@ -250,7 +253,7 @@ mod tests {
         let Envelope { address, kind, header, sealed } = Envelope::read(&datagram).unwrap();
         assert_eq!((address, kind), (ADDRESS, Kind::Data { sequence: 5 }));
         let body = KEY.open(header, sealed).unwrap();
-        assert_eq!([header, &body].map(hex::encode), ["51ac020705", "01020304282a0901c801036869"]);
+        assert_eq!([header, &body].map(hex::encode), ["61ac020705", "01020304282a0901c801036869"]);
         assert_eq!(hex::encode(sealed), "685443131880ad556179958284ea2755ad33458d4b8cc416f469d0e597");
         assert_eq!(Data::decode(5, &body), Some(data(b"hi")));
     }

@@ -8,14 +8,17 @@ pub mod exit;
 mod log;
 pub mod output;
 
-use feederwide_controller::WIRE_VERSION;
-use feederwide_node::{BUNDLE_VERSION, STORE_VERSION};
+use feederwide_controller::WireVersions;
+use feederwide_node::{BUNDLE_VERSION, OLDEST_BUNDLE_VERSION, OLDEST_STORE_VERSION, STORE_VERSION};
 
 /// The commit that this program was built from, or `unknown`.
 const COMMIT: &str = env!("COMMIT");
 
 /// What `--version` shows after the program's name.
 pub fn version() -> &'static str {
-    let formats = format!("wire {WIRE_VERSION}, store {STORE_VERSION}, bundle {BUNDLE_VERSION}");
+    let formats = format!(
+        "wire {}, store {STORE_VERSION}, bundle {BUNDLE_VERSION}; reads stores from {OLDEST_STORE_VERSION} and bundles from {OLDEST_BUNDLE_VERSION}",
+        WireVersions::OWN
+    );
     format!("{} (commit {COMMIT}, {formats})", env!("CARGO_PKG_VERSION")).leak()
 }

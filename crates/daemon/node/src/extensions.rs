@@ -1,11 +1,11 @@
-//! The three places where another program can plug its own parts into a node.
+//! The places where another program can plug its own parts into a node.
 //!
 //! The daemon plugs in nothing. The test bench plugs in emulated links, a driver for simulated devices, and a
 //! logbook, so that none of those has to ship on a controller.
 
 use crate::BundleError;
 use crate::devices::Driver;
-use feederwide_controller::{Address, Event};
+use feederwide_controller::{Address, Event, WireVersions};
 use feederwide_model::{BusId, HostId, Instant, Train};
 use std::io;
 
@@ -18,6 +18,8 @@ pub struct Extensions {
     pub driver: Option<Box<dyn Driver>>,
     /// Is told all that the controllers report.
     pub observer: Option<Box<dyn Observer>>,
+    /// The wire versions that it speaks. Only those at its start count.
+    pub speaks: WireVersions,
 }
 
 /// A train of copies of one datagram that is to be sent.

@@ -31,7 +31,12 @@ pub fn fit_for_bench(
 ) -> Result<()> {
     (0..bundles.len()).into_par_iter().try_for_each(|host| {
         let plant = plants.map(|plants| plants.config_of(bundles, host)).transpose()?;
-        let config = BenchConfig { record_dir: plants.map(|_| RECORD_DIR.into()), plant, emulation };
+        let config = BenchConfig {
+            record_dir: plants.map(|_| RECORD_DIR.into()),
+            plant,
+            emulation,
+            next_release: false,
+        };
         Ok(config.add_to(&bundles[host].dir)?)
     })
 }

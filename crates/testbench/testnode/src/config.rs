@@ -23,6 +23,10 @@ pub struct BenchConfig {
     // simulator's. Off since the node then drops and delays its own datagrams. Turn it on only for a test bench. See
     // journal/many-machines.md.
     pub emulation: Option<EmulationConfig>,
+    /// Whether it also speaks a [further wire version](feederwide_controller::WireVersions::REHEARSAL).
+    // Gains a rehearsal of an upgrade with one build. That has no measured figure. Off since no release speaks that
+    // version. Turn it on only for a test bench. See journal/formats.md.
+    pub next_release: bool,
 }
 
 /// Loss and delay to add to every link, also between two controllers of one node.
@@ -57,6 +61,8 @@ impl BenchConfig {
         struct Settings {
             record_dir: Option<PathBuf>,
             emulation: Option<EmulationConfig>,
+            #[serde(default)]
+            next_release: bool,
             devices: Option<toml::Table>,
         }
         #[derive(Deserialize)]
@@ -64,23 +70,27 @@ impl BenchConfig {
         enum Driver {
             Plant(PlantConfig),
         }
-        let Settings { record_dir, emulation, devices } = toml::from_str(text)?;
+        let Settings { record_dir, emulation, next_release, devices } = toml::from_str(text)?;
         let mut rest: DocumentMut = text.parse()?;
         rest.remove("record_dir");
         rest.remove("emulation");
+        rest.remove("next_release");
         let mut plant = None;
         if let Some(devices) = devices.filter(|devices| devices.get("driver") == Some(&"plant".into())) {
             let Driver::Plant(config) = devices.try_into()?;
             plant = Some(config);
             rest["devices"] = Table::from_iter([("driver", "advisory")]).into();
         }
-        Ok((Self { record_dir, plant, emulation }, rest.to_string()))
+        Ok((Self { record_dir, plant, emulation, next_release }, rest.to_string()))
     }
 
     fn join(&self, text: &str) -> Result<String, Box<dyn Error>> {
         let mut settings: DocumentMut = text.parse()?;
         if let Some(dir) = &self.record_dir {
             settings["record_dir"] = value(dir.display().to_string());
+        }
+        if self.next_release {
+            settings["next_release"] = value(true);
         }
         if let Some(PlantConfig { address, revert_s, elsewhere }) = &self.plant {
             let devices = &mut settings["devices"];
@@ -107,6 +117,7 @@ mod tests {
     fn what_is_added_can_be_taken_out_again() {
         let elsewhere = [("elm:8400".into(), vec![feederwide_model::BusId(3)])].into();
         let config = BenchConfig {
+            next_release: true,
             record_dir: Some("record".into()),
             plant: Some(PlantConfig { address: "ash:8400".into(), revert_s: 40, elsewhere }),
             emulation: Some(EmulationConfig { profile: Profile::Field, seed: 7 }),

@@ -18,6 +18,7 @@ pub use config::{BenchConfig, EmulationConfig};
 pub use emulation::LinkLoss;
 
 use emulation::EmulatedLinks;
+use feederwide_controller::WireVersions;
 use feederwide_node::extensions::Extensions;
 use feederwide_node::{Bundle, BundleError};
 use logbook::NodeLogbook;
@@ -26,7 +27,8 @@ use std::path::Path;
 /// Reads the bundle in `dir`, and makes the parts that its settings ask for. No file is written yet.
 pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
     let (bundle, config) = BenchConfig::read(dir)?;
-    let mut extensions = Extensions::default();
+    let speaks = if config.next_release { WireVersions::REHEARSAL } else { WireVersions::OWN };
+    let mut extensions = Extensions { speaks, ..Extensions::default() };
     if let Some(emulation) = config.emulation {
         let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();
         extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir, host)?));

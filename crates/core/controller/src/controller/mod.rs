@@ -17,7 +17,7 @@ use crate::{
     Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
-use feederwide_link::{Address, Identity, Link, Received, Transmission};
+use feederwide_link::{Address, Identity, Link, Received, Transmission, WireVersions};
 use feederwide_model::{
     BusId, Capability, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Power,
     Session, SessionId, Site,
@@ -45,6 +45,8 @@ pub struct Config {
     pub keys: Vec<LinkKeys>,
     /// What each of its links can carry in each direction, if that is limited.
     pub link_rate_bit_s: Option<u64>,
+    /// The wire versions that its host speaks.
+    pub speaks: WireVersions,
     /// The rank of this incarnation. It must exceed that of the bus's former ones, or the neighbours will refuse it.
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
@@ -102,13 +104,14 @@ impl Controller {
             policy,
             keys,
             link_rate_bit_s,
+            speaks,
             epoch,
             host,
             same_shard,
             is_advisory,
         } = config;
         site.softness.is_best_effort = policy == Policy::BestEffort;
-        let identity = Identity { epoch, host, entropy };
+        let identity = Identity { epoch, host, entropy, speaks };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
             .map(|(&to, keys)| {
@@ -128,7 +131,7 @@ impl Controller {
             // The disk is from before the last change, and the devices may have been given other caps meanwhile.
             (0..site.devices.len()).for_each(|device| _ = iteration.set_device_cap(&site, device, None));
         }
-        let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
+        let mut tree_wide = TreeWide::new(Settings { method, policy }, speaks, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
             tree_wide
                 .set_header(SessionHeader::of(saved.session, forecast, saved.issued, saved.edition), now);
@@ -206,7 +209,12 @@ impl Controller {
                     .is_some()
             }
             Some(Received::Update(update)) if update.lane == TREE_WIDE_LANE => {
-                self.tree_wide.hear(port, update, link.time_lost(), now)
+                let before = self.tree_wide.digest();
+                let is_readable = self.tree_wide.hear(port, update, link.time_lost(), now);
+                if self.tree_wide.digest() != before {
+                    self.voting.agreement.on_setpoints_changed();
+                }
+                is_readable
             }
             Some(Received::Update(update)) if update.lane == SCENARIO_LANE => {
                 self.iteration.hear_scenarios(port, update.bytes)
@@ -505,6 +513,7 @@ impl Controller {
             held_up_by: self.voting.held_up_by(self.site.bus, now),
             lacks_setpoints: self.voting.lacks_setpoints(),
             corrupt_records: self.corrupt_records,
+            wire_version: self.voting.agreement.is_caught_up().then(|| self.tree_wide.wire_version()),
             preferred_mw: self
                 .iteration
                 .forecast()

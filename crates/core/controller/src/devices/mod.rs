@@ -42,7 +42,7 @@ pub enum DeviceCondition {
 }
 
 /// Whether the devices of some buses get their setpoints.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Driving {
     NoDevices,
     Driven,

@@ -41,7 +41,7 @@ impl ClockId {
 
 /// By how many microseconds one clock is ahead of another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Offset(i64);
+pub(crate) struct Offset(i64);
 
 impl Offset {
     /// Of a wall clock that shows `reading` at `now`, from this bus's monotonic clock.
@@ -83,14 +83,14 @@ impl Offset {
 type Sample = Vec<(ClockId, Offset)>;
 
 /// What a bus tells a neighbour about the clocks on its side of their link.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Report {
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Report {
     /// The sender's wall clock.
-    reading: UnixTime,
+    pub reading: UnixTime,
     /// Empty until that side has been heard.
-    sample: Sample,
+    pub sample: Sample,
     /// Whether the sender's monotonic clock may have jumped forward. On the link that looks like a pause of the hearer.
-    has_leapt: bool,
+    pub has_leapt: bool,
 }
 
 impl Report {

@@ -5,12 +5,12 @@
 //! so that a [`Parameter`] that differs can be named.
 
 use crate::Method;
-use crate::store::encode;
+use crate::wire::Writer;
 use feederwide_model::{Edition, Forecast, Policy, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Settings {
     pub method: Method,
     pub policy: Policy,
@@ -28,7 +28,7 @@ impl Settings {
 }
 
 /// The part of a session's forecast that is the same for every bus.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct SessionHeader {
     pub session: SessionId,
     pub energy_price: f64,
@@ -38,7 +38,6 @@ pub(crate) struct SessionHeader {
     /// And this two tables with one time of issue.
     pub edition: Edition,
     /// Few sessions have one, so it comes last in an announcement, and is saved only in the forecast.
-    #[serde(skip)]
     pub jump_factor: Option<f64>,
 }
 
@@ -66,9 +65,7 @@ impl SessionHeader {
 }
 
 /// One of the things that must be the same throughout a tree.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::Display)]
 pub(crate) enum Parameter {
     #[strum(to_string = "another solver")]
     Solver,
@@ -84,13 +81,15 @@ pub(crate) enum Parameter {
     Edition,
 }
 
-/// A hash of all the parameters. It guards against mistakes and not against lies, so four bytes are enough.
+/// A hash of all the parameters, and of the tree's wire version. It guards against mistakes and not against lies, so four bytes are enough.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Digest(pub [u8; 4]);
 
 impl Digest {
-    pub fn of(settings: &Settings, header: &SessionHeader) -> Self {
-        let hash = blake3::hash(&encode(&(settings, header, header.jump_factor), Vec::new()));
+    pub fn of(settings: &Settings, header: &SessionHeader, wire_version: u8) -> Self {
+        let mut out = Writer::after(vec![wire_version], wire_version);
+        out.put(&(*settings, (*header, header.jump_factor)));
+        let hash = blake3::hash(&out.bytes);
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 }

@@ -23,7 +23,7 @@ const LOOP_GAIN: f64 = 3.0;
 /// For each phase of a link: `|N|ᵀ s` towards the source, and `g` away from it. Without curves beyond the link it is
 /// empty, both ways.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Sum(Vec<f32>);
+pub(crate) struct Sum(Vec<f32>);
 
 impl Sum {
     pub fn is_empty(&self) -> bool {

@@ -12,8 +12,9 @@ pub(crate) use objection::Objection;
 use crate::devices::{Driving, LeftOut};
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
-use crate::store::{self, Records};
+use crate::store::Records;
 use crate::tree_wide::Digest;
+use crate::wire::{Reader, Writer};
 use crate::{Action, Cause, Order, Slot};
 use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
@@ -24,7 +25,6 @@ use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
 use feederwide_model::timings::LONGEST_SURE_DELAY;
 use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The lane that carries the agreement's messages.
@@ -52,7 +52,7 @@ pub(crate) struct Plan {
 }
 
 /// What must be the same in all the votes of a commit.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Premises {
     pub digest: Digest,
     /// Of all the devices behind the vote.
@@ -156,7 +156,10 @@ impl Voting {
 
     /// Takes the lane's newest value, to be [passed on](Self::pass_on). Returns whether it could be read.
     pub fn hear(&mut self, port: Port, link: &Link, update: Update, time: UnixTime, now: Instant) -> bool {
-        let Some((timing, message)) = decode(update.bytes, self.peers[port].versions) else { return false };
+        let Some((timing, message)) = decode(update.bytes, update.wire_version, self.peers[port].versions)
+        else {
+            return false;
+        };
         self.peers[port].versions = message.versions;
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
@@ -328,9 +331,11 @@ impl Voting {
                 let were_sent = peer.urgent_part.is_some_and(|told| told.versions == message.versions);
                 peer.has_versions =
                     were_sent && (peer.has_versions || link.unanswered_since(AGREEMENT_LANE).is_none());
-                let bytes = encode(self.agreement.timing(port, now), message, !peer.has_versions);
+                let with_versions = !peer.has_versions;
                 let latency_budget = self.latency_budget(port, link);
-                link.offer(AGREEMENT_LANE, &bytes, latency_budget, now);
+                let (timing, message) = (self.agreement.timing(port, now), self.agreement.message(port));
+                let write = |wire_version| encode(timing, message, with_versions, wire_version);
+                link.offer_in(AGREEMENT_LANE, write, latency_budget, now);
             }
         }
     }
@@ -370,19 +375,29 @@ impl Voting {
 }
 
 /// The largest vote may not fit beside a recovery reply. It then waits for the next message.
-fn encode(timing: MessageTiming, message: &Message, with_versions: bool) -> Vec<u8> {
-    let bytes = store::encode(&(timing, message), Vec::with_capacity(256));
-    let bytes = if with_versions { store::encode(&message.versions, bytes) } else { bytes };
-    if bytes.len() > MAX_VALUE_BYTES && message.offered_vote.is_some() {
-        return encode(timing, &Message { offered_vote: None, ..message.clone() }, with_versions);
+fn encode(timing: MessageTiming, message: &Message, with_versions: bool, wire_version: u8) -> Vec<u8> {
+    let mut out = Writer::after(Vec::with_capacity(256), wire_version);
+    out.put(&timing);
+    out.put(message);
+    if with_versions {
+        out.put(&message.versions);
     }
-    bytes
+    if out.bytes.len() > MAX_VALUE_BYTES && message.offered_vote.is_some() {
+        return encode(
+            timing,
+            &Message { offered_vote: None, ..message.clone() },
+            with_versions,
+            wire_version,
+        );
+    }
+    out.bytes
 }
 
 /// Reads the lane's value, which ends with the message's versions unless they are the same as `before`.
-fn decode(bytes: &[u8], before: Versions) -> Option<(MessageTiming, Message)> {
-    let ((timing, message), rest) = postcard::take_from_bytes(bytes).ok()?;
-    let versions = if rest.is_empty() { before } else { store::decode(rest)? };
+fn decode(bytes: &[u8], wire_version: u8, before: Versions) -> Option<(MessageTiming, Message)> {
+    let mut input = Reader::new(bytes, wire_version);
+    let (timing, message) = input.take()?;
+    let versions = if input.rest.is_empty() { before } else { input.take_last()? };
     Some((timing, Message { versions, ..message })).filter(|(_, message)| message.is_coherent())
 }
 
@@ -396,6 +411,7 @@ fn applied_plan(record: &Record, footing: Fingerprint) -> Option<(SessionId, Pla
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::WIRE_VERSION;
     use feederwide_agreement::{Commit, Proposal, Reason, RecoveryReply, VoteId};
     use feederwide_model::{Session, UnixTime};
 
@@ -438,8 +454,12 @@ mod tests {
             {
                 let mut message = Message { session: issued_at(1000.0), ..Message::default() };
                 claim(&mut message, claimed);
-                let bytes = encode(MessageTiming::default(), &message, true);
-                assert_eq!(decode(&bytes, Versions::default()).is_some(), is_readable, "claim {index}");
+                let bytes = encode(MessageTiming::default(), &message, true, WIRE_VERSION);
+                assert_eq!(
+                    decode(&bytes, WIRE_VERSION, Versions::default()).is_some(),
+                    is_readable,
+                    "claim {index}"
+                );
             }
         }
     }

@@ -6,9 +6,7 @@ use feederwide_model::{BusId, Violation};
 use serde::{Deserialize, Serialize};
 
 /// Causes come before their symptoms, since the least is the one that is reported.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 pub(crate) enum Objection {
     /// This neighbour differs in something that must be the same throughout a tree.
     #[error("bus {1} has {0} than its neighbour")]

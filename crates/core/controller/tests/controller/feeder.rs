@@ -93,6 +93,7 @@ fn config(bus: usize) -> Config {
         policy: Default::default(),
         keys,
         link_rate_bit_s: None,
+        speaks: Default::default(),
         epoch: Epoch(0),
         host: HostId(0),
         same_shard: Vec::new(),

@@ -40,7 +40,6 @@ pub use seating::RefillNews;
 
 use feederwide_model::timings::{GRANT, LEASE};
 use feederwide_model::{Epoch, HostId, Instant};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The right to run a shard's controllers.
@@ -86,7 +85,7 @@ pub struct Process {
 }
 
 /// What a candidate tells every member of the group, again and again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Claim {
     /// Counts the process's claims to this shard. A number that has been released is never used again.
     pub number: u32,
@@ -95,7 +94,7 @@ pub struct Claim {
 }
 
 /// How far a claim has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Stage {
     /// The first round: the candidate wants to know the highest epoch.
     Asking,
@@ -106,7 +105,7 @@ pub enum Stage {
 }
 
 /// A member's answer to a claim.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Grant {
     /// The number of the claim.
     pub number: u32,

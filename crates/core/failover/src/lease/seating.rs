@@ -6,11 +6,10 @@
 
 use crate::{Group, Quorums, Refill};
 use feederwide_model::{HostId, Instant};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What a member says of its group's last refill. That stays true, so it need not be fresh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RefillNews {
     /// The refill's number.
     pub number: u32,

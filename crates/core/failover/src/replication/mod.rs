@@ -18,7 +18,6 @@ pub(crate) use outbox::Outbox;
 pub(crate) use secrecy::Secrecy;
 
 use feederwide_model::{BusId, Epoch, HostId};
-use serde::{Deserialize, Serialize};
 
 /// A longer record is cut into fragments, so that each fits a datagram beside the leases.
 const FRAGMENT_BYTES: usize = 768;
@@ -30,14 +29,14 @@ pub type RecordKey = (BusId, u32);
 pub(crate) type Version = (Epoch, u64);
 
 /// A record, or a part of one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fragment {
     pub shard: HostId,
     pub key: RecordKey,
-    version: Version,
-    index: u16,
-    count: u16,
-    bytes: Vec<u8>,
+    pub version: Version,
+    pub index: u16,
+    pub count: u16,
+    pub bytes: Vec<u8>,
 }
 
 impl Fragment {
@@ -51,6 +50,7 @@ impl Fragment {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_link::WIRE_VERSION;
     use feederwide_model::Instant;
     use proptest::prelude::*;
     use std::collections::BTreeMap;
@@ -62,7 +62,8 @@ mod tests {
         let at = |millis| Instant::default() + Duration::from_millis(millis);
         let mut outbox = Outbox::default();
         outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), [7].into());
-        let [first, again, nothing] = [0, 3000, 4500].map(|millis| outbox.next_batch(1000, at(millis)));
+        let [first, again, nothing] =
+            [0, 3000, 4500].map(|millis| outbox.next_batch(1000, WIRE_VERSION, at(millis)));
         assert_eq!([&first, &again, &nothing].map(|(_, fragments)| fragments.len()), [1, 1, 0]);
         outbox.acknowledge(first.0);
         assert!(outbox.is_done_with(HostId(0)));
@@ -83,7 +84,7 @@ mod tests {
                 let (key, record) = ((BusId(1), slot), vec![count as u8; length]);
                 outbox.push(HostId(0), key, (Epoch(1), count as u64), record.as_slice().into());
                 saved.insert(key, record);
-                let batch = outbox.next_batch(1000, now);
+                let batch = outbox.next_batch(1000, WIRE_VERSION, now);
                 match fate {
                     0 => {}
                     1 => held_back.push(batch),
@@ -92,7 +93,7 @@ mod tests {
             }
             while !outbox.is_done_with(HostId(0)) {
                 now = now + Duration::from_secs(1);
-                let batch = outbox.next_batch(1000, now);
+                let batch = outbox.next_batch(1000, WIRE_VERSION, now);
                 deliver(&mut outbox, batch);
             }
             held_back.into_iter().for_each(|batch| deliver(&mut outbox, batch));

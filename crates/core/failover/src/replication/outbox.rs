@@ -1,7 +1,7 @@
 //! The records that one other host has yet to acknowledge.
 
 use super::{FRAGMENT_BYTES, Fragment, RecordKey, Version};
-use crate::wire::encoded_len;
+use crate::wire::encode;
 use feederwide_model::{HostId, Instant};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -78,7 +78,7 @@ impl Outbox {
     }
 
     /// The fragments to send now in at most `room` bytes, with the number that will acknowledge them.
-    pub fn next_batch(&mut self, mut room: usize, now: Instant) -> (u32, Vec<Fragment>) {
+    pub fn next_batch(&mut self, mut room: usize, version: u8, now: Instant) -> (u32, Vec<Fragment>) {
         while let Some(overdue) = self.in_flight.pop_front_if(|batch| batch.sent_at + RETRY_AFTER <= now) {
             self.unsent.extend(overdue.fragments.iter().copied());
             self.overdue.push_back(overdue);
@@ -87,7 +87,7 @@ impl Outbox {
         let (mut ids, mut fragments) = (Vec::new(), Vec::new());
         while let Some((&id, &key)) = self.unsent.last_key_value() {
             if let Some(fragment) = self.fragment(id, key) {
-                let Some(left) = room.checked_sub(encoded_len(&fragment)) else { break };
+                let Some(left) = room.checked_sub(encode(&fragment, version).len()) else { break };
                 room = left;
                 ids.push((id, key));
                 fragments.push(fragment);

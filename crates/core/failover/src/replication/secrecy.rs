@@ -5,7 +5,7 @@
 //! done by the time that a host is known to be alive. Leases never wait for it.
 
 use super::Fragment;
-use crate::wire::{Message, encode};
+use crate::wire::{Message, decode, encode};
 use feederwide_link::{Key, KeyExchange, KeyReply, KeyRequest, LinkKeys};
 
 #[derive(Clone, Debug)]
@@ -52,12 +52,12 @@ impl Secrecy {
     }
 
     /// Fragments that there is no key for yet are as good as lost, and are sent again like those.
-    pub fn seal(&self, fragments: &[Fragment]) -> Vec<u8> {
+    pub fn seal(&self, fragments: Vec<Fragment>, version: u8) -> Vec<u8> {
         let key = self.outbound.filter(|_| !fragments.is_empty());
-        key.map_or_else(Vec::new, |key| key.seal(encode(&fragments, Vec::new()), 0))
+        key.map_or_else(Vec::new, |key| key.seal(encode(&fragments, version), 0))
     }
 
-    pub fn open(&self, copies: &[u8]) -> Option<Vec<Fragment>> {
-        postcard::from_bytes(&self.inbound?.open(&[], copies)?).ok()
+    pub fn open(&self, copies: &[u8], version: u8) -> Option<Vec<Fragment>> {
+        decode(&self.inbound?.open(&[], copies)?, version)
     }
 }

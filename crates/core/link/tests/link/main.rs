@@ -5,3 +5,4 @@ mod hostile;
 mod pacing;
 mod pair;
 mod rivals;
+mod versions;

@@ -1,7 +1,7 @@
 //! The harness: two ends with unrelated clocks, and a tap on the wire between them.
 
 use feederwide_channel::{Channel, Profile};
-use feederwide_link::{Address, Identity, Key, Lane, Link, LinkKeys, Received};
+use feederwide_link::{Address, Identity, Key, Lane, Link, LinkKeys, Received, WireVersions};
 use feederwide_model::{BusId, Epoch, HostId, Instant, Train};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +38,8 @@ pub struct End {
 pub struct Pair {
     pub now: Instant,
     pub ends: [End; 2],
+    /// What each end speaks from its next restart on.
+    pub speaks: [WireVersions; 2],
     profile: Profile,
     boots: u64,
     /// Keyed by arrival, then by the receiving end and the datagram's place in the sender's tap.
@@ -66,7 +68,8 @@ impl Pair {
                 hosts: Vec::new(),
             }
         });
-        let mut pair = Self { now, ends, profile, boots: 0, in_flight: BTreeMap::new() };
+        let mut pair =
+            Self { now, ends, speaks: Default::default(), profile, boots: 0, in_flight: BTreeMap::new() };
         pair.run(Duration::from_secs(300));
         pair
     }
@@ -83,7 +86,7 @@ impl Pair {
     /// Returns the end that it replaces. The new one runs on the host that has its epoch's number.
     pub fn restart_as(&mut self, end: usize, keys: LinkKeys, epoch: Epoch) -> Link {
         let entropy = u128::from(self.now.as_micros() << 16 | epoch.0).to_le_bytes();
-        let identity = Identity { epoch, host: HostId(epoch.0 as u32), entropy };
+        let identity = Identity { speaks: self.speaks[end], epoch, host: HostId(epoch.0 as u32), entropy };
         let link = Link::new(address(end), keys, self.profile.rate_bit_s(), identity, self.clock(end));
         std::mem::replace(&mut self.ends[end].link, link)
     }

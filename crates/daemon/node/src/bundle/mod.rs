@@ -303,7 +303,14 @@ impl Bundle {
     pub fn host_config(&self, devices: Option<DeviceTiming>) -> Result<feederwide_host::Config, BundleError> {
         let NodeConfig { solver: method, policy, .. } = self.config;
         let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
-        let settings = Settings { method, policy, link_rate_bit_s: rate_bit_s, clock, devices };
+        let settings = Settings {
+            method,
+            policy,
+            link_rate_bit_s: rate_bit_s,
+            speaks: Default::default(),
+            clock,
+            devices,
+        };
         let shard_of = self.part.shard_of();
         let serial = |device: &Device| match &self.config.devices {
             DevicesConfig::Sunspec(config) => Some((device.id, config.unit_of(device.id)?.serial.clone()?)),

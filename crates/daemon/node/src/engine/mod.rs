@@ -56,7 +56,8 @@ impl Engine {
         devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
-        let config = bundle.host_config(devices.timing())?;
+        let mut config = bundle.host_config(devices.timing())?;
+        config.settings.speaks = extensions.speaks;
         let host = Host::boot(config, saved.collect(), entropy, (), clock::read(), &mut outputs);
         let mut observer = extensions.observer;
         if let Some(observer) = &mut observer {

@@ -100,6 +100,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
         "cause": bus.cause,
         "clock_error_s": bus.clock_error_s,
         "corrupt_records": bus.corrupt_records,
+        "wire_version": bus.wire_version,
         "devices": Vec::from_iter(bus.devices.iter().map(device)),
     })
 }

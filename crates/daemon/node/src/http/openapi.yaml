@@ -190,7 +190,7 @@ components:
         name: { type: string }
         version: { type: string }
         commit: { type: string, description: "What the program was built from, or `unknown`." }
-        wire_version: { type: integer, description: Only nodes with the same one hear each other. }
+        wire_version: { type: integer, description: The newest that it speaks. }
         store_version: { type: integer }
         bundle_revision: { type: integer, description: "The change of the fleet that its bundle is from, or 0." }
         uptime_s: { type: number }
@@ -302,6 +302,7 @@ components:
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
         clock_error_s: { type: [number, "null"], description: "As for the node, by this bus's tree." }
         corrupt_records: { type: integer }
+        wire_version: { type: [integer, "null"], description: "The newest that every host of its tree speaks, once it has caught up." }
         curtailed_kw: { type: number, description: "How much of the newest forecast's sun is above what its solar inverters are told." }
         meter: { enum: [working, dead, frozen, absurd], description: "Its meter, once that has given a reading." }
         measured:

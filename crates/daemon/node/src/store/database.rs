@@ -7,7 +7,7 @@
 //! so they are added to the end of the table, where they share one. A slot's last row counts, and the others are
 //! swept out whenever the table has doubled.
 
-use super::upgrade::{self, Owner};
+use super::upgrade::{self, OLDEST_STORE_VERSION, Owner};
 use anyhow::{Context, Result};
 use feederwide_controller::{RECORD_VERSION, Slot};
 use feederwide_model::BusId;
@@ -45,7 +45,7 @@ pub(super) type Changes = BTreeMap<(BusId, Slot), Vec<u8>>;
 pub enum StoreError {
     /// Another build wrote it.
     #[error(
-        "the store has version {0}, and this build reads 4 to {STORE_VERSION}. \
+        "the store has version {0}, and this build reads {OLDEST_STORE_VERSION} to {STORE_VERSION}. \
          The node will not start until {FILE} and {LOG_FILE} have been moved aside"
     )]
     Version(u32),
@@ -137,7 +137,7 @@ impl Database {
 
     /// A version that this build reads. An empty file becomes a store of this `fleet`.
     fn version(&self, fleet: u32) -> Result<u32, StoreError> {
-        let is_known = |version| version == STORE_VERSION || upgrade::VERSIONS.contains(&version);
+        let is_known = |version| (OLDEST_STORE_VERSION..=STORE_VERSION).contains(&version);
         let echoed = (!self.ask::<i32>("PRAGMA application_id")?).cast_unsigned();
         match self.ask("PRAGMA user_version")? {
             0 => Ok(self.create_tables(fleet).map(|()| STORE_VERSION)?),

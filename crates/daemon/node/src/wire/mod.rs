@@ -10,7 +10,7 @@ pub(crate) use routes::Routes;
 use crate::extensions::{Outgoing, Scheduler};
 use crate::{Bundle, clock};
 use anyhow::{Context, Result};
-use feederwide_controller::{Address, WIRE_VERSION, addressee, version_of};
+use feederwide_controller::{Address, FRAMING, addressee, version_of};
 use feederwide_failover::sender_of;
 use feederwide_host::Refusal;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train};
@@ -52,7 +52,7 @@ impl WireCounters {
         self.other_version += 1;
         if self.other_version.is_power_of_two() {
             let neighbour = addressee(datagram).map(|address| address.from.0);
-            let (theirs, ours, count) = (version_of(datagram), WIRE_VERSION, self.other_version);
+            let (theirs, ours, count) = (version_of(datagram), FRAMING, self.other_version);
             let message = "a neighbour speaks another version of the wire format";
             tracing::error!(neighbour, theirs, ours, count, "{message}");
         }

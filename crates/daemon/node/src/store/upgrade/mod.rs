@@ -14,8 +14,8 @@ use feederwide_model::{BusId, Site};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 
-/// The versions of the stores that can be upgraded.
-pub(super) const VERSIONS: [u32; 2] = [4, 5];
+/// The oldest store that can be upgraded.
+pub const OLDEST_STORE_VERSION: u32 = 4;
 
 /// The node that opens a store. An earlier store leaves some things to its bundle.
 #[derive(Clone, Copy, Default)]

@@ -182,6 +182,7 @@ impl Fleet {
             method: Method::default(),
             policy: Policy::default(),
             link_rate_bit_s: None,
+            speaks: Default::default(),
             clock: ClockId::of_host(&host.to_string()),
             devices: Some(DeviceTiming::default()),
         };

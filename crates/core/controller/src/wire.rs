@@ -1,0 +1,115 @@
+//! The format of the agreement's lane and of the tree-wide one: the order of every field, and the number of every variant.
+//!
+//! Names and types' own orders are free to change. What is listed here is not, since other releases read it:
+//!
+//! - Add a field with `since` and the next wire version. A neighbour that lacks that version gets its default.
+//! - Send a new variant, or rely on a new field, only once [the tree has its version](crate::tree_wide::TreeWide::wire_version).
+//! - Remove one only when no release that is still spoken to sends it.
+
+use crate::devices::Driving;
+use crate::tree_wide::{
+    Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
+};
+use crate::voting::{Hindrance, Message, Objection, Premises};
+use feederwide_agreement::{
+    BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
+    PathDelay, Proposal, Reason, RecoveryReply, Refusal, Subtree, Verdict, Versions, VoteId, VoteRef,
+};
+use feederwide_certificate::{Obstacle, Summary};
+use feederwide_link::layout;
+use feederwide_model::{Policy, Violation};
+use feederwide_solver::Method;
+
+/// The protocol between adjacent buses.
+pub(crate) enum Lanes {}
+
+pub(crate) type Writer = feederwide_link::Writer<Lanes>;
+pub(crate) type Reader<'a> = feederwide_link::Reader<'a, Lanes>;
+
+// The agreement's lane.
+layout! {
+    for Lanes;
+
+    plain VoteId, CostGap, Digest, Summary, Violation;
+
+    struct MessageTiming { age_ms, path_delay };
+
+    struct PathDelay { mean_us, variance_ms2 };
+
+    struct Message {
+        caught_up, subtree, recovery_reply, session, dated, outcomes, chosen, verdict, released, is_side_released,
+        awaits_release, blocker, offered_vote,
+    } unsent { versions };
+
+    struct Versions { side, landmark, revision, oldest_boot, session, commit };
+
+    struct BootStamp { stamp, latest };
+
+    struct Subtree { height, slack, has_border };
+
+    struct RecoveryReply {
+        voted, joined, informant, seen_vote, unknown_up_to, watermark, unwitnessed, border, searched, released,
+        side_released, commits, peak,
+    };
+
+    struct Informant { booted, tree };
+
+    struct KnownCommits { newest, revision };
+
+    struct Outcomes<Objection> { commit, closed, forgotten, failure };
+
+    struct Commit { session, candidate, unproved, revision };
+
+    struct Failure<Objection> { session, reason };
+
+    enum Reason<Objection> {
+        0 Silent(bus), 1 NoForecast(bus), 2 OtherNetwork(bus), 3 NetworkChanged(bus), 4 Blocked { obstacle, bus },
+        5 Forgotten, 6 Superseded, 7 OutOfTime, 8 OutOfTouch,
+    };
+
+    enum Objection {
+        0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 3 Hindered(hindrance),
+        4 Infeasible(violation), 5 Unsound(obstacle),
+    };
+
+    enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };
+
+    enum Hindrance { 0 NoLease, 1 HeldOver, 2 NoDriver };
+
+    enum Obstacle {
+        0 VoltageHigh, 1 VoltageLow, 2 Current, 3 DeviceRange, 4 Residual, 5 CostGap, 6 Inexact { line, is_unrated },
+    };
+
+    enum Verdict { 0 Proposed(proposal), 1 Refused(refusal) };
+
+    struct Proposal { commit, tree, chosen, machine, is_for_relay };
+
+    struct Refusal { commit, is_sure };
+
+    struct OfferedVote<(Premises, Summary)> { vote, summary };
+
+    struct VoteRef { id, onward };
+
+    struct Premises { digest, driving };
+
+    enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
+}
+
+// The tree-wide lane.
+layout! {
+    for Lanes;
+
+    plain ClockId, Offset, Sum;
+
+    struct Announcement { settings, header, named, void, clocks, round, answers, wire_version } unsent { curves };
+
+    struct Settings { method, policy };
+
+    enum Method { 0 Plain, 1 Curvature };
+
+    enum Policy { 0 Strict, 1 SafeButUnproved, 2 BestEffort };
+
+    struct SessionHeader { session, energy_price, loss_price, issued, edition } unsent { jump_factor };
+
+    struct Report { reading, sample, has_leapt };
+}
