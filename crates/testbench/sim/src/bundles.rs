@@ -7,6 +7,7 @@ use feederwide_host::Config;
 use feederwide_model::{DeviceTiming, HostId, UnixTime};
 use feederwide_node::Timers;
 use feederwide_provision::{Division, Fleet, Host, Occasion, Settings};
+use feederwide_sunspec::Target;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -63,6 +64,7 @@ fn atlas(division: &Division) -> Atlas {
         let candidates = division.candidates_of(bus).into_iter().map(|host| HostId(host as u32));
         atlas.candidates.insert(site.bus, candidates.collect());
         atlas.devices.extend(site.equipment().enumerate().map(|(position, id)| (id, (site.bus, position))));
+        atlas.targets.extend(site.devices.iter().map(|&device| (device.id, Target::of(site, device))));
     }
     atlas
 }

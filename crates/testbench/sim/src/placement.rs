@@ -59,8 +59,9 @@ impl<'a> Placement<'a> {
         let index = |bus| self.case.network().bus_index(bus).expect("a new bundle has buses of the case");
         let indices = Vec::from_iter(config.buses.iter().map(|bus| index(bus.site.bus)));
         let bus = |&bus: &usize| {
-            let (resolution, tree) = (options.devices.resolution, self.bundles.fleet.trees[bus]);
-            let equipment = self.is_home(host, bus).then(|| Equipment::new(self.case, bus, resolution, tree));
+            let tree = self.bundles.fleet.trees[bus];
+            let equipment =
+                self.is_home(host, bus).then(|| Equipment::new(self.case, bus, options.devices, tree));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
             Bus::new(self.case.sites()[bus].bus, bus, equipment, saved_iterates)
         };
@@ -69,6 +70,7 @@ impl<'a> Placement<'a> {
             seed: options.seed,
             has_standbys: options.failover,
             request_time: options.devices.request_time,
+            resolution: options.devices.resolution,
             bug: options.bug,
         };
         let (buses, faults) = (indices.iter().map(bus).collect(), self.faults_at(host, &indices));

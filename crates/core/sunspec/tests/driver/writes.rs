@@ -167,3 +167,17 @@ fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_reactiv
         assert_eq!(rig.served().words[at(controls, Model123::V_AR_PCT_ENA)], 0, "{change:?}");
     }
 }
+
+/// Modbus has no conditional write. The next reading shows it, and the supervisor then writes the setpoint again.
+#[test]
+#[should_panic(expected = "its revert value is in force")]
+fn known_issue_a_renewal_that_lands_as_the_timer_runs_out_switches_the_revert_value_on() {
+    let rig = Rig::new();
+    let mut unit = rig.unit(Device { q_per_p: Some(0.0), ..DEVICE });
+    let held = unit.visit(hold()).contents;
+    // What the timer does to the value, between the check and the write of the switch.
+    rig.served().history.clear();
+    rig.served().overwrite = Some((1, at(CONTROLS, Model704::W_SET)));
+    let renewed = unit.visit(Change::Renew).contents;
+    assert!(!renewed.is_in_force || renewed == held, "its revert value is in force");
+}

@@ -1,10 +1,10 @@
 //! Things that are due to happen at a machine, and the one order in which they do.
 
 use crate::machine::Link;
+use crate::machine::{Question, Reply};
 use feederwide_controller::ForecastRecord;
 use feederwide_host::Asker;
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
-use feederwide_supervisor::{Answer, Request};
 use std::cmp::Ordering;
 
 /// One input to one machine. Machines are the *actors* of the engine, and are known by their numbers.
@@ -36,11 +36,10 @@ pub(crate) enum Input {
     /// The bundle has changed.
     Reload,
     /// A supervisor in this incarnation of that machine's process asks something of a device.
-    Request { from: HostId, incarnation: u32, call: Box<(Asker, DeviceId, Request)> },
-    /// The driver may send its next register for that supervisor.
-    Register { incarnation: u32, asker: Asker },
+    Request { from: HostId, incarnation: u32, call: Box<(Asker, DeviceId, Question)> },
+
     /// The answer, or the driver's timeout.
-    Answer { incarnation: u32, reply: Box<(Asker, Answer)> },
+    Answer { incarnation: u32, reply: Box<(Asker, Reply)> },
     /// A fault of the device at this position begins or ends.
     CutOff { bus: BusId, position: usize, begins: bool },
     /// One of the machine's scheduled faults begins.

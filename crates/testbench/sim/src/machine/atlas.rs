@@ -1,6 +1,7 @@
 //! Where the buses and the devices of a run are. Unlike a bundle, this is the truth, and the same for all machines.
 
 use feederwide_model::{BusId, DeviceId, HostId};
+use feederwide_sunspec::Target;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -9,6 +10,8 @@ pub(crate) struct Atlas {
     pub candidates: BTreeMap<BusId, Vec<HostId>>,
     /// The bus that each device is wired to, and its position among that bus's own.
     pub devices: BTreeMap<DeviceId, (BusId, usize)>,
+    /// What a driver is told of each but the steppers.
+    pub targets: BTreeMap<DeviceId, Target>,
 }
 
 impl Atlas {

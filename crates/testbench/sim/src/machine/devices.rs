@@ -1,18 +1,23 @@
 //! A bus's devices, which carry on whatever becomes of its controller. Its home reaches them at once, and a standby over
 //! the network.
 
+use super::driver::Outcome;
 use super::faults::meant;
+use super::register_map::{RegisterMap, serve_stepper};
 use super::{HANDLING, Machine};
+use super::{Question, Reply};
+use crate::DeviceOptions;
 use crate::engine::{EventQueue, Input};
 use crate::log::HostEvent;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::Asker;
 use feederwide_model::{
-    BusId, Charge, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Resolution, Session,
+    BusId, Charge, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session,
 };
 use feederwide_plant::{Meter, Mode, Readings, Registers};
 use feederwide_record::ChargeRow;
+use feederwide_sunspec::{Call, CallError, Target};
 use feederwide_supervisor::{Answer, Cause, Contents, Failure, Request, Writes};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +29,8 @@ const WRITE_TIME: Duration = Duration::from_millis(1);
 pub(crate) struct Equipment {
     /// Its steppers come last.
     devices: Vec<Registers>,
+    /// If a driver is run, what it sees of each but the steppers. These then decide what the devices do.
+    maps: Vec<RegisterMap>,
     ids: Vec<DeviceId>,
     /// What each machine's driver last read from each.
     last_read: BTreeMap<(HostId, usize), Contents>,
@@ -39,13 +46,27 @@ pub(crate) struct Equipment {
 }
 
 impl Equipment {
-    pub fn new(case: &Case, bus: usize, steps: Resolution, tree: Option<Fingerprint>) -> Self {
+    pub fn new(case: &Case, bus: usize, options: DeviceOptions, tree: Option<Fingerprint>) -> Self {
         let (site, first) = (&case.sites()[bus], case.network().devices_at(bus).start);
-        let devices = site.devices.iter().map(|device| Registers::new(device, steps));
+        let devices = site.devices.iter().map(|device| Registers::new(device, options.resolution));
+        let mapped = site.devices.iter().filter(|_| !options.request_time.is_zero());
+        let maps = mapped
+            .map(|&device| RegisterMap::commissioned(Target::of(site, device), options.resolution))
+            .collect();
         let devices = devices.chain(site.steppers().iter().map(|one| Registers::at(one.position))).collect();
         let shed_mw = vec![None; site.equipment().count()];
         let (last_read, meter) = (BTreeMap::new(), Meter::new(case, bus));
-        Self { devices, last_read, first, shed_mw, meter, alarm: None, tree, ids: site.equipment().collect() }
+        Self {
+            devices,
+            maps,
+            last_read,
+            first,
+            shed_mw,
+            meter,
+            alarm: None,
+            tree,
+            ids: site.equipment().collect(),
+        }
     }
 
     /// Like the SunSpec driver, this writes only to a device that is still as the same machine last read it.
@@ -62,6 +83,16 @@ impl Equipment {
             self.last_read.insert((from, position), reading.contents);
         }
         Some(answer)
+    }
+
+    /// Carries out one Modbus call of this `request`, unless the device is out of reach.
+    fn call(&mut self, position: usize, call: Call, request: Request, now: Instant) -> Option<Outcome> {
+        let device = &mut self.devices[position];
+        let found = device.serve(now, Request::Read)?.ok()?;
+        Some(match self.maps.get_mut(position) {
+            Some(map) => map.serve(now, call, request, found.terminals),
+            None => serve_stepper(device, now, call, request, found.contents.position),
+        })
     }
 
     /// Reads the batteries, and narrows their ranges as a node does with the readings in a forecast. Returns those too.
@@ -102,30 +133,41 @@ impl Machine {
         &mut self,
         asker: Asker,
         device: DeviceId,
-        request: Request,
+        question: Question,
         queue: &mut EventQueue,
     ) {
         let home = self.atlas.home_of(self.atlas.devices[&device].0);
-        let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, device, request)));
-        self.reach(home, Input::Request { from, incarnation, call }, Duration::ZERO, queue);
+        let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, device, question)));
+        self.reach(home, Input::Request { from, incarnation, call }, self.world.request_time, queue);
     }
 
     pub(super) fn serve(
         &mut self,
         from: HostId,
         incarnation: u32,
-        call: (Asker, DeviceId, Request),
+        call: (Asker, DeviceId, Question),
         queue: &mut EventQueue,
     ) {
-        let (asker, device, request) = call;
+        let (asker, device, question) = call;
         let (bus, position) = self.atlas.devices[&device];
-        let (answer, wait) = match self.equipment(bus).drive(from, position, request, queue.now) {
-            Some(answer) if request == Request::Read => (answer, Duration::ZERO),
-            Some(answer) => (answer, self.faults.slowed(WRITE_TIME)),
-            None => (Err(Failure::silence(request)), DeviceTiming::ANSWER_TIME),
+        let (reply, wait) = match question {
+            Question::Whole(request) => match self.equipment(bus).drive(from, position, request, queue.now) {
+                Some(answer) if request == Request::Read => (Reply::Whole(answer), Duration::ZERO),
+                Some(answer) => (Reply::Whole(answer), self.faults.slowed(WRITE_TIME)),
+                None => (Reply::Whole(Err(Failure::silence(request))), DeviceTiming::ANSWER_TIME),
+            },
+            Question::Modbus(job, call, request) => {
+                match self.equipment(bus).call(position, call, request, queue.now) {
+                    Some(outcome) => (Reply::Modbus(job, outcome), Duration::ZERO),
+                    None => (
+                        Reply::Modbus(job, Err(CallError::Timeout)),
+                        DeviceTiming::ANSWER_TIME - self.world.request_time,
+                    ),
+                }
+            }
         };
         self.note_device_changes(self.place_of(bus), queue);
-        self.reach(from, Input::Answer { incarnation, reply: Box::new((asker, answer)) }, wait, queue);
+        self.reach(from, Input::Answer { incarnation, reply: Box::new((asker, reply)) }, wait, queue);
     }
 
     /// A scheduled fault begins or ends, which may be of a device. One that the clock sets off does so at all of a bus's
@@ -158,25 +200,34 @@ impl Machine {
     /// Logs what a bus's devices have done, and sees to it that their timers are noticed.
     pub(super) fn note_device_changes(&mut self, place: usize, queue: &mut EventQueue) {
         let (bus, now) = (&mut self.buses[place], queue.now);
-        let Some(Equipment { devices, ids, first, shed_mw, meter, alarm, .. }) = &mut bus.equipment else {
+        let Some(Equipment { devices, maps, ids, first, shed_mw, meter, alarm, .. }) = &mut bus.equipment
+        else {
             return;
         };
         for (position, (device, &id)) in devices.iter_mut().zip(&*ids).enumerate() {
             for (session, to) in device.take_steps() {
                 queue.log_at_device(bus.index, HostEvent::Moved(id, meant(session), to));
             }
-            for mut mode in device.take_changes(now) {
+            let (changes, shed) = match maps.get_mut(position) {
+                Some(map) => (map.take_changes(now), map.shed_mw()),
+                None => (device.take_changes(now), device.shed_mw()),
+            };
+            for mut mode in changes {
                 if let Mode::Setpoint(session, _) = &mut mode {
                     *session = meant(*session);
                 }
                 meter.steer(now.as_secs_f64(), position, mode);
                 queue.log_at_device(bus.index, HostEvent::Device(*first + position, mode));
             }
-            if std::mem::replace(&mut shed_mw[position], device.shed_mw()) != device.shed_mw() {
-                queue.log_at_device(bus.index, HostEvent::Shed(*first + position, device.shed_mw()));
+            if std::mem::replace(&mut shed_mw[position], shed) != shed {
+                queue.log_at_device(bus.index, HostEvent::Shed(*first + position, shed));
             }
         }
-        if let Some(expiry) = devices.iter().filter_map(Registers::expiry).min()
+        if let Some(expiry) = devices
+            .iter()
+            .filter_map(Registers::expiry)
+            .chain(maps.iter().filter_map(RegisterMap::expiry))
+            .min()
             && alarm.is_none_or(|alarm| alarm <= now || expiry < alarm)
         {
             *alarm = Some(expiry);

@@ -1,32 +1,212 @@
-//! A driver that takes time for each register, like the SunSpec driver behind a gateway.
+//! The shipped SunSpec driver, on a line in virtual time.
 //!
-//! It writes a setpoint's values first, waits for the lease to be confirmed (without standbys, for a second at most), and then switches it on. Between any two of those
-//! its machine can die, be paused or lose its lease, and the device can be lost or be changed by another.
+//! Between any two Modbus requests its machine can die, be paused or lose its lease, and the device can be lost or be
+//! changed by another. Where requests take no time there is no driver, and a device takes a whole order at once.
 
 use super::Machine;
 use crate::engine::{EventQueue, Input};
-use feederwide_failover::Lease;
-use feederwide_host::Asker;
-use feederwide_model::{BusId, DeviceId, Epoch, Instant};
-use feederwide_supervisor::{Answer, Cause, Change, Failure, Request, Writes};
+use feederwide_host::{Asker, Now};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Levels, Resolution, UnixTime};
+use feederwide_sunspec::{
+    Call, CallError, Fault, Line, Opened, Pending, Permission, REQUEST_TIME, Target, Unit,
+};
+use feederwide_supervisor::{Answer, Failure, Reading, Request, Writes};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
-/// The Modbus requests of a reading, and of a write with its check.
-const READING_REQUESTS: u32 = 11;
-const WRITE_REQUESTS: u32 = 3;
+/// What goes to a device.
+#[derive(Clone, Debug)]
+pub(crate) enum Question {
+    Whole(Request),
+    /// One call of the job with this number. Registers know no sessions, so the record needs the request that it serves.
+    Modbus(u64, Call, Request),
+}
 
-/// The request that each device has, by its bus and its position there.
-pub(super) type Jobs = BTreeMap<(BusId, usize), Job>;
+/// What comes back, or a timeout.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "it is boxed as a whole")]
+pub(crate) enum Reply {
+    Whole(Answer),
+    /// For the job with this number. The end of a sleep has no words.
+    Modbus(u64, Outcome),
+}
 
-pub(super) struct Job {
+pub(super) type Outcome = Result<Vec<u16>, CallError>;
+
+/// A process's driver of each device, by its bus and its position there.
+#[derive(Default)]
+pub(super) struct Drivers {
+    by_place: BTreeMap<(BusId, usize), Driver>,
+    jobs_begun: u64,
+}
+
+enum Driver {
+    Idle(Visits),
+    Busy(Job),
+}
+
+/// One request that is being carried out.
+struct Job {
+    number: u64,
     asker: Asker,
     device: DeviceId,
     request: Request,
-    began: Instant,
-    until: Instant,
-    /// The setpoint whose values are yet to be written.
-    values: Option<Change>,
-    writes: Writes,
+    permission: Permission,
+    port: Port,
+    work: Pending<'static, (Visits, Answer)>,
+}
+
+/// What the daemon keeps for one device, but for its gateway.
+struct Visits {
+    device: DeviceId,
+    /// A stepper has none.
+    unit: Option<Box<Unit>>,
+    port: Port,
+    began: Now,
+    /// With when it was opened, and what its discovery took.
+    open: Option<(Box<Opened>, Instant, Duration)>,
+}
+
+/// Where the driver leaves what it waits for, and finds the outcome and the time.
+#[derive(Clone)]
+struct Port(Arc<Mutex<Exchange>>);
+
+struct Exchange {
+    now: Now,
+
+    wish: Option<Wish>,
+    outcome: Option<Outcome>,
+}
+
+enum Wish {
+    Call(Call),
+    Sleep(Duration),
+}
+
+impl Port {
+    async fn await_outcome(&self, wish: Wish) -> Outcome {
+        self.0.lock().wish = Some(wish);
+        std::future::poll_fn(|_| self.0.lock().outcome.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    /// Gives `work` up when the daemon would.
+    async fn in_time<T>(&self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        let deadline = self.now().instant + REQUEST_TIME;
+        let mut work = std::pin::pin!(work);
+        let is_late = || self.now().instant >= deadline;
+        std::future::poll_fn(|context| {
+            if is_late() { Poll::Ready(Err(Fault::Silent)) } else { work.as_mut().poll(context) }
+        })
+        .await
+    }
+}
+
+impl Line for Port {
+    fn now(&self) -> Now {
+        self.0.lock().now
+    }
+
+    fn sleep(&self, length: Duration) -> Pending<'_, ()> {
+        Box::pin(async move { drop(self.await_outcome(Wish::Sleep(length)).await) })
+    }
+
+    fn call(&self, call: Call) -> Pending<'_, Outcome> {
+        Box::pin(self.await_outcome(Wish::Call(call)))
+    }
+
+    /// No pause falls between a look at the clocks and a write here, which is just what a fuse achieves.
+    fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault> {
+        Ok(Box::new(()))
+    }
+}
+
+impl Visits {
+    fn new(device: DeviceId, target: Option<Target>, now: Now) -> Self {
+        let port = Port(Arc::new(Mutex::new(Exchange { now, wish: None, outcome: None })));
+        Self {
+            device,
+            unit: target.map(|target| Box::new(Unit::new(target, now))),
+            port,
+            began: now,
+            open: None,
+        }
+    }
+
+    async fn answer(mut self, request: Request, permission: Permission) -> (Self, Answer) {
+        let mut writes = Writes::None;
+        let outcome = self.carry_out(request, &permission, &mut writes).await;
+        (self, outcome.map_err(|fault| Failure { cause: fault.cause(), writes }))
+    }
+
+    async fn carry_out(
+        &mut self,
+        request: Request,
+        permission: &Permission,
+        writes: &mut Writes,
+    ) -> Result<Reading, Fault> {
+        let (port, now) = (&self.port, self.port.now());
+        if request == Request::Read {
+            (self.began, self.open) = (now, None);
+        }
+        let Some(unit) = &mut self.unit else {
+            let points = super::register_map::STEPPER;
+            return points.carry_out(port, request, permission, self.began, now.instant, writes).await;
+        };
+        unit.begin_visit(self.began);
+        let (mut opened, since, reading_time) = match self.open.take() {
+            Some(open) => open,
+            None => {
+                let opened = port.in_time(unit.discover(Box::new(port.clone()), None)).await?;
+                (Box::new(opened), now.instant, port.now().instant - now.instant)
+            }
+        };
+        let reading = port.in_time(unit.carry_out(&mut opened, request, permission, since, writes)).await?;
+        self.open = Some((opened, since, reading_time));
+        Ok(Reading { reading_time, ..reading })
+    }
+}
+
+/// Has a new driver carry out these requests, while time stands still.
+pub(super) fn drive_at_once<const N: usize>(
+    target: Target,
+    requests: [Request; N],
+    mut serve: impl FnMut(Call) -> Outcome,
+) -> Vec<Answer> {
+    let now = Now { instant: Instant::default(), wall: UnixTime::from_micros(0) };
+    let (mut visits, mut answers) = (Visits::new(target.device.id, Some(target), now), Vec::new());
+    for request in requests {
+        let port = visits.port.clone();
+        let mut work = std::pin::pin!(visits.answer(request, Permission::default()));
+        let answer;
+        (visits, answer) = loop {
+            if let Poll::Ready(done) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+                break done;
+            }
+            let exchange = &mut port.0.lock();
+            let Some(Wish::Call(call)) = exchange.wish.take() else { panic!("it waits for time to pass") };
+            exchange.outcome = Some(serve(call));
+        };
+        answers.push(answer);
+    }
+    answers
+}
+
+impl Drivers {
+    /// Forgets the devices of the buses that have stopped.
+    pub fn leave(&mut self, is_stopped: impl Fn(BusId) -> bool) {
+        self.by_place.retain(|&(bus, _), _| !is_stopped(bus));
+    }
+
+    /// Unless another supervisor has asked since.
+    fn job(&mut self, asker: Asker) -> Option<&mut Job> {
+        match self.by_place.get_mut(&(asker.bus, asker.position))? {
+            Driver::Busy(job) if job.asker == asker => Some(job),
+            _ => None,
+        }
+    }
 }
 
 impl Machine {
@@ -37,76 +217,84 @@ impl Machine {
         request: Request,
         queue: &mut EventQueue,
     ) {
-        let began = self.clock.read(queue.now);
-        let Some(process) = self.process.as_mut().filter(|_| !self.world.request_time.is_zero()) else {
-            return self.send_to_device(asker, device, request, queue);
+        if self.world.request_time.is_zero() {
+            return self.send_to_device(asker, device, Question::Whole(request), queue);
+        }
+        let now = self.read(queue.now);
+        let Some(process) = &mut self.process else { return };
+        let (drivers, place) = (&mut process.drivers, (asker.bus, asker.position));
+        let visits = match drivers.by_place.remove(&place) {
+            Some(Driver::Idle(visits)) if visits.device == device => visits,
+            _ => Visits::new(device, self.atlas.targets.get(&device).copied(), now),
         };
-        let (until, values, requests) = match request {
-            Request::Read => (Instant::NEVER, None, READING_REQUESTS),
-            Request::Write { change: Change::Hold(_, setpoint, _), until, .. } => {
-                (until, Some(Change::Rehearse(setpoint)), 2 * WRITE_REQUESTS)
-            }
-            Request::Write { until, .. } | Request::Step { until, .. } => (until, None, WRITE_REQUESTS),
-        };
-        process.jobs.insert(
-            (asker.bus, asker.position),
-            Job { asker, device, request, began, until, values, writes: Writes::None },
-        );
-        self.go_on_after(requests, asker, queue);
+        let (permission, port) = (Permission::new(self.world.has_standbys), visits.port.clone());
+        let work = Box::pin(visits.answer(request, permission.clone()));
+        drivers.jobs_begun += 1;
+        let job = Job { number: drivers.jobs_begun, asker, device, request, permission, port, work };
+        drivers.by_place.insert(place, Driver::Busy(job));
+        self.go_on(asker, None, queue);
     }
 
     pub(super) fn extend(&mut self, asker: Asker, until: Instant) {
-        self.job(asker).into_iter().for_each(|job| job.until = until);
-    }
-
-    /// The next register's turn has come.
-    pub(super) fn go_on(&mut self, asker: Asker, queue: &mut EventQueue) {
-        let (now, has_standbys) = (self.clock.read(queue.now), self.world.has_standbys);
-        let Some(job) = self.job(asker) else { return };
-        let is_confirmed = (!has_standbys && now >= job.began + std::time::Duration::from_secs(1))
-            || Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
-        let device = job.device;
-        match (job.request, job.values) {
-            _ if now >= job.until => {
-                self.take_answer(asker, Err(Failure { cause: Cause::Outdated, writes: Writes::None }), queue)
-            }
-            (Request::Write { holder, until, .. }, Some(change)) => {
-                self.send_to_device(asker, device, Request::Write { change, holder, until }, queue)
-            }
-            (Request::Write { change: Change::Hold(..), .. } | Request::Step { .. }, _) if !is_confirmed => {
-                self.go_on_after(WRITE_REQUESTS, asker, queue)
-            }
-            (request, _) => self.send_to_device(asker, device, request, queue),
+        if let Some(job) = self.process.as_mut().and_then(|process| process.drivers.job(asker)) {
+            job.permission.set(until);
         }
     }
 
-    pub(super) fn take_answer(&mut self, asker: Asker, mut answer: Answer, queue: &mut EventQueue) {
-        let reading_time = READING_REQUESTS * self.world.request_time;
-        if let Some(job) = self.job(asker) {
-            match &mut answer {
-                Ok(_) if job.values.take().is_some() => {
-                    job.writes = Writes::Settled;
-                    return self.go_on_after(WRITE_REQUESTS, asker, queue);
+    pub(super) fn take_reply(&mut self, asker: Asker, reply: Reply, queue: &mut EventQueue) {
+        let Some(process) = &mut self.process else { return };
+        match reply {
+            Reply::Whole(answer) => process.host.on_answer(asker, answer),
+            Reply::Modbus(number, outcome) => {
+                if process.drivers.job(asker).is_some_and(|job| job.number == number) {
+                    self.go_on(asker, Some(outcome), queue);
                 }
-                Ok(reading) => reading.reading_time = reading_time,
-                Err(failure) => failure.writes = failure.writes.max(job.writes),
             }
-        } else if !reading_time.is_zero() {
-            return;
-        }
-        if let Some(process) = &mut self.process {
-            process.jobs.remove(&(asker.bus, asker.position));
-            process.host.on_answer(asker, answer);
         }
     }
 
-    fn go_on_after(&mut self, requests: u32, asker: Asker, queue: &mut EventQueue) {
-        let input = Input::Register { incarnation: self.incarnation, asker };
-        queue.schedule(queue.now + requests * self.world.request_time, input);
+    /// Runs the driver until it waits again, or has its answer.
+    fn go_on(&mut self, asker: Asker, outcome: Option<Outcome>, queue: &mut EventQueue) {
+        let now = self.read(queue.now);
+        let process = self.process.as_mut().expect("only a live process has drivers");
+        let job = process.drivers.job(asker).expect("the caller has seen to that");
+        {
+            let exchange = &mut job.port.0.lock();
+            (exchange.now, exchange.outcome) = (now, outcome);
+        }
+        if let Poll::Ready((visits, answer)) = job.work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+        {
+            process.drivers.by_place.insert((asker.bus, asker.position), Driver::Idle(visits));
+            let resolution = |reading: &Reading| coarsened(reading.resolution, self.world.resolution);
+            return process
+                .host
+                .on_answer(asker, answer.map(|it| Reading { resolution: resolution(&it), ..it }));
+        }
+        let (number, device, request, wish) =
+            (job.number, job.device, job.request, job.port.0.lock().wish.take());
+        let (wait, outcome) = match wish.expect("the driver waits only for its line") {
+            Wish::Call(call) if self.world.request_time < DeviceTiming::ANSWER_TIME => {
+                return self.send_to_device(asker, device, Question::Modbus(number, call, request), queue);
+            }
+            Wish::Call(_) => (DeviceTiming::ANSWER_TIME, Err(CallError::Timeout)),
+            Wish::Sleep(length) => (length, Ok(Vec::new())),
+        };
+        let reply = Box::new((asker, Reply::Modbus(number, outcome)));
+        queue.schedule(queue.now + wait, Input::Answer { incarnation: self.incarnation, reply });
     }
+}
 
-    /// Unless another supervisor has asked since.
-    fn job(&mut self, asker: Asker) -> Option<&mut Job> {
-        self.process.as_mut()?.jobs.get_mut(&(asker.bus, asker.position)).filter(|job| job.asker == asker)
+/// A run can ask for steps and limits that no scale factor gives. The registers' own steps are made to divide those.
+fn coarsened(found: Resolution, wanted: Resolution) -> Resolution {
+    let coarser = |found: Option<Levels>, wanted: Option<Levels>| {
+        found.map(|own| Levels { step: wanted.map_or(own.step, |wanted| wanted.step.max(own.step)), ..own })
+    };
+    let is_limited = wanted.capability != Resolution::default().capability;
+    Resolution {
+        p: coarser(found.p, wanted.p),
+        q: coarser(found.q, wanted.q),
+        capability: if is_limited { wanted.capability } else { found.capability },
+        cone: wanted.cone,
+        ..found
     }
 }

@@ -10,11 +10,13 @@ mod faults;
 mod inspector;
 mod outages;
 mod outputs;
+mod register_map;
 mod tap;
 mod wire;
 
 pub(crate) use atlas::Atlas;
 pub(crate) use devices::Equipment;
+pub(crate) use driver::{Question, Reply};
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use wire::Link;
 
@@ -82,7 +84,7 @@ struct Process {
     /// How many of those the sync under way covers.
     syncing: usize,
     synced: u64,
-    jobs: driver::Jobs,
+    drivers: driver::Drivers,
 }
 
 /// What all the machines of a run have in common.
@@ -92,6 +94,7 @@ pub(crate) struct World {
     pub seed: u64,
     pub has_standbys: bool,
     pub request_time: Duration,
+    pub resolution: feederwide_model::Resolution,
     pub bug: Option<Bug>,
 }
 
@@ -230,8 +233,8 @@ impl Machine {
         let saved = self.buses.iter().map(|bus| (bus.id, bus.read_disk(self.world.bug, queue))).collect();
         let (probe, reading) = (Probe::new(&self.buses, self.world.bug), self.read(now));
         let host = Host::boot(self.bundle(), saved, self.random.random(), probe, reading, &mut queue.outputs);
-        let (backlog, starting, unsynced, jobs) = Default::default();
-        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, jobs });
+        let (backlog, starting, unsynced, drivers) = Default::default();
+        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, drivers });
         self.carry_out_all(queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
@@ -308,9 +311,7 @@ impl Machine {
             }
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
-            Input::Synced { incarnation }
-            | Input::Answer { incarnation, .. }
-            | Input::Register { incarnation, .. }
+            Input::Synced { incarnation } | Input::Answer { incarnation, .. }
                 if incarnation != self.incarnation => {}
             _ => self.offer(input, queue),
         }
@@ -380,8 +381,8 @@ impl Machine {
                 }
             }
             Input::Measurement(bus, read) => process.host.on_measurement(reading.instant, bus, *read),
-            Input::Answer { reply, .. } => self.take_answer(reply.0, reply.1, queue),
-            Input::Register { asker, .. } => self.go_on(asker, queue),
+            Input::Answer { reply, .. } => self.take_reply(reply.0, reply.1, queue),
+
             Input::Synced { .. } => {
                 process.synced += process.syncing as u64;
                 for place in process.unsynced.drain(..std::mem::take(&mut process.syncing)) {

@@ -79,7 +79,7 @@ impl Machine {
                     BTreeSet::from_iter(self.buses.iter().map(|bus| bus.id).filter(|&bus| is_stopped(bus)));
                 self.process
                     .iter_mut()
-                    .for_each(|process| process.jobs.retain(|(bus, _), _| !stopped.contains(bus)));
+                    .for_each(|process| process.drivers.leave(|bus| stopped.contains(&bus)));
             }
             // No script switches a section out.
             Output::LeftUnsupplied | Output::LeasedUnsupplied(_) => {}

@@ -1,0 +1,449 @@
+//! A simulated device as SunSpec registers, with their revert timers. What it does is read from those alone.
+//!
+//! Devices differ by their numbers, so that a sweep meets each way to drive one: `WSet` or a limit in model 704, model
+//! 123, curves in model 705, and a write over several points that is taken or refused.
+
+use super::driver::{Outcome, drive_at_once};
+use feederwide_model::{
+    Device, DeviceKind, Instant, Position, Resolution, Session, Setpoint, Terminals, tolerance,
+};
+use feederwide_plant::{Mode, Registers};
+use feederwide_sunspec::{Call, CallError, Point as StepperPoint, StepperPoints, Table, Target};
+use feederwide_supervisor::{Change, Claim, Request};
+use std::ops::Range;
+use std::time::Duration;
+use sunspec::models::model705::{Crv, Pt};
+use sunspec::models::{model121::Model121, model123::Model123, model701::Model701};
+use sunspec::models::{model702::Model702, model704::Model704, model705::Model705};
+use sunspec::{Group, Point, SUNS_IDENTIFIER, Value};
+
+const BASE: usize = 40_000;
+const CURVE_WORDS: usize = (Crv::LEN + 4 * Pt::LEN) as usize;
+
+/// A point in per cent has this many counts, with a scale factor of -2.
+const FULL_COUNTS: f64 = 10_000.0;
+
+/// The nominal voltage, in counts.
+const NOMINAL: u16 = 10_000;
+
+/// The registers of every simulated regulator and capacitor.
+pub(super) const STEPPER: StepperPoints = {
+    const fn holding(address: u16, value: i16) -> StepperPoint {
+        StepperPoint { table: Table::Holding, address, value }
+    }
+    StepperPoints {
+        position: holding(0, 0),
+        remote: holding(1, 1),
+        raise: holding(2, 1),
+        lower: holding(2, -1),
+    }
+};
+
+/// Carries out one call of this `request` on a stepper that stands at `from`.
+pub(super) fn serve_stepper(
+    stepper: &mut Registers,
+    now: Instant,
+    call: Call,
+    request: Request,
+    from: Position,
+) -> Outcome {
+    match (call, request) {
+        (Call::Read { address, .. }, _) if address == STEPPER.position.address => {
+            Ok(vec![from.cast_unsigned()])
+        }
+        (Call::Read { address, .. }, _) if address == STEPPER.remote.address => Ok(vec![1]),
+        (Call::WriteOne { address, word }, Request::Step { session, until, .. })
+            if address == STEPPER.raise.address =>
+        {
+            stepper.serve(now, Request::Step { session, from, to: from + word.cast_signed(), until });
+            Ok(Vec::new())
+        }
+        _ => Err(CallError::ILLEGAL_ADDRESS),
+    }
+}
+
+pub(super) struct RegisterMap {
+    /// From [`BASE`] on.
+    words: Vec<u16>,
+    takes_spans: bool,
+    /// That of real power comes first.
+    functions: Vec<Function>,
+    /// Where model 701 begins, and what one count of its powers is, in MW.
+    measured: (usize, f64),
+    /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
+    order: (Session, Setpoint),
+    is_shedding: bool,
+    mode: Mode,
+    changes: Vec<Mode>,
+}
+
+/// A control function with a revert timer.
+struct Function {
+    role: Role,
+    enable: usize,
+    timer: Range<usize>,
+    value: Range<usize>,
+    /// In MW or Mvar.
+    step: f64,
+    expiry: Option<Instant>,
+    reversion: Reversion,
+    /// Whether its value is the one that its timer left. That is no session's, even if a late renewal switches it on.
+    has_reverted: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Real,
+    Reactive,
+    /// A limit beside `WSet`.
+    Cap,
+}
+
+/// What a function does when its timer runs out.
+#[derive(Clone, Copy)]
+enum Reversion {
+    Off,
+    /// It takes its switch and its value from these.
+    To {
+        enable: usize,
+        value: usize,
+    },
+    /// It adopts a stored curve. Model 705 begins here.
+    Curve(usize),
+}
+
+fn at<G: Group, T: Value>(start: usize, point: Point<G, T>) -> Range<usize> {
+    let start = start + usize::from(point.offset);
+    start..start + usize::from(point.length)
+}
+
+fn curve_at(model: usize, number: u16) -> Range<usize> {
+    let start = model + usize::from(Model705::LEN) + usize::from(number - 1) * CURVE_WORDS;
+    start..start + CURVE_WORDS
+}
+
+/// A rating as counts and a scale factor: the least from `watts` on that `fits`, if one near it does.
+fn rating(watts: f64, fits: impl Fn(f64) -> bool) -> (u16, i16, f64) {
+    let factor = watts.log10().floor() - 3.0;
+    let least = (watts / 10_f64.powf(factor)).ceil() as u16;
+    let megawatts = |counts: u16| f64::from(counts) * 10_f64.powf(factor - 6.0);
+    let counts = (least..u16::MAX).find(|&counts| fits(megawatts(counts))).unwrap_or(least);
+    (counts, factor as i16, megawatts(counts))
+}
+
+impl RegisterMap {
+    /// With its fallback cap and curve, as an earlier run of the driver has left them.
+    pub fn commissioned(target: Target, wanted: Resolution) -> Self {
+        let mut map = Self::new(&target.device, wanted);
+        let request = Request::Write { change: Change::Fallback, holder: Claim(0), until: Instant::NEVER };
+        for answer in drive_at_once(target, [Request::Read, request], |call| {
+            map.serve(Instant::default(), call, request, None)
+        }) {
+            answer.expect("the driver can drive every simulated device");
+        }
+        Self { mode: Mode::Local, changes: Vec::new(), ..map }
+    }
+
+    /// As it comes from the factory. Its steps divide those of `wanted`.
+    fn new(device: &Device, wanted: Resolution) -> Self {
+        let size_w = device.s_max_mva * 1e6;
+        let is_on_a_step = |full: f64, cap: f64| cap % (full / FULL_COUNTS) < tolerance::DEVICE_MW / 4.0;
+        let watts = rating(size_w, |full| device.fallback_mw.is_none_or(|cap| is_on_a_step(full, cap)));
+        let of_steps = |step: f64| {
+            step * FULL_COUNTS * 10_f64.powf((device.s_max_mva / step / FULL_COUNTS).log10().ceil().max(0.0))
+        };
+        let volt_amperes =
+            rating(wanted.q.map_or(size_w, |levels| (of_steps(levels.step) * 1e6).round()), |_| true);
+        let mut map = Self {
+            words: SUNS_IDENTIFIER.into(),
+            takes_spans: device.id.0.is_multiple_of(2),
+            functions: Vec::new(),
+            measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
+            order: Default::default(),
+            is_shedding: false,
+            mode: Mode::Local,
+            changes: Vec::new(),
+        };
+        let (has_curve, make) = (device.has_curve() && !wanted.lacks_curves, device.id.0 % 3);
+        let may_be_limited =
+            device.kind == DeviceKind::Solar && device.q_per_p.is_none() && wanted.p.is_none();
+        if may_be_limited && make == 2 && !has_curve && device.fallback_mw.is_none() {
+            map.add_older_controls(watts);
+        } else {
+            map.add_ratings(watts, volt_amperes);
+            map.add_controls(watts, may_be_limited && make == 1);
+        }
+        if has_curve {
+            map.add_curves(volt_amperes.2);
+        }
+        map.add_measurements(watts.1);
+        map.words.extend([0xffff, 0]);
+        map
+    }
+
+    fn add_model(&mut self, id: u16, length: usize, filling: u16) -> usize {
+        self.words.extend([id, length as u16]);
+        self.words.resize(self.words.len() + length, filling);
+        self.words.len() - length
+    }
+
+    fn put(&mut self, point: Range<usize>, value: impl Into<i32>) {
+        self.words[point.end - 1] = value.into() as u16;
+    }
+
+    fn get(&self, point: &Range<usize>) -> i32 {
+        let words = &self.words[point.clone()];
+        words[1..].iter().fold(words[0].cast_signed().into(), |high: i32, &low| high << 16 | i32::from(low))
+    }
+
+    fn add_function(
+        &mut self,
+        role: Role,
+        [enable, timer, value]: [Range<usize>; 3],
+        step: f64,
+        reversion: Reversion,
+    ) {
+        self.functions.push(Function {
+            role,
+            enable: enable.start,
+            timer,
+            value,
+            step,
+            expiry: None,
+            reversion,
+            has_reverted: false,
+        });
+    }
+
+    fn add_ratings(&mut self, watts: (u16, i16, f64), volt_amperes: (u16, i16, f64)) {
+        let model = self.add_model(702, 50, 0xffff);
+        self.put(at(model, Model702::W_MAX_RTG), watts.0);
+        self.put(at(model, Model702::W_SF), watts.1);
+        self.put(at(model, Model702::VA_MAX_RTG), volt_amperes.0);
+        self.put(at(model, Model702::VA_SF), volt_amperes.1);
+        self.put(at(model, Model702::V_NOM_RTG), NOMINAL);
+        self.put(at(model, Model702::V_SF), 0);
+    }
+
+    fn add_controls(&mut self, (_, factor, full_mw): (u16, i16, f64), lacks_w_set: bool) {
+        use Model704 as M;
+        let (model, factor) = (self.add_model(704, 65, 0), (factor - 4).max(-3));
+        let step = 10_f64.powi(i32::from(factor) - 6);
+        self.put(at(model, M::W_SET_SF), factor);
+        self.put(at(model, M::VAR_SET_SF), factor);
+        self.put(at(model, M::W_MAX_LIM_PCT_SF), -2);
+        let watts = [at(model, M::W_SET_ENA), at(model, M::W_SET_RVRT_TMS), at(model, M::W_SET)];
+        let vars = [at(model, M::VAR_SET_ENA), at(model, M::VAR_SET_RVRT_TMS), at(model, M::VAR_SET)];
+        let limit = [
+            at(model, M::W_MAX_LIM_PCT_ENA),
+            at(model, M::W_MAX_LIM_PCT_RVRT_TMS),
+            at(model, M::W_MAX_LIM_PCT),
+        ];
+        let (enable, value) =
+            (at(model, M::W_MAX_LIM_PCT_ENA_RVRT).start, at(model, M::W_MAX_LIM_PCT_RVRT).start);
+        if lacks_w_set {
+            self.put(at(model, M::W_SET_ENA), 0xffff);
+        } else {
+            self.add_function(Role::Real, watts, step, Reversion::Off);
+        }
+        let role = if lacks_w_set { Role::Real } else { Role::Cap };
+        self.add_function(role, limit, full_mw / FULL_COUNTS, Reversion::To { enable, value });
+        self.add_function(Role::Reactive, vars, step, Reversion::Off);
+    }
+
+    fn add_older_controls(&mut self, (counts, factor, full_mw): (u16, i16, f64)) {
+        use Model123 as M;
+        let (settings, model) = (self.add_model(121, 30, 0), self.add_model(123, 24, 0));
+        self.put(at(settings, Model121::W_MAX), counts);
+        self.put(at(settings, Model121::W_MAX_SF), factor);
+        self.put(at(settings, Model121::V_REF), NOMINAL);
+        self.put(at(settings, Model121::V_AR_MAX_SF), i16::MIN);
+        self.put(at(model, M::W_MAX_LIM_PCT_SF), -2);
+        self.put(at(model, M::V_AR_PCT_SF), -2);
+        let limit =
+            [at(model, M::W_MAX_LIM_ENA), at(model, M::W_MAX_LIM_PCT_RVRT_TMS), at(model, M::W_MAX_LIM_PCT)];
+        let vars =
+            [at(model, M::V_AR_PCT_ENA), at(model, M::V_AR_PCT_RVRT_TMS), at(model, M::V_AR_W_MAX_PCT)];
+        self.add_function(Role::Real, limit, full_mw / FULL_COUNTS, Reversion::Off);
+        self.add_function(Role::Reactive, vars, full_mw / FULL_COUNTS, Reversion::Off);
+    }
+
+    fn add_curves(&mut self, full_mva: f64) {
+        let model = self.add_model(705, usize::from(Model705::LEN) + 3 * CURVE_WORDS, 0);
+        self.put(at(model, Model705::N_PT), 4);
+        self.put(at(model, Model705::N_CRV), 3);
+        self.put(at(model, Model705::V_SF), -1);
+        self.put(at(model, Model705::DEPT_REF_SF), -2);
+        let middle = at(curve_at(model, 1).start + usize::from(Crv::LEN + Pt::LEN), Pt::VAR);
+        let points = [at(model, Model705::ENA), at(model, Model705::RVRT_TMS), middle];
+        self.add_function(Role::Reactive, points, full_mva / FULL_COUNTS, Reversion::Curve(model));
+    }
+
+    fn add_measurements(&mut self, factor: i16) {
+        self.measured.0 = self.add_model(701, 153, 0xffff);
+        self.put(at(self.measured.0, Model701::W_SF), factor);
+        self.put(at(self.measured.0, Model701::VAR_SF), factor);
+        self.put(at(self.measured.0, Model701::V_SF), 0);
+    }
+
+    fn show(&mut self, terminals: Option<Terminals>) {
+        let (model, step) = self.measured;
+        let counts = |megawatts: Option<f64>| {
+            megawatts.filter(|it| it.is_finite()).map_or(i16::MIN, |it| (it / step).round() as i16)
+        };
+        let volts = terminals
+            .and_then(|it| it.v_pu)
+            .filter(|it| it.is_finite())
+            .map(|v_pu| (v_pu * f64::from(NOMINAL)).round() as u16);
+        self.put(at(model, Model701::W), counts(terminals.map(|it| it.power.p)));
+        self.put(at(model, Model701::VAR), counts(terminals.map(|it| it.power.q)));
+        self.put(at(model, Model701::LNV), volts.unwrap_or(0xffff));
+    }
+
+    /// Carries out one call of this `request`, while it measures `terminals`.
+    pub fn serve(
+        &mut self,
+        now: Instant,
+        call: Call,
+        request: Request,
+        terminals: Option<Terminals>,
+    ) -> Outcome {
+        self.run_timers(now);
+        let span = |address: u16, count: usize| {
+            let start =
+                usize::from(address).checked_sub(BASE).filter(|start| start + count <= self.words.len());
+            start.map(|start| start..start + count).ok_or(CallError::ILLEGAL_ADDRESS)
+        };
+        match call {
+            Call::Read { table: Table::Holding, address, count } => {
+                let span = span(address, count.into())?;
+                self.show(terminals);
+                Ok(self.words[span].into())
+            }
+            Call::WriteMany { address, words } => {
+                self.write(now, span(address, words.len())?, &words, request).map(|()| Vec::new())
+            }
+            _ => Err(CallError::Exception(1)),
+        }
+    }
+
+    fn write(
+        &mut self,
+        now: Instant,
+        span: Range<usize>,
+        words: &[u16],
+        request: Request,
+    ) -> Result<(), CallError> {
+        if !self.takes_spans && self.functions.iter().filter(|one| span.contains(&one.enable)).count() > 1 {
+            return Err(CallError::ILLEGAL_ADDRESS);
+        }
+        self.words[span.clone()].copy_from_slice(words);
+        for nth in 0..self.functions.len() {
+            let Function { enable, ref timer, reversion, .. } = self.functions[nth];
+            let (seconds, mut restarts) = (self.get(timer), span.contains(&enable));
+            if let Reversion::Curve(model) = reversion
+                && span == at(model, Model705::ADPT_CRV_REQ)
+            {
+                self.adopt(model, words[0]);
+                restarts = true;
+            }
+            if span.contains(&self.functions[nth].value.start) {
+                self.functions[nth].has_reverted = false;
+            }
+            if restarts {
+                let runs = self.words[enable] == 1 && seconds > 0;
+                self.functions[nth].expiry =
+                    runs.then(|| now + Duration::from_secs(seconds.unsigned_abs().into()));
+            }
+        }
+        match request {
+            Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
+                (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some())
+            }
+            Request::Write { change: Change::Shed(..), .. } => self.is_shedding = true,
+            _ => {}
+        }
+        self.note_mode(Mode::Local);
+        Ok(())
+    }
+
+    fn adopt(&mut self, model: usize, number: u16) {
+        self.words.copy_within(curve_at(model, number.clamp(1, 3)), curve_at(model, 1).start);
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        for nth in 0..self.functions.len() {
+            let function = &mut self.functions[nth];
+            if function.expiry.take_if(|expiry| *expiry <= now).is_none() {
+                continue;
+            }
+            let (own_enable, own_value) = (function.enable, function.value.start);
+            match function.reversion {
+                Reversion::Off => self.words[own_enable] = 0,
+                Reversion::To { enable, value } => {
+                    function.has_reverted = true;
+                    (self.words[own_enable], self.words[own_value]) = (self.words[enable], self.words[value])
+                }
+                Reversion::Curve(model) => self.adopt(model, self.words[at(model, Model705::RVRT_CRV).start]),
+            }
+            self.note_mode(Mode::Fallback);
+        }
+    }
+
+    /// The value of a function that is on, and not where its timer would leave it.
+    fn in_force(&self, function: &Function) -> Option<f64> {
+        let is_at_rest = match function.reversion {
+            Reversion::Off => false,
+            Reversion::To { enable, value } => {
+                (self.words[enable] == 1 || function.has_reverted)
+                    && self.words[value] == self.words[function.value.start]
+            }
+            Reversion::Curve(model) => self.words[curve_at(model, 1)] == self.words[curve_at(model, 3)],
+        };
+        (self.words[function.enable] == 1 && !is_at_rest)
+            .then(|| f64::from(self.get(&function.value)) * function.step)
+    }
+
+    fn value_of(&self, role: Role) -> Option<f64> {
+        self.functions.iter().filter(|one| one.role == role).find_map(|one| self.in_force(one))
+    }
+
+    /// It holds a session for as long as any part of a setpoint is in force, and is `otherwise`. The setpoint is that
+    /// of the order, but for the values in which its registers differ from that.
+    fn note_mode(&mut self, otherwise: Mode) {
+        let (session, ordered) = self.order;
+        let unless_same = |found: Option<f64>, told: f64| {
+            found.filter(|found| (found - told).abs() > 1e-3 * tolerance::DEVICE_MW)
+        };
+        let other_p = unless_same(self.value_of(Role::Real), ordered.told_p()).filter(|_| !self.is_shedding);
+        let other_q = unless_same(self.value_of(Role::Reactive), ordered.q);
+        let is_in_force = self.functions.iter().any(|one| self.in_force(one).is_some());
+        let found = Setpoint { p: other_p.unwrap_or(ordered.p), q: other_q.unwrap_or(ordered.q), ..ordered };
+        let mode = match self.mode {
+            Mode::Setpoint(before, _) if is_in_force && before != session && found != ordered => self.mode,
+            _ if is_in_force => Mode::Setpoint(session, found),
+            Mode::Setpoint(..) => otherwise,
+            Mode::Local | Mode::Fallback => self.mode,
+        };
+        if std::mem::replace(&mut self.mode, mode) != mode {
+            self.changes.push(mode);
+        }
+    }
+
+    /// As [`Registers::shed_mw`](feederwide_plant::Registers::shed_mw).
+    pub fn shed_mw(&self) -> Option<f64> {
+        let is_other = |p: &f64| (p - self.order.1.told_p()).abs() > 1e-3 * tolerance::DEVICE_MW;
+        self.value_of(Role::Real).filter(|_| self.is_shedding).filter(is_other)
+    }
+
+    /// When the next timer runs out. Call [`take_changes`](Self::take_changes) then.
+    pub fn expiry(&self) -> Option<Instant> {
+        self.functions.iter().filter_map(|one| one.expiry).min()
+    }
+
+    /// Each change of mode since the last call.
+    pub fn take_changes(&mut self, now: Instant) -> Vec<Mode> {
+        self.run_timers(now);
+        std::mem::take(&mut self.changes)
+    }
+}
