@@ -1,8 +1,9 @@
 //! The way to the devices' registers.
 //!
 //! A [`Driver`] only carries out requests, and answers every one. What to ask, and what to make of the answer, is decided
-//! by [`feederwide_supervisor`]. To add a driver, add a variant to [`DevicesConfig`] and an arm to `configured`.
+//! by [`feederwide_supervisor`]. To add a protocol, add a variant to [`UnitDriver`](crate::UnitDriver) and an arm in `bundled`.
 
+mod bundled;
 mod sunspec;
 
 pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
@@ -30,7 +31,7 @@ pub(crate) fn configured(bundle: &Bundle) -> Option<Box<dyn Driver>> {
         DevicesConfig::Advisory {} => None,
         DevicesConfig::Sunspec(config) => {
             let config = without_turned_meters(config.clone(), &bundle.part);
-            Some(Box::new(sunspec::SunSpec::new(config)))
+            Some(Box::new(bundled::Bundled::new(config)))
         }
     }
 }

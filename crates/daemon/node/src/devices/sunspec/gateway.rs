@@ -7,6 +7,7 @@
 //! A machine whose clocks stand still between a check and a write can be stopped only by the other end, if that closes a
 //! connection which has been idle for less than the write delay. So each gateway is tested for that, once.
 
+use super::greeting::Greeting;
 use super::modbus::{Connection, Witness};
 use crate::clock;
 use feederwide_model::{DeviceTiming, Instant};
@@ -96,6 +97,7 @@ pub(super) struct Route {
     has_failed: bool,
     /// Whether, since it was last read, a connection has stayed open and brought nothing.
     was_unanswered: bool,
+    greeting: Greeting,
     connected_at: Instant,
     idle_test: Duration,
 }
@@ -143,6 +145,7 @@ impl Gateways {
             unit,
             has_failed: false,
             was_unanswered: false,
+            greeting: Greeting::Unknown(0),
             connected_at: Instant::default(),
             idle_test: self.write_delay.min(LONGEST_IDLE_TEST),
         }
@@ -197,7 +200,12 @@ impl Route {
             if was_narrowed && !self.is_narrowed() && began < asked + REQUEST_TIME {
                 attempts = attempts.min(2);
             }
-            let (fault, setback) = match self.attempt(place, &read).await {
+            let wait = self.greeting.wait(attempts, self.witness().is_some());
+            let outcome = self.attempt(place, wait, &read).await;
+            if matches!(outcome, Ok(_) | Err((_, Setback::Unanswered | Setback::Unit))) {
+                self.greeting.note(wait.is_some(), !matches!(outcome, Err((_, Setback::Unanswered))));
+            }
+            let (fault, setback) = match outcome {
                 Ok(found) => {
                     self.has_failed = false;
                     return Ok(found);
@@ -207,7 +215,9 @@ impl Route {
             let is_worth_another = attempts < ATTEMPTS
                 && match setback {
                     Setback::Unit => false,
-                    Setback::Unanswered => self.witness().is_some(),
+                    Setback::Unanswered => {
+                        self.witness().is_some() || (self.greeting == Greeting::Suspected && attempts == 1)
+                    }
                     Setback::Ignored => self.make_room(began, rank, |state| state.answered_at).await,
                     Setback::Cut => {
                         // One cut says nothing of its width, since it may have dropped all its connections.
@@ -227,6 +237,7 @@ impl Route {
     async fn attempt<T, F>(
         &mut self,
         place: Place,
+        wait: Option<Duration>,
         read: impl Fn(Connection) -> F,
     ) -> Result<T, (Fault, Setback)>
     where
@@ -235,6 +246,9 @@ impl Route {
         let connection = Connection::open(self.gateway.address, self.unit, place).await;
         let connection = connection.map_err(|fault| (fault, Setback::Cut))?;
         self.connected_at = clock::now();
+        if let Some(wait) = wait {
+            sleep(wait).await;
+        }
         if let Some(witness) = self.witness().filter(|_| self.was_unanswered) {
             connection.ask(witness).await;
             if connection.is_unanswered().await {

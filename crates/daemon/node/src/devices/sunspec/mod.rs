@@ -3,84 +3,72 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `gateway` | the connections to one address |
+//! | `greeting` | whether a unit needs a moment after it is connected to |
 //! | `modbus` | one connection |
 //! | `fuse` | stopping a write that a pause has made late |
 //! | `meter`, `stepper` | the tasks of meters, and of regulators and capacitors |
 
 mod fuse;
 mod gateway;
+mod greeting;
 mod meter;
 mod modbus;
 mod stepper;
 #[cfg(test)]
 mod tests;
 
-use super::{Answers, Driver, Extension, Requests};
-use crate::{SunSpecConfig, clock};
-use feederwide_model::{DeviceId, DeviceTiming, Site};
+use super::{Answers, Extension};
+use crate::{StepperUnit, SunSpecMeter, SunSpecUnit, clock};
+use feederwide_model::DeviceId;
 use feederwide_sunspec::{Fault, Opened, REQUEST_TIME, Target, Unit};
 use feederwide_supervisor::{Answer, Failure, Reading, Request, Service, Writes};
 use gateway::{Gateways, Route};
 use modbus::Connection;
 use std::cell::RefCell;
-use std::collections::HashMap;
+
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+
 use tokio::time::timeout;
 
-/// The driver of all of a node's shards.
-pub(super) struct SunSpec {
-    config: SunSpecConfig,
-    gateways: RefCell<Gateways>,
-}
+/// The requests to one device.
+type Queue = mpsc::Receiver<(Request, Extension)>;
+
+/// Makes the tasks of a node's devices and meters, which share its gateways.
+pub(super) struct SunSpec(RefCell<Gateways>);
 
 impl SunSpec {
-    pub fn new(config: SunSpecConfig) -> Self {
-        Self { gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(), config }
-    }
-}
-
-impl Driver for SunSpec {
-    fn timing(&self) -> DeviceTiming {
-        crate::Timers { revert_s: self.config.revert_s, write_delay_s: self.config.write_delay_s }.timing()
+    pub fn new(write_delay: Duration) -> Self {
+        Self(Gateways::new(write_delay).into())
     }
 
-    /// Each device has a task, so that one that is slow holds up no other.
-    fn start(&self, sites: &[Site], mut requests: Requests, answers: Answers, tasks: &mut JoinSet<()>) {
-        let (config, mut gateways, mut queues) = (&self.config, self.gateways.borrow_mut(), HashMap::new());
-        let mut queue_of = |device| {
-            let (queue, requests) = mpsc::channel(1);
-            queues.insert(device, queue);
-            requests
-        };
-        for site in sites {
-            for &device in &site.devices {
-                let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
+    pub fn device(
+        &self,
+        target: Target,
+        unit: &SunSpecUnit,
+        requests: Queue,
+        answers: Answers,
+    ) -> impl Future<Output = ()> + use<> {
+        let visits = Visits::new(target, self.0.borrow_mut().route(unit.address, unit.unit));
+        Visits { serial: unit.serial.clone(), ..visits }.serve(requests, answers)
+    }
 
-                let visits = Visits::new(Target::of(site, device), gateways.route(unit.address, unit.unit));
-                let visits = Visits { serial: unit.serial.clone(), ..visits };
-                tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
-            }
-            for stepper in site.steppers() {
-                let unit = config.stepper_of(stepper.id).expect("a checked bundle lists each stepper");
-                tasks.spawn(stepper::serve(
-                    unit,
-                    gateways.route(unit.address, unit.unit),
-                    queue_of(stepper.id),
-                    answers.clone(),
-                ));
-            }
-            if let Some(&meter) = config.meters.iter().find(|meter| meter.bus == site.bus) {
-                let route = gateways.route(meter.address, meter.unit);
-                tasks.spawn(meter::watch(meter, route, site.wiring.is_none(), answers.clone()));
-            }
-        }
-        tasks.spawn(async move {
-            while let Some((device, request, extension)) = requests.recv().await {
-                queues[&device].try_send((request, extension)).expect("a device has one request at a time");
-            }
-        });
+    pub fn stepper(
+        &self,
+        unit: StepperUnit,
+        requests: Queue,
+        answers: Answers,
+    ) -> impl Future<Output = ()> + use<> {
+        stepper::serve(unit, self.0.borrow_mut().route(unit.address, unit.unit), requests, answers)
+    }
+
+    pub fn meter(
+        &self,
+        meter: SunSpecMeter,
+        is_balanced: bool,
+        answers: Answers,
+    ) -> impl Future<Output = ()> + use<> {
+        meter::watch(meter, self.0.borrow_mut().route(meter.address, meter.unit), is_balanced, answers)
     }
 }
 
@@ -115,7 +103,7 @@ impl Visits {
         }
     }
 
-    async fn serve(mut self, mut requests: mpsc::Receiver<(Request, Extension)>, answers: Answers) {
+    async fn serve(mut self, mut requests: Queue, answers: Answers) {
         while let Some((request, extension)) =
             self.route.next(&mut requests, &mut self.open, |open| &open.connection).await
         {

@@ -1,7 +1,9 @@
 //! The connections, against gateways on the loopback whose devices are nothing but their registers.
 
 use super::*;
-use feederwide_model::{ControlMode, Curve, Device, DeviceId, DeviceKind, Instant, Power, Session, Setpoint};
+use feederwide_model::{
+    ControlMode, Curve, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session, Setpoint,
+};
 use feederwide_sunspec::Permission;
 use feederwide_supervisor::{Cause, Change, Claim};
 use std::net::SocketAddr;
@@ -11,6 +13,7 @@ use sunspec::models::{model702::Model702, model704::Model704, model705::Model705
 use sunspec::{Group, Point, Value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 const DEVICE: Device = Device::new(DeviceId(0), DeviceKind::Solar, 0.01);
 const CURVED: Device = Device { control: ControlMode::Curve, ..DEVICE };
@@ -39,6 +42,8 @@ struct Served {
     rule: Rule,
     silent_units: Range<u8>,
     answer_time: Duration,
+    /// For this long after a connection is opened, its requests are ignored.
+    deaf_for: Duration,
     /// Whether a connection that has been idle for a test's length is closed.
     drops_idle: bool,
     free_connections: usize,
@@ -107,7 +112,7 @@ impl Served {
 }
 
 async fn converse(stream: &mut TcpStream, served: &Mutex<Served>) -> std::io::Result<()> {
-    let mut header = [0; 7];
+    let (mut header, opened) = ([0; 7], std::time::Instant::now());
     loop {
         let since = std::time::Instant::now();
         stream.read_exact(&mut header).await?;
@@ -116,6 +121,9 @@ async fn converse(stream: &mut TcpStream, served: &Mutex<Served>) -> std::io::Re
         }
         let mut request = vec![0; usize::from(header[5]) - 1];
         stream.read_exact(&mut request).await?;
+        if opened.elapsed() < served.lock().unwrap().deaf_for {
+            continue;
+        }
         let answer_time = served.lock().unwrap().answer_time;
         if !answer_time.is_zero() {
             tokio::time::sleep(answer_time).await;
@@ -134,6 +142,7 @@ impl Rig {
             rule: Box::new(|_| true),
             silent_units: 0..0,
             answer_time: Duration::ZERO,
+            deaf_for: Duration::ZERO,
             drops_idle: false,
             free_connections: 1000,
             ignores_surplus: false,
@@ -432,4 +441,15 @@ async fn another_device_at_the_same_address_is_not_driven() {
     assert!(unnamed.answer(Request::Read, &first).await.is_err());
     named.serial = Some(String::new());
     assert!(named.answer(Request::Read, &first).await.is_ok(), "a serial that is not text cannot be named");
+}
+
+#[tokio::test]
+async fn a_device_that_needs_a_second_after_connecting_is_reached_from_the_second_try_on() {
+    let mut rig = Rig::new().await;
+    rig.served().deaf_for = Duration::from_secs(1);
+    let mut unit = rig.unit(DEVICE, 1);
+    assert!(unit.read().await.is_err());
+    for _ in 0..3 {
+        unit.read().await.unwrap();
+    }
 }
