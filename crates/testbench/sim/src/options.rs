@@ -60,10 +60,11 @@ pub struct DeviceOptions {
     // steps of 100 W applied 25. Off since each make of device has its own. Set it to that of the real ones. See
     // journal/devices.md, "Register steps".
     pub resolution: Resolution,
-    /// What it takes to answer one Modbus request. With none, a whole order is one write.
-    // Gains faults that fall between two registers of one order. Its gain was not measured. Off since it adds events
-    // for every request. Set it after a change to the supervisor. No journal entry covers it, but
-    // journal/bugs/a-kill-left-half-a-setpoint.md is such a fault.
+    /// What it takes to answer one Modbus request of the SunSpec driver. With none, no driver runs, and a whole order is
+    /// one write.
+    // Gains a test of the shipped driver, with faults between two of its requests. Off since it adds events for every
+    // request, so that a sweep takes longer. Set it after a change to the supervisor or the driver. See
+    // journal/sunspec-without-sockets.md.
     pub request_time: Duration,
 }
 
