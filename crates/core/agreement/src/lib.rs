@@ -25,6 +25,7 @@ mod calendar;
 mod forecasts;
 mod interface;
 mod machine;
+mod membership;
 mod message;
 mod open_sessions;
 mod outcomes;

@@ -17,10 +17,81 @@
 //! earliest stamp from each side. That outlives its bus as the answers do, so the tree has forgotten nothing since then. Like
 //! an answer, it is never passed back to the side that it came from.
 
-use crate::timing::Start;
-use crate::{Commit, Outcomes};
-use feederwide_model::{Fingerprint, Instant, Session, SessionId, UnixTime};
+use crate::Outcomes;
+use feederwide_model::{Fingerprint, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
+
+/// How far a bus has got since its boot. Until it has caught up, it can rule out nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Recovery {
+    /// It awaits its neighbours' answers, or the tree's time.
+    CatchingUp,
+    CaughtUp(Watermark),
+    /// The survivors know that the commit on its disk was never made; see `machine::refuted`.
+    Refuted,
+}
+
+impl Recovery {
+    pub fn watermark(self) -> Option<Watermark> {
+        if let Self::CaughtUp(watermark) = self { Some(watermark) } else { None }
+    }
+
+    pub fn is_caught_up(self) -> bool {
+        self.watermark().is_some()
+    }
+
+    /// Whether a former incarnation's vote in `session` may count.
+    pub fn may_have_voted_in(self, session: SessionId) -> bool {
+        self.watermark().is_none_or(|watermark| session <= watermark.voted)
+    }
+
+    /// Whether the bus may apply the commit in `known`: neither it nor a neighbour can have applied a newer one. That takes the
+    /// release of every bus next to it, so one of those that recalls no such commit rules it out.
+    ///
+    /// Its tree has this highest `revision` now, and has had this [`peak`](RecoveryReply::peak).
+    pub fn may_apply<O: Copy + Ord>(
+        self,
+        known: &Outcomes<O>,
+        revision: u64,
+        peak: (SessionId, u64),
+    ) -> bool {
+        let Some((watermark, commit)) = self.watermark().zip(known.commit) else { return false };
+        let is_newest =
+            self.covers_all_after(commit.session) && known.commit_is_newest_up_to(watermark.unwitnessed);
+        // Another version of the tree may have made one before old bundles brought this version back. It may have lacked the
+        // survivor, so that its not having voted proves nothing.
+        let is_overtaken =
+            peak > (commit.session, commit.revision.max(revision)) && self.may_have_voted_in(commit.session);
+        // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old
+        // bundles can take a revision back, and must not stop the commits that follow.
+        let may_have_been_away = watermark.joined.min(revision) > commit.revision;
+        is_newest && !is_overtaken && !may_have_been_away
+    }
+
+    /// Whether the bus has a survivor's word, or has since learnt the age of a session.
+    pub fn has_survivor(self) -> bool {
+        self.covers(SessionId::MAX)
+    }
+
+    /// Whether `session` is newer than the last restart of the whole tree.
+    pub fn covers(self, session: SessionId) -> bool {
+        self.unknown_up_to().is_some_and(|unknown_up_to| session > unknown_up_to)
+    }
+
+    /// Whether all the sessions after this one are.
+    pub fn covers_all_after(self, session: SessionId) -> bool {
+        self.unknown_up_to().is_some_and(|unknown_up_to| unknown_up_to <= session)
+    }
+
+    /// Whether no former incarnation can have heard of a decision in `session`.
+    pub fn recalls(self, session: SessionId) -> bool {
+        self.covers(session) && !self.may_have_voted_in(session)
+    }
+
+    fn unknown_up_to(self) -> Option<SessionId> {
+        self.watermark()?.unknown_up_to
+    }
+}
 
 /// One side's answer to a bus that is catching up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,7 +193,7 @@ pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: SessionId,
     /// See [`RecoveryReply::joined`].
-    pub joined: u64,
+    joined: u64,
     informant: Option<Informant>,
     seen_vote: SessionId,
     forgettable: SessionId,
@@ -182,32 +253,6 @@ impl Watermark {
         }
     }
 
-    /// Whether a former incarnation's vote in `session` may count.
-    pub fn may_have_voted_in(self, session: SessionId) -> bool {
-        session <= self.voted
-    }
-
-    /// Whether `session` is newer than the last restart of the whole tree.
-    pub fn covers(self, session: SessionId) -> bool {
-        self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
-    }
-
-    /// Whether all the sessions after this one are.
-    pub fn covers_all_after(self, session: SessionId) -> bool {
-        self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= session)
-    }
-
-    /// Whether no former incarnation can have heard of a decision in `session`.
-    pub fn recalls(self, session: SessionId) -> bool {
-        self.covers(session) && session > self.voted
-    }
-
-    /// Whether neither this bus nor a neighbour can have applied a commit newer than the one in `outcomes`. That takes the
-    /// release of every bus next to it, so one of those that recalls no such commit rules it out.
-    pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
-        self.covers_all_after(outcomes.committed()) && outcomes.commit_is_newest_up_to(self.unwitnessed)
-    }
-
     /// The newest session whose commit a former incarnation may have acted on with no neighbour recalling it.
     ///
     /// No bus acts on a commit that no neighbour has heard, not even the centre. Each neighbour recalls all that
@@ -236,119 +281,5 @@ impl Watermark {
             border: self.border.max(unknown),
             ..RecoveryReply::default()
         }
-    }
-}
-
-/// What a bus knows of the time before its boot, as far as its reports depend on it.
-#[derive(Clone, Copy)]
-pub(crate) struct Past {
-    /// `None` while the bus is catching up.
-    pub watermark: Option<Watermark>,
-    /// What the answers so far add up to. It is that of the watermark once there is one.
-    pub answers: RecoveryReply,
-    /// A tree whose centre it was, and the session above which no neighbour has taken a decision of its former incarnations.
-    /// That holds only for sessions from after the informant's boot.
-    pub undecided: Option<(Informant, SessionId)>,
-    /// The earliest that it has heard of.
-    pub oldest_boot: Option<UnixTime>,
-    /// The same as it was stamped, whatever the clocks have done since.
-    pub oldest_stamp: Option<UnixTime>,
-    /// The tree as the bus sees it, if it has heard of every boot in that.
-    pub surveyed: Option<Fingerprint>,
-    /// When this incarnation began.
-    pub booted_at: Start,
-    /// Whether its disk had no vote to tell which tree it had been in.
-    pub was_blank: bool,
-    /// If so: the tree that it saw when it first had a survivor's word, or the age of a session.
-    pub home: Option<Fingerprint>,
-    /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.
-    pub saved_view: Option<Fingerprint>,
-    /// The newest commit, if it has its own vote in that, and the tree that made it.
-    pub own_commit: Option<(SessionId, Fingerprint)>,
-    /// Whether its disk named a tree at least, so that a former incarnation may have put a forecast on record.
-    pub had_tree: bool,
-    /// The tree that its disk shows it to have been in.
-    pub booted_in: Option<Fingerprint>,
-    /// The tree that it saw as it caught up.
-    pub first_view: Option<Fingerprint>,
-    /// The highest revision in its tree.
-    pub revision: u64,
-    /// The newest commit that it has.
-    pub commit: Option<Commit>,
-    /// Whether some site in its tree has ever been changed.
-    pub is_revised: bool,
-    /// Whether a neighbour has last voted or committed with other buses than it has.
-    pub is_moved: bool,
-    /// The tree of the newest commit or vote that it or a neighbour knows of.
-    pub last_tree: Option<Fingerprint>,
-    /// The tree as it sees it once it has caught up, and the version that the current session belongs to.
-    pub view: Option<Fingerprint>,
-    pub version: Option<Fingerprint>,
-    /// If a second copy of this bus may be running: the time until which none has.
-    pub sole: Option<Instant>,
-}
-
-impl Past {
-    /// Whether no second copy of this bus can have voted, unknown to this one, before this `deadline`.
-    pub fn was_sole_until(self, deadline: Instant) -> bool {
-        self.sole.is_none_or(|until| self.watermark.is_some() && deadline <= until)
-    }
-
-    /// Whether the tree has not restarted as a whole since `session` was `issued`, so that the watermark speaks for it.
-    /// Until the bus has caught up, only a survivor's word counts.
-    pub fn covers(self, session: SessionId, issued: Option<UnixTime>) -> bool {
-        let by_stamps = self.oldest_boot.zip(issued).is_some_and(|(boot, issued)| boot <= issued);
-        self.answers.unknown_up_to.is_some_and(|unknown| session > unknown)
-            || (by_stamps && self.watermark.is_some())
-    }
-
-    /// Whether some bus of the present tree has stamped a boot before a forecast was `issued`.
-    fn has_boot_before(self, issued: UnixTime) -> bool {
-        self.oldest_stamp.is_some_and(|stamp| stamp <= issued)
-    }
-
-    /// Whether what [covers](Self::covers) `session` may be the word of another tree, which never had it.
-    pub fn may_be_hearsay(self, session: SessionId, issued: UnixTime) -> bool {
-        // Old bundles can bring back a line that is older than any commit.
-        let earlier =
-            [self.booted_in, self.first_view, self.answers.informant.map(|informant| informant.tree)];
-        let is_regrouped =
-            self.view.is_some_and(|view| earlier.into_iter().flatten().any(|tree| !tree.has_buses_of(view)));
-        // The stamps of boots leave with their buses, while what those have said stays.
-        let has_lost_informant = self.is_revised && self.view.is_some() && !self.has_boot_before(issued);
-        self.is_joined_since(session) || is_regrouped || has_lost_informant
-    }
-
-    /// Whether the bus is known to belong to `tree`.
-    pub fn belongs_to(self, tree: Fingerprint) -> bool {
-        self.view.into_iter().chain(self.booted_in).any(|own| own.has_buses_of(tree))
-    }
-
-    /// Whether it does, and has heard from another bus of that tree that has been up since a forecast was `issued`.
-    pub fn has_informant_in(self, tree: Fingerprint, issued: UnixTime) -> bool {
-        let is_around = self.view.is_some_and(|view| view.has_buses_of(tree)) && self.has_boot_before(issued);
-        let has_answered =
-            |informant: Informant| informant.tree.has_buses_of(tree) && informant.booted <= issued;
-        is_around || (self.belongs_to(tree) && self.answers.informant.is_some_and(has_answered))
-    }
-
-    /// Whether what [covers](Self::covers) `session` may have come over a line that is newer than it, and so from a tree that
-    /// never had it. A survivor's word has come one way, but the oldest boot can be from anywhere.
-    fn is_joined_since(self, session: SessionId) -> bool {
-        let before = self.commit.filter(|commit| commit.session <= session);
-        let has_survivor = self.answers.unknown_up_to.is_some_and(|unknown| session > unknown);
-        let joined = self.answers.joined.max(if has_survivor { 0 } else { self.revision });
-        joined > before.map_or(0, |commit| commit.revision)
-    }
-
-    /// Whether no vote of a former incarnation can count in `session`. After a change of the network the answers may
-    /// prove nothing. It is then enough that the forecast `is_fresh`, as long as no vote gives the lie to the clocks.
-    pub fn rules_out_a_vote(self, session: SessionId, issued: Option<UnixTime>, is_fresh: bool) -> bool {
-        let unproved = if is_fresh && self.watermark.is_some() {
-            self.answers.seen_vote.min(self.answers.voted)
-        } else {
-            self.answers.voted
-        };
-        self.covers(session, issued) && session > unproved
     }
 }

@@ -1,18 +1,15 @@
-//! The steps a bus takes: catch up, vote, decide and report.
+//! The steps a bus takes: vote and decide, between `catch_up` and `report`.
 
 use super::Agreement;
 use super::timekeeper::Decision;
-use crate::open_sessions::Known;
-use crate::peer::Peer;
-use crate::recovery::{Past, Watermark};
+use crate::recovery::{Recovery, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
 use crate::{
-    Assessment, BootStamp, Commit, Event, Failure, Informant, Outcomes, Output, Payload, Reason, Receipt,
-    Record, RecoveryReply, Request, Vote,
+    Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Port, SessionId, UnixTime};
+use feederwide_model::{Instant, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -31,8 +28,8 @@ impl<P: Payload> Agreement<P> {
         self.settle_decision(out);
         self.close_sessions(now);
         self.report(now, out);
-        if self.was_blank && self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX)) {
-            self.home.get_or_insert(self.view);
+        if !self.membership.disk.has_vote && self.recovery.has_survivor() {
+            self.membership.home.get_or_insert(self.membership.view);
         }
         self.change_over(now, out);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
@@ -61,67 +58,6 @@ impl<P: Payload> Agreement<P> {
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
-    fn catch_up(&mut self, out: &mut Vec<Output<P>>) {
-        let is_answered = self.peers.iter().all(|peer| peer.recovery_reply.is_some());
-        let Some(booted) =
-            self.calendar.booted.filter(|_| is_answered && !self.is_caught_up() && !self.is_refuted)
-        else {
-            return;
-        };
-        // To have caught up is to be able to answer for the forecasts at hand. With no survivor, that takes every boot.
-        let lacks_boots = self.has_found_no_survivor() && self.boots(None).any(|boot| boot.is_none());
-        if lacks_boots && self.open_sessions.holds_one_from_before(booted) {
-            return;
-        }
-        for peer in &mut self.peers {
-            peer.recovery_reply = peer.recovery_reply.map(|reply| reply.within(self.view));
-        }
-        let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
-        self.undecided = self.find_undecided();
-        let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
-        let watermark = Watermark::new(self.votes.session(), &replies, border, booted);
-        self.is_refuted = self.refutes_own_commit(watermark);
-        if self.is_refuted {
-            return;
-        }
-        (self.watermark, self.first_view) = (Some(watermark), Some(self.view));
-        let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
-        // A neighbour with an old disk can name a commit before it has taken that itself.
-        self.switch
-            .doubt(foreign.fold(self.outcomes.committed().max(self.known_commits.newest.0), SessionId::max));
-        // The former incarnation may have ended between saving its last vote and putting it on record.
-        let is_unfinished =
-            |session| session > self.switch.released() && session >= self.outcomes.committed();
-        if let Some(vote) = self.votes.latest().filter(|vote| is_unfinished(vote.session)) {
-            self.recalled_vote = Some(vote.session);
-            self.put_on_record(vote.clone(), out);
-        }
-    }
-
-    /// No decision becomes a commit unheard. So a centre that has been rewired can still tell that its old tree has made
-    /// none, if it has lost no neighbour, and each recalls all since the last commit.
-    fn find_undecided(&self) -> Option<(Informant, SessionId)> {
-        let commit = self.commit_record.commit?;
-        let decision = self.commit_record.chosen.as_ref().filter(|vote| vote.is_decision)?;
-        let watermarks = decision.used.iter().map(|&(bus, _)| {
-            let peer = self.peers.iter().find(|peer| peer.bus == bus && peer.committed == commit.session)?;
-            let reply = peer.recovery_reply.filter(|reply| reply.joined <= commit.revision)?;
-            reply.unknown_up_to.and(reply.watermark)
-        });
-        let highest = watermarks.collect::<Option<Vec<_>>>()?.into_iter().max()?;
-        let informants = self.peers.iter().filter_map(|peer| peer.recovery_reply?.informant);
-        let oldest = informants.filter(|informant| informant.tree.has_buses_of(decision.tree)).min()?;
-        Some((
-            Informant { tree: decision.tree, ..oldest },
-            highest.max(commit.session).max(self.outcomes.forgotten),
-        ))
-    }
-
-    /// Whether every neighbour has answered this bus, which is catching up, and none for a survivor.
-    pub(super) fn has_found_no_survivor(&self) -> bool {
-        self.peers.iter().all(|peer| peer.recovery_reply.is_some_and(|reply| reply.unknown_up_to.is_none()))
-    }
-
     fn date_session(&mut self, now: Instant) {
         self.open_sessions.date(self.calendar);
         let issued = self.open_sessions.issued(self.session).filter(|&issued| {
@@ -133,7 +69,7 @@ impl<P: Payload> Agreement<P> {
         self.start = self.outer_peers().filter_map(|peer| peer.start).chain(self.own_start).min();
         let Some(start) = self.start else { return };
         self.open_sessions.backdate(self.session, start);
-        if let Some(watermark) = &mut self.watermark {
+        if let Recovery::CaughtUp(watermark) = &mut self.recovery {
             watermark.anchor(self.session);
         }
     }
@@ -180,7 +116,8 @@ impl<P: Payload> Agreement<P> {
     }
 
     pub(super) fn has_all_votes(&self) -> bool {
-        self.outer_peers().all(|peer| peer.offered_vote.is_some() && peer.versions.session == self.version)
+        self.outer_peers()
+            .all(|peer| peer.offered_vote.is_some() && peer.versions.session == self.membership.version)
     }
 
     fn vote_due(&self, now: Instant) -> Option<Instant> {
@@ -188,7 +125,7 @@ impl<P: Payload> Agreement<P> {
         // another version of the tree may never be.
         let is_needed = |vote: &Vote<_, _>| {
             vote.session < self.session
-                && Some(vote.tree) == self.version
+                && Some(vote.tree) == self.membership.version
                 && !self.outcomes.is_over(vote.session)
         };
         let may_vote = self.is_caught_up()
@@ -241,7 +178,8 @@ impl<P: Payload> Agreement<P> {
             Assessment::NotReady => return self.votes.abstain(now),
         };
         let inward = towards.map(|port| self.peers[port].bus);
-        let vote = self.votes.draft(now, self.session, self.view, (used, inward), setpoints, summary);
+        let vote =
+            self.votes.draft(now, self.session, self.membership.view, (used, inward), setpoints, summary);
         self.save(Record::Vote(vote), out);
     }
 
@@ -258,7 +196,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Acts on a vote that has become durable, unless the disk took so long that it is of no more use.
     fn cast(&mut self, now: Instant, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        let is_for_this_tree = vote.tree == self.view && self.sees_its_version();
+        let is_for_this_tree = vote.tree == self.membership.view && self.membership.sees_its_version();
         if !is_for_this_tree || vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
@@ -274,14 +212,15 @@ impl<P: Payload> Agreement<P> {
             assert!(self.decision.is_none(), "the centre makes one decision at a time");
             assert!(commit.session > self.outcomes.committed(), "a session is committed once at most");
             let (vote, is_inside) = (Some(commit.candidate), self.has_border());
-            self.decision = Some(Decision { commit, tree: self.view, vote, from: None, is_inside });
+            self.decision =
+                Some(Decision { commit, tree: self.membership.view, vote, from: None, is_inside });
             if self.peers.is_empty() {
-                self.add_commit(commit, self.view, None);
+                self.add_commit(commit, self.membership.view, None);
             }
         }
     }
 
-    fn put_on_record(&mut self, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
+    pub(super) fn put_on_record(&mut self, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
         let Vote { session, tree, id, used, setpoints, .. } = vote;
         let used = used.into_iter().map(|(bus, cited)| (bus, cited.id)).collect();
         if self.open_sessions.vote(session, tree) {
@@ -291,7 +230,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn may_close(&self) -> bool {
-        self.is_centre() && self.sees_its_version() && self.decision.is_none()
+        self.is_centre() && self.membership.sees_its_version() && self.decision.is_none()
     }
 
     /// At the centre: the last moment at which a decision is sure to reach every bus by the deadline.
@@ -299,7 +238,7 @@ impl<P: Payload> Agreement<P> {
     /// It waits for half the deadline at least, since the estimate of the path delay improves as votes come in.
     fn give_up_at(&self) -> Option<Instant> {
         let is_undecided =
-            self.may_close() && self.watermark?.covers(self.session) && !self.outcomes.is_over(self.session);
+            self.may_close() && self.recovery.covers(self.session) && !self.outcomes.is_over(self.session);
         let age = || DEADLINE.saturating_sub(self.path_delay().lead()).max(DEADLINE / 2);
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
@@ -308,15 +247,15 @@ impl<P: Payload> Agreement<P> {
     fn speaks_for_its_tree(&self, now: Instant) -> bool {
         let (past, issued) = (self.past(), self.issued());
         self.calendar.is_fresh(issued, now)
-            || !past.may_be_hearsay(self.session, issued)
-            || past.has_informant_in(self.view, issued)
+            || !past.may_be_second_hand(self.session, issued)
+            || past.has_informant_in(self.membership.view, issued)
     }
 
     /// The newest session whose commit may have reached this bus's shard, with no bus outside that recalling it.
     pub(super) fn forgettable(&self) -> SessionId {
         let rule =
             if self.has_border() { Watermark::forgettable_beyond_shard } else { Watermark::forgettable };
-        self.watermark.map(rule).unwrap_or_default()
+        self.recovery.watermark().map(rule).unwrap_or_default()
     }
 
     /// At the centre: closes the sessions that are forgotten, overtaken, out of time or vetoed.
@@ -335,67 +274,6 @@ impl<P: Payload> Agreement<P> {
         // A commit closes all before it. Saying so again would only cost a message on every link.
         if closed > self.outcomes.committed() {
             self.add_outcomes(&Outcomes { closed, failure, ..Outcomes::default() }, None);
-        }
-    }
-
-    /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
-    pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
-        let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
-        told.chain([self.calendar.boot()])
-    }
-
-    fn past(&self) -> Past {
-        let replies = self.peers.iter().filter_map(|peer| peer.recovery_reply);
-        let answers_so_far = || RecoveryReply::relayed(self.votes.session(), replies);
-        Past {
-            watermark: self.watermark,
-            undecided: self.undecided,
-            booted_at: self.booted_at,
-            was_blank: self.was_blank,
-            home: self.home,
-            saved_view: self.saved_view(),
-            own_commit: self.commit_record.chosen.as_ref().map(|vote| (vote.session, vote.tree)),
-            commit: self.outcomes.commit,
-            had_tree: self.had_tree,
-            booted_in: self.booted_in,
-            first_view: self.first_view,
-            revision: self.highest_revision(None),
-            is_revised: self.highest_revision(None) > 0,
-            is_moved: self.is_moved(),
-            last_tree: self.last_tree().or(self.peers.iter().find_map(|peer| peer.versions.commit)),
-            view: self.view(),
-            version: self.version,
-            sole: self.sole,
-            answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
-            oldest_boot: self.boots(None).flatten().map(|boot| boot.latest).min(),
-            oldest_stamp: self.boots(None).flatten().map(|boot| boot.stamp).min(),
-            surveyed: self.view().filter(|_| self.boots(None).all(|boot| boot.is_some())),
-        }
-    }
-
-    /// The newest session that this bus has reported as failed, or 0.
-    pub(super) fn reported_failure(&self) -> SessionId {
-        self.commit_record.failure.map_or(SessionId(0), |failure| failure.session)
-    }
-
-    fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
-        out.extend(self.forecasts.belated.drain(..).map(|session| Output::Report(Event::Forecast(session))));
-        let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
-        let (past, calendar, committed) = (self.past(), self.calendar, self.outcomes.committed());
-        let answered = committed.max(self.reported_failure());
-        let open_vote = Some(past.answers.seen_vote).filter(|&session| {
-            self.forecasts.sessions().chain([self.session]).any(|own| own == session)
-                || !past.rules_out_a_vote(session, None, false)
-        });
-        let known = Known { past, calendar, current: self.session, committed, answered, open_vote, blocker };
-        for event in self.open_sessions.report(now, &known) {
-            if let Event::Failed(failure) = event {
-                self.add_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
-                if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {
-                    (self.commit_record.failure, self.commit_record_unsaved) = (Some(failure), true);
-                }
-            }
-            out.push(Output::Report(event));
         }
     }
 }

@@ -17,7 +17,8 @@ impl<P: Payload> Agreement<P> {
         if self.is_unsupplied {
             self.switch.abandon(out);
         }
-        self.peak = self.peak.max((self.outcomes.committed(), self.highest_revision(None)));
+        self.membership.peak =
+            self.membership.peak.max((self.outcomes.committed(), self.highest_revision(None)));
         if !self.is_caught_up() || self.saved_commit != self.outcomes.commit {
             return;
         }
@@ -32,7 +33,7 @@ impl<P: Payload> Agreement<P> {
         let has_voted_in = |&tree: &Fingerprint| {
             self.commit_record.chosen.iter().chain(self.votes.latest()).any(|vote| vote.tree == tree)
         };
-        let tree = self.commit_record.tree.filter(|tree| *tree == self.view || has_voted_in(tree));
+        let tree = self.commit_record.tree.filter(|tree| *tree == self.membership.view || has_voted_in(tree));
         if rewired == Rewired::No && self.switch.inherit(commit, tree) {
             self.open_sessions.close(commit.session);
         }
@@ -47,45 +48,30 @@ impl<P: Payload> Agreement<P> {
         if self.saved_applied >= commit.session {
             self.switch.apply(commit, vote, out);
         } else if self.commit_record.applied < commit.session && !is_awaited {
-            (self.commit_record.applied, self.commit_record.revision) = (commit.session, self.revision);
+            (self.commit_record.applied, self.commit_record.revision) =
+                (commit.session, self.membership.revision);
             self.commit_record_unsaved = true;
         }
-    }
-
-    /// Whether the answers tell of a newer commit than this bus has, of whatever tree, or of a bundle that has been put back
-    /// since. Buses may then have been away, and no site shows it.
-    fn is_past_commit(&self) -> bool {
-        let highest = self.highest_revision(None);
-        self.outcomes.commit.is_some_and(|commit| self.peak > (commit.session, commit.revision.max(highest)))
     }
 
     /// Whether a former incarnation may have applied this commit, or a later one.
     fn may_have_acted_on(&self, commit: Commit) -> bool {
         commit.session <= self.switch.doubted().max(self.forgettable())
-            || !self.watermark.is_some_and(|watermark| watermark.covers(commit.session))
+            || !self.recovery.covers(commit.session)
     }
 
     /// Whether this bus will apply the newest commit as soon as it and its neighbours have released.
     pub fn can_apply(&self) -> bool {
-        let Some(watermark) = self.watermark.filter(|_| self.applicable_vote().is_some()) else {
-            return false;
-        };
         // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
         // this one can say that it made no other.
-        let known =
-            if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
-        let is_newest = watermark.hides_no_commit(&known);
-        // Another version of the tree may have made one, though, before this version came back. It may have lacked the
-        // survivor, so that its not having voted proves nothing.
-        let is_overtaken = self.is_past_commit() && watermark.may_have_voted_in(known.committed());
-        // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old bundles can
-        // take a revision back, and must not stop the commits that follow.
-        let joined = watermark.joined.min(self.highest_revision(None));
-        let may_have_been_away = known.commit.is_some_and(|commit| joined > commit.revision);
-        is_newest
+        let known = if self.commit_record.tree == self.membership.version {
+            self.outcomes
+        } else {
+            self.outcomes.only_commit()
+        };
+        self.applicable_vote().is_some()
+            && self.recovery.may_apply(&known, self.highest_revision(None), self.membership.peak)
             && !self.is_unsupplied
-            && !is_overtaken
-            && !may_have_been_away
             && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

@@ -3,6 +3,7 @@
 use super::Agreement;
 use crate::calendar::{Calendar, Clocks};
 use crate::peer::Peer;
+use crate::recovery::Recovery;
 use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
@@ -43,8 +44,8 @@ impl<P: Payload> Agreement<P> {
     pub fn set_clocks(&mut self, now: Instant, clocks: Clocks) {
         // More likely the monotonic clock has stood still. So the stamps move only while the bus has nothing else to go by:
         // it has no survivor, or has lost its disk and may have been moved.
-        let has_survivor = self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX));
-        let may_move = !has_survivor || (self.was_blank && self.highest_revision(None) > 0);
+        let may_move = !self.recovery.has_survivor()
+            || (!self.membership.disk.has_vote && self.highest_revision(None) > 0);
         let before = self.calendar;
         self.calendar = Calendar::new(clocks, self.booted_at, now).after(before, may_move);
         self.dirty |= before != self.calendar;
@@ -99,7 +100,7 @@ impl<P: Payload> Agreement<P> {
         } else if session != self.switch.released() {
             self.open_sessions.open(session, Start::at(now));
             self.open_sessions.receive(session, trees, issued);
-            self.open_sessions.learn(&self.outcomes, self.version, self.session);
+            self.open_sessions.learn(&self.outcomes, self.membership.version, self.session);
         }
         if session == self.session {
             self.votes.note(Change::Own);
@@ -114,7 +115,9 @@ impl<P: Payload> Agreement<P> {
         timing: MessageTiming,
         sent_at: Instant,
     ) {
-        self.is_refuted |= self.is_refuted_by(&message);
+        if self.is_refuted_by(&message) {
+            self.recovery = Recovery::Refuted;
+        }
         if self.refutes(&message) {
             return self.on_peer_restarted(port);
         }
@@ -132,7 +135,7 @@ impl<P: Payload> Agreement<P> {
         let reply =
             message.recovery_reply.map(|reply| RecoveryReply { voted: reply.voted.max(unproved), ..reply });
         self.hear_releases(port, &message);
-        let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
+        let (catching_up, peer) = (!self.is_caught_up(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
         peer.blocker = message.blocker;
@@ -168,8 +171,7 @@ impl<P: Payload> Agreement<P> {
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
         self.switch.recall(reply);
-        self.known_commits = self.known_commits.and(reply.commits);
-        self.peak = self.peak.max(reply.peak);
+        self.membership.hear(reply);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);
         }
@@ -237,7 +239,7 @@ impl<P: Payload> Agreement<P> {
     /// Adds to the outcomes, and looks up this bus's `chosen` vote in their commit.
     pub(super) fn add_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<VoteRef>) {
         self.outcomes.merge(outcomes);
-        self.open_sessions.learn(&self.outcomes, self.version, self.session);
+        self.open_sessions.learn(&self.outcomes, self.membership.version, self.session);
         if self.commit_record.commit != self.outcomes.commit {
             (self.commit_record.commit, self.commit_record.chosen, self.onward) =
                 (self.outcomes.commit, None, None);
@@ -269,8 +271,10 @@ impl<P: Payload> Agreement<P> {
         let told = self.peers[port].oldest_boot.filter(|_| side == before.side);
         self.peers[port].oldest_boot = versions.oldest_boot.map(|boot| boot.or_earlier(told)).or(told);
         if side != before.side {
-            self.view = self.view.minus(before.side).plus(side);
-            if let Some(watermark) = self.watermark.as_mut().filter(|_| !side.has_buses_of(before.side)) {
+            self.membership.view = self.membership.view.minus(before.side).plus(side);
+            if let Recovery::CaughtUp(watermark) = &mut self.recovery
+                && !side.has_buses_of(before.side)
+            {
                 watermark.note_change(self.session, revision);
             }
             self.votes.note(Change::Own);

@@ -1,11 +1,13 @@
 //! The state machine that joins the parts: inputs in `hear`, progress in `advance`, messages in `tell`.
 
 mod advance;
+mod catch_up;
 mod changeover;
 mod hear;
 mod invariants;
 mod namesakes;
 mod refuted;
+mod report;
 mod rewiring;
 mod status;
 mod tell;
@@ -14,16 +16,17 @@ mod version;
 
 use crate::calendar::{Calendar, Clocks};
 use crate::forecasts::Forecasts;
+use crate::membership::{Membership, Saved};
 use crate::open_sessions::OpenSessions;
 use crate::peer::Peer;
-use crate::recovery::Watermark;
+use crate::recovery::Recovery;
 use crate::switch::Switch;
 use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, Informant, KnownCommits, MachineId, Outcomes,
-    Output, Payload, Receipt, Record, Request, VoteId,
+    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, Informant, MachineId, Outcomes, Output,
+    Payload, Receipt, Record, Request, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
@@ -38,32 +41,15 @@ pub struct Agreement<P: Payload> {
     bus: BusId,
     peers: Vec<Peer<P>>,
     topology: Topology,
-    /// Of this bus's site, and of every side that has been heard.
-    view: Fingerprint,
-    revision: u64,
+    recovery: Recovery,
+    membership: Membership,
     machine: Option<MachineId>,
     calendar: Calendar,
     booted_at: Start,
     /// The newest session that the bus heard of before it first knew the tree's time.
     heard_undated: SessionId,
-    /// Whether the disk had no vote, so that all it says of the trees that the bus has been in may be hearsay.
-    was_blank: bool,
-    /// See [`Past::had_tree`](crate::recovery::Past::had_tree).
-    had_tree: bool,
-    /// See [`Past::booted_in`](crate::recovery::Past::booted_in).
-    booted_in: Option<Fingerprint>,
-    /// See [`Past::first_view`](crate::recovery::Past::first_view).
-    first_view: Option<Fingerprint>,
-    /// The last version that the bus has seen around it.
-    seen_version: Option<Fingerprint>,
-    /// See [`Past::home`](crate::recovery::Past::home).
-    home: Option<Fingerprint>,
-    /// `None` until the bus has caught up.
-    watermark: Option<Watermark>,
-    /// See [`Past::undecided`](crate::recovery::Past::undecided).
+    /// See [`Past::undecided`](crate::open_sessions::Past::undecided).
     undecided: Option<(Informant, SessionId)>,
-    /// See [`is_refuted`](Self::is_refuted).
-    is_refuted: bool,
     /// See [`set_sole`](Self::set_sole).
     sole: Option<Instant>,
     /// See [`set_unsupplied`](Self::set_unsupplied).
@@ -71,8 +57,6 @@ pub struct Agreement<P: Payload> {
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: SessionId,
-    /// The version of the tree that it belongs to; see `version`.
-    version: Option<Fingerprint>,
     /// When this incarnation first heard of it.
     heard_at: Start,
     /// When it began, by this bus's own forecast or by the account of a neighbour that knew of it first.
@@ -97,14 +81,6 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
-    /// Those in the answers.
-    known_commits: KnownCommits,
-    /// See [`on_site_changed`](Self::on_site_changed).
-    has_seen_change: bool,
-    /// Whether a forecast from after the boot has named the tree that the bus saw.
-    is_in_service: bool,
-    /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
-    peak: (SessionId, u64),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,
@@ -151,30 +127,33 @@ impl<P: Payload> Agreement<P> {
         let saved_tree = commit_record.tree.filter(|_| outcomes.newest() > SessionId(0));
         // A commit without its own vote may be another tree's.
         let own_tree = commit_record.tree.filter(|_| committed.is_none() || commit_record.chosen.is_some());
-        let booted_in = newer_vote.map(|vote| vote.tree).or(own_tree);
+        let disk = Saved {
+            tree: newer_vote.map(|vote| vote.tree).or(own_tree),
+            has_vote: commit_record.chosen.is_some() || votes.latest().is_some(),
+            names_a_tree: commit_record.tree.is_some(),
+        };
+        let membership = Membership {
+            view: boot.site,
+            version: newer_vote.map(|vote| vote.tree).or(saved_tree),
+            revision: boot.revision,
+            disk,
+            seen_version: disk.tree,
+            ..Membership::default()
+        };
         let mut agreement = Self {
             bus: boot.bus,
             peers: boot.neighbours.iter().map(peer).collect(),
             topology: Topology::default(),
-            view: boot.site,
-            revision: boot.revision,
+            recovery: Recovery::CatchingUp,
+            membership,
             machine: None,
             calendar: Calendar::new(Clocks::default(), Start::at(now), now),
             booted_at: Start::at(now),
             heard_undated: SessionId(0),
-            was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
-            had_tree: commit_record.tree.is_some(),
-            booted_in,
-            first_view: None,
-            seen_version: booted_in,
-            home: None,
-            watermark: None,
             undecided: None,
-            is_refuted: false,
             sole: None,
             is_unsupplied: false,
             session: SessionId(0),
-            version: newer_vote.map(|vote| vote.tree).or(saved_tree),
             heard_at: Start::at(now),
             own_start: None,
             start: None,
@@ -189,10 +168,6 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
-            known_commits: KnownCommits::default(),
-            has_seen_change: false,
-            is_in_service: false,
-            peak: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,
@@ -240,7 +215,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether every neighbour has answered since the boot.
     pub fn is_caught_up(&self) -> bool {
-        self.watermark.is_some()
+        self.recovery.is_caught_up()
     }
 
     /// The newest session that this bus has heard of.

@@ -7,29 +7,31 @@
 //! Once they have voted in a later session, it is their outcomes that show it.
 
 use super::Agreement;
-use crate::recovery::Watermark;
+use crate::recovery::Recovery;
 use crate::{Message, Payload};
 
 impl<P: Payload> Agreement<P> {
     /// Whether the survivors have refuted this bus's newest commit. It then never catches up, and must start without its records.
     pub fn is_refuted(&self) -> bool {
-        self.is_refuted
+        self.recovery == Recovery::Refuted
     }
 
-    /// Whether the answers, which add up to this `watermark`, do so.
-    pub(super) fn refutes_own_commit(&self, watermark: Watermark) -> bool {
-        self.commit_record.tree == Some(self.view) && watermark.recalls(self.outcomes.committed())
+    /// Whether the answers, which add up to this `recovery`, do so.
+    pub(super) fn refutes_own_commit(&self, recovery: Recovery) -> bool {
+        self.commit_record.tree == Some(self.membership.view) && recovery.recalls(self.outcomes.committed())
     }
 
     /// Whether this bus's answer will do so for the sender.
     pub(super) fn refutes(&self, message: &Message<P::Summary, P::Obstacle>) -> bool {
         let theirs = message.outcomes.committed();
-        let has_not_voted = theirs > self.votes.session().max(self.outcomes.committed())
-            && self.watermark.is_some_and(|watermark| watermark.recalls(theirs));
-        let is_ruled_out = self.sees_its_version()
+        let has_not_voted =
+            theirs > self.votes.session().max(self.outcomes.committed()) && self.recovery.recalls(theirs);
+        let is_ruled_out = self.membership.sees_its_version()
             && self.outcomes.is_passed_over(theirs)
-            && self.watermark.is_some_and(|watermark| watermark.covers(theirs));
-        !message.caught_up && message.versions.commit == Some(self.view) && (has_not_voted || is_ruled_out)
+            && self.recovery.covers(theirs);
+        !message.caught_up
+            && message.versions.commit == Some(self.membership.view)
+            && (has_not_voted || is_ruled_out)
     }
 
     /// Whether a survivor's outcomes do so for this bus.

@@ -34,12 +34,12 @@ pub(super) enum Rewired {
 impl<P: Payload> Agreement<P> {
     /// Says, just after the boot, that the host ran this bus with an earlier revision of its site until now.
     pub fn on_site_changed(&mut self) {
-        self.has_seen_change = true;
+        self.membership.has_seen_change = true;
     }
 
     /// Whether the bus keeps setpoints that may be for another network, until it can tell.
     pub fn doubts_its_setpoints(&self) -> bool {
-        !self.is_in_service
+        !self.membership.is_in_service
             && self.switch.applying().is_none()
             && self.is_caught_up()
             && (self.rewired() == Rewired::Perhaps || self.may_be_put_back())
@@ -52,22 +52,26 @@ impl<P: Payload> Agreement<P> {
 
     pub(super) fn note_service(&mut self, now: Instant) {
         let is_fresh = self.calendar.is_fresh(self.issued(), now);
-        self.is_in_service |=
+        self.membership.is_in_service |=
             is_fresh && self.view().is_some_and(|view| self.forecasts.name(self.session, view));
     }
 
     pub(super) fn rewired(&self) -> Rewired {
         let committed = self.outcomes.committed();
-        if self.commit_record.is_before(self.revision) {
-            let has_survivor = self.watermark.is_some_and(|watermark| watermark.covers_all_after(committed));
-            let is_witnessed = has_survivor && self.known_commits.revision < self.revision;
-            return if self.has_seen_change || is_witnessed { Rewired::Yes } else { Rewired::Perhaps };
+        if self.commit_record.is_before(self.membership.revision) {
+            let has_survivor = self.recovery.covers_all_after(committed);
+            let is_witnessed = has_survivor && self.membership.commits.revision < self.membership.revision;
+            return if self.membership.has_seen_change || is_witnessed {
+                Rewired::Yes
+            } else {
+                Rewired::Perhaps
+            };
         }
         let Some((commit, vote)) = self.outcomes.commit.zip(self.commit_record.chosen.as_ref()) else {
             return Rewired::No;
         };
         // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
-        let is_outdated = self.revision < commit.revision;
+        let is_outdated = self.membership.revision < commit.revision;
         let has_other_session = |peer: &Peer<P>| ![SessionId(0), committed].contains(&peer.committed);
         if self.applicable_vote().is_some() {
             Rewired::No
@@ -83,9 +87,9 @@ impl<P: Payload> Agreement<P> {
     /// Old bundles can bring a line back, and no revision shows where. Any bus may be at its end, if the newest commit
     /// in its tree was made by other buses, and it cannot show a vote in that.
     fn may_be_put_back(&self) -> bool {
-        let (newest, tree) = self.known_commits.newest;
+        let (newest, tree) = self.membership.commits.newest;
         self.applicable_vote().map_or(SessionId(0), |vote| vote.session) < newest
             && self.outcomes.committed() <= newest
-            && self.first_view.is_some_and(|view| !view.has_buses_of(tree))
+            && self.membership.first_view.is_some_and(|view| !view.has_buses_of(tree))
     }
 }

@@ -41,7 +41,7 @@ impl<P: Payload> Agreement<P> {
                 message.offered_vote = self
                     .votes
                     .offered_vote(self.session, tallest)
-                    .filter(|_| self.has_all_votes() && self.sees_its_version());
+                    .filter(|_| self.has_all_votes() && self.membership.sees_its_version());
                 if self.report_blocker_at().is_some_and(|at| at <= now) {
                     message.blocker = self.blocker_behind();
                 }
@@ -70,7 +70,7 @@ impl<P: Payload> Agreement<P> {
     /// The most telling thing known to be wrong, anywhere in the tree.
     pub(super) fn blocker(&self) -> Option<Reason<P::Obstacle>> {
         let further_in = self.topology.inward().and_then(|port| self.peers[port].silence());
-        let is_covered = self.watermark.is_some_and(|watermark| watermark.covers(self.session));
+        let is_covered = self.recovery.covers(self.session);
         let forgotten = (self.outcomes.forgotten >= self.session || !is_covered).then_some(Reason::Forgotten);
         let waiting = self.blocker_behind().filter(|_| forgotten.is_none());
         [further_in, forgotten, waiting].into_iter().flatten().min()
@@ -144,25 +144,28 @@ impl<P: Payload> Agreement<P> {
         let committed = self.outcomes.committed();
         self.sees_tree_of_commit()
             && self.switch.released() == committed
-            && self.peers_except(Some(port)).all(|peer| peer.side_released == (committed, self.view))
+            && self
+                .peers_except(Some(port))
+                .all(|peer| peer.side_released == (committed, self.membership.view))
     }
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Peer { released, side_released, .. } = self.peers[port];
         // The buses behind one that has been changed may have been in another tree with it.
-        let is_changed = self.saved_commit.is_some() && self.commit_record.is_before(self.revision);
+        let is_changed =
+            self.saved_commit.is_some() && self.commit_record.is_before(self.membership.revision);
         let side_released = if is_changed { Default::default() } else { side_released };
         let own = self.outcomes.commit.zip(self.commit_record.tree);
         let own = own
             .map(|(commit, tree)| KnownCommits { newest: (commit.session, tree), revision: commit.revision });
-        let commits = self.known_commits.and(own.unwrap_or_default());
+        let commits = self.membership.commits.and(own.unwrap_or_default());
         let reply = self.reply_on_votes(port);
-        let joined = reply.joined.max(self.revision);
-        RecoveryReply { released, side_released, commits, peak: self.peak, joined, ..reply }
+        let joined = reply.joined.max(self.membership.revision);
+        RecoveryReply { released, side_released, commits, peak: self.membership.peak, joined, ..reply }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {
-        let Some(watermark) = self.watermark else {
+        let Some(watermark) = self.recovery.watermark() else {
             let replies = self.peers_except(Some(port)).filter_map(|peer| peer.recovery_reply);
             let border = self.peers_except(Some(port)).map(Peer::border_watermark).max().unwrap_or_default();
             let searches = replies.clone().filter_map(|reply| reply.searched);
@@ -178,13 +181,13 @@ impl<P: Payload> Agreement<P> {
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
         // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
         let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
-        let own = self.calendar.boot().zip(self.seen_version);
+        let own = self.calendar.boot().zip(self.membership.seen_version);
         let own = own.map(|(boot, tree)| Informant { booted: boot.latest, tree });
         let older = reply.informant.filter(|older| own.is_none_or(|own| own.tree.has_buses_of(older.tree)));
         RecoveryReply {
             informant: own.into_iter().chain(older).min(),
             watermark: reply.watermark.max(unsure.map(|refusal| refusal.commit.session)),
-            searched: reply.unknown_up_to.is_none().then_some(self.view),
+            searched: reply.unknown_up_to.is_none().then_some(self.membership.view),
             ..reply
         }
     }

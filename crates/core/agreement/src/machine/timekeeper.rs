@@ -54,7 +54,9 @@ impl<P: Payload> Agreement<P> {
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
         // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
-        let Some(watermark) = self.watermark else { return };
+        if !self.is_caught_up() {
+            return;
+        }
         for port in 0..self.peers.len() {
             let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine, is_for_relay })) =
                 self.peers[port].verdict
@@ -76,7 +78,7 @@ impl<P: Payload> Agreement<P> {
                 }
             } else if !self.is_surely_in_time(commit.session, now) {
                 self.peers[port].refused =
-                    Some(Refusal { commit, is_sure: watermark.recalls(commit.session) });
+                    Some(Refusal { commit, is_sure: self.recovery.recalls(commit.session) });
             } else {
                 self.add_commit(commit, tree, chosen);
             }
@@ -88,8 +90,7 @@ impl<P: Payload> Agreement<P> {
     fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
         let may_be_old =
             self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
-        let has_restarted =
-            session <= self.heard_undated || self.watermark.is_some_and(|own| own.may_have_voted_in(session));
+        let has_restarted = session <= self.heard_undated || self.recovery.may_have_voted_in(session);
         let issued = self.open_sessions.issued(session).unwrap_or(session.issued());
         let is_old = (has_restarted || !self.calendar.is_agreed())
             && self.calendar.by_own_clock(issued).age(now) >= DEADLINE;
@@ -114,8 +115,7 @@ impl<P: Payload> Agreement<P> {
             self.decision = None;
             return self.add_outcomes(&Outcomes::forgetting(commit.session), None);
         }
-        let mut is_sure =
-            from.is_none() || self.watermark.is_some_and(|watermark| watermark.recalls(commit.session));
+        let mut is_sure = from.is_none() || self.recovery.recalls(commit.session);
         for peer in self.peers_except(from) {
             match peer.verdict {
                 Some(Verdict::Refused(refusal)) if refusal.commit == commit => is_sure &= refusal.is_sure,

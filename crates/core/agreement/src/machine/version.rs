@@ -22,7 +22,7 @@ use feederwide_model::{Fingerprint, Port, SessionId};
 impl<P: Payload> Agreement<P> {
     /// The fingerprint of the whole tree as this bus sees it, once it has caught up.
     pub fn view(&self) -> Option<Fingerprint> {
-        self.is_caught_up().then_some(self.view)
+        self.membership.whole_view()
     }
 
     /// Whether the links form a ring somewhere, so that there is no tree to solve for.
@@ -35,14 +35,15 @@ impl<P: Payload> Agreement<P> {
     /// Hosts that have missed changes can close a ring, around which heights and sums would grow for ever. A bus that
     /// hears of itself as the landmark has found one (Brent's method), and puts an end to that.
     pub(super) fn shape_for(&self, port: Port, is_known: bool) -> (u16, Versions) {
-        let sideless = Versions { session: self.version, commit: self.last_tree(), ..Versions::default() };
+        let sideless =
+            Versions { session: self.membership.version, commit: self.last_tree(), ..Versions::default() };
         let height = self.topology.height_from(port);
         let beyond = self.topology.tallest_besides(port).map(|port| self.peers[port].versions.landmark);
         if !is_known || height == ENDLESS || beyond == Some(self.bus) {
             return (ENDLESS, sideless);
         }
         let landmark = beyond.filter(|_| !height.is_power_of_two()).unwrap_or(self.bus);
-        let side = self.view.minus(self.peers[port].versions.side);
+        let side = self.membership.view.minus(self.peers[port].versions.side);
         // `None` is the least, so one side that has not told leaves it open.
         let oldest_boot = self.boots(Some(port)).min().flatten();
         (
@@ -53,28 +54,27 @@ impl<P: Payload> Agreement<P> {
 
     /// Of this bus, and of those beyond each port but the `excluded` one.
     pub(super) fn highest_revision(&self, excluded: Option<Port>) -> u64 {
-        self.peers_except(excluded).map(|peer| peer.versions.revision).fold(self.revision, u64::max)
+        self.peers_except(excluded)
+            .map(|peer| peer.versions.revision)
+            .fold(self.membership.revision, u64::max)
     }
 
-    /// Whether the tree is still the version that the current session belongs to.
-    pub(super) fn sees_its_version(&self) -> bool {
-        self.is_caught_up() && self.version == Some(self.view)
-    }
-
-    /// Whether it is still the one that made the newest commit.
+    /// Whether the tree is still the one that made the newest commit.
     pub(super) fn sees_tree_of_commit(&self) -> bool {
-        self.is_caught_up() && self.commit_record.commit.and(self.commit_record.tree) == Some(self.view)
+        self.is_caught_up()
+            && self.commit_record.commit.and(self.commit_record.tree) == Some(self.membership.view)
     }
 
     /// What rule 2 has against a vote in the current session.
     pub(super) fn version_blocker(&self) -> Option<Reason<P::Obstacle>> {
-        let is_named = self.version.is_some_and(|version| self.forecasts.name(self.session, version));
+        let is_named =
+            self.membership.version.is_some_and(|version| self.forecasts.name(self.session, version));
         if !self.is_caught_up() || self.forecasts.solving() < self.session {
             None
         } else if !is_named {
             Some(Reason::OtherNetwork(self.bus))
         } else {
-            (!self.sees_its_version()).then_some(Reason::NetworkChanged(self.bus))
+            (!self.membership.sees_its_version()).then_some(Reason::NetworkChanged(self.bus))
         }
     }
 
@@ -93,7 +93,7 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn saved_view(&self) -> Option<Fingerprint> {
         let CommitRecord { commit, tree, .. } = self.commit_record;
         tree.filter(|&tree| {
-            commit.is_none() && self.version.is_some_and(|version| version.has_buses_of(tree))
+            commit.is_none() && self.membership.version.is_some_and(|version| version.has_buses_of(tree))
         })
     }
 
@@ -105,38 +105,39 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether a neighbour was in this bus's tree then, as far as either knows.
     pub(super) fn shares_past_with(&self, theirs: Versions) -> bool {
-        let (own, theirs) = (self.last_tree().or(self.version), theirs.commit.or(theirs.session));
+        let (own, theirs) = (self.last_tree().or(self.membership.version), theirs.commit.or(theirs.session));
         own.zip(theirs).is_none_or(|(own, theirs)| own == theirs)
     }
 
     /// Follows rule 1, and looks again at the outcomes that have been set aside.
     pub(super) fn settle_version(&mut self) {
         self.reconsider_foreign_outcomes();
-        if !self.sees_its_version() && self.may_follow_view() {
-            self.set_version(self.view);
+        if self.is_caught_up() && !self.membership.sees_its_version() && self.may_follow_view() {
+            self.set_version(self.membership.view);
             self.reconsider_foreign_outcomes();
         }
-        if self.sees_its_version() {
-            self.seen_version = self.version;
+        if self.membership.sees_its_version() {
+            self.membership.seen_version = self.membership.version;
         }
         // Or a bus that has never voted would look wiped once it is moved.
         let CommitRecord { commit, tree, .. } = self.commit_record;
-        if commit.is_none() && tree != self.version && self.sees_its_version() {
-            (self.commit_record.tree, self.commit_record_unsaved) = (self.version, true);
+        if commit.is_none() && tree != self.membership.version && self.membership.sees_its_version() {
+            (self.commit_record.tree, self.commit_record_unsaved) = (self.membership.version, true);
         }
     }
 
     fn may_follow_view(&self) -> bool {
-        let Some(watermark) = self.watermark else { return false };
-        let Some(version) = self.version else { return true };
+        let Some(version) = self.membership.version else { return true };
         let is_named = |tree| self.forecasts.name(self.session, tree);
         // A vote that a former incarnation may have cast was on a tree that the forecast names.
-        let is_free = !watermark.may_have_voted_in(self.session) && !is_named(version);
-        self.votes.session() < self.session && !self.is_session_over() && (is_named(self.view) || is_free)
+        let is_free = !self.recovery.may_have_voted_in(self.session) && !is_named(version);
+        self.votes.session() < self.session
+            && !self.is_session_over()
+            && (is_named(self.membership.view) || is_free)
     }
 
     fn set_version(&mut self, version: Fingerprint) {
-        if self.version.replace(version).is_some_and(|former| former != version) {
+        if self.membership.version.replace(version).is_some_and(|former| former != version) {
             // The tree may change back, and its centre would then close a forgotten session as failed.
             self.outcomes = Outcomes { forgotten: self.outcomes.forgotten, ..self.outcomes.only_commit() };
         }
@@ -159,13 +160,13 @@ impl<P: Payload> Agreement<P> {
         chosen: Option<VoteRef>,
     ) {
         let versions = self.peers[port].versions;
-        let is_blank = self.version.is_none();
+        let is_blank = self.membership.version.is_none();
         if let Some(version) = versions.session.filter(|_| is_blank) {
             self.set_version(version);
         }
         // Before its first commit, a bus that knows where it has been may have its version only from a neighbour.
         let is_new = self.commit_record.commit.is_none() && self.commit_record.tree.is_some();
-        let version = self.version.filter(|_| !is_new);
+        let version = self.membership.version.filter(|_| !is_new);
         let own = [version, self.view(), self.commit_record.tree, self.votes.latest().map(|vote| vote.tree)];
         if let Some((commit, tree)) = theirs.commit.zip(versions.commit)
             && ((is_blank && !is_new) || own.contains(&Some(tree)))
@@ -173,16 +174,18 @@ impl<P: Payload> Agreement<P> {
             self.add_commit(commit, tree, chosen);
         }
         // A commit of another tree hides those that the neighbour had before, of which this bus may have missed one.
-        if theirs.committed() > self.outcomes.committed() && versions.commit != self.version {
+        if theirs.committed() > self.outcomes.committed() && versions.commit != self.membership.version {
             let forgotten = SessionId(theirs.committed().0 - 1);
             self.add_outcomes(&Outcomes { forgotten, ..Outcomes::default() }, None);
         }
         // "Closed" means failed only above their commit. So it must wait while a commit of this same version does.
-        let lacks_commit = theirs.committed() > self.outcomes.committed() && versions.commit == self.version;
-        if versions.session == self.version && !lacks_commit {
+        let lacks_commit =
+            theirs.committed() > self.outcomes.committed() && versions.commit == self.membership.version;
+        if versions.session == self.membership.version && !lacks_commit {
             self.add_outcomes(&Outcomes { commit: None, ..theirs }, None);
         }
-        let is_left = versions.session != self.version || theirs.committed() > self.outcomes.committed();
+        let is_left =
+            versions.session != self.membership.version || theirs.committed() > self.outcomes.committed();
         self.peers[port].foreign = (is_left && versions.session.is_some()).then_some((theirs, chosen));
     }
 
@@ -190,7 +193,7 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn add_commit(&mut self, commit: Commit, tree: Fingerprint, chosen: Option<VoteRef>) {
         if commit.session > self.outcomes.committed() {
             self.commit_record.tree = Some(tree);
-            if commit.session == self.session && self.version != Some(tree) {
+            if commit.session == self.session && self.membership.version != Some(tree) {
                 self.set_version(tree);
             }
         }
