@@ -45,12 +45,15 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
         .or_else(|| if is_quiet { broken_in_recovery(scenario, world) } else { None })
 }
 
-/// A line that has just been switched in counts once both its ends have caught up.
+/// A line that has just been switched in counts once both its ends have caught up, and know whether to release for it.
 fn is_aligned(scenario: &Scenario, world: &World) -> bool {
     let counts = |&(a, b): &(usize, usize)| {
         scenario.recloser
             || scenario.networks[0].port(a, b).is_some()
-            || [a, b].iter().all(|&bus| world.buses[bus].agreement.is_caught_up())
+            || [a, b]
+                .map(|bus| &world.buses[bus].agreement)
+                .iter()
+                .all(|end| end.is_caught_up() && !end.doubts_its_setpoints())
     };
     let mut links = world.links(scenario).filter(counts);
     links.all(|(a, b)| world.buses[a].following.zip(world.buses[b].following).is_none_or(|(a, b)| a == b))

@@ -285,14 +285,14 @@ impl World {
             }
             Step::Restart(bus, disk) => {
                 self.restarts_left -= 1;
-                self.restart(scenario, bus, disk, |_| {});
+                self.restart(scenario, bus, disk, false);
             }
             Step::RestartShard(disk) => {
-                buses_in(scenario.shard).for_each(|bus| self.restart(scenario, bus, disk, |_| {}));
+                buses_in(scenario.shard).for_each(|bus| self.restart(scenario, bus, disk, false));
                 self.restarts_left -= 1;
                 self.poll_all(scenario);
             }
-            Step::Install(bus) => self.restart(scenario, bus, Disk::Current, |bus| bus.install(scenario)),
+            Step::Install(bus) => self.restart(scenario, bus, Disk::Current, true),
             Step::Pause => {
                 self.ticks = 2;
                 let lost = self.now() - now;
@@ -464,7 +464,7 @@ impl World {
     }
 
     /// What the former incarnation sent can still arrive, until the handshake.
-    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk, before: impl FnOnce(&mut Bus)) {
+    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk, is_reload: bool) {
         let former = scenario.second_copy.then(|| (self.buses[bus].clone(), self.wires.clone()));
         let neighbours = Vec::from_iter(self.buses[bus].network(scenario).neighbours(bus));
         for &neighbour in &neighbours {
@@ -484,8 +484,13 @@ impl World {
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
         let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(SessionId).collect();
         self.input(scenario, bus, |bus| {
-            before(bus);
+            if is_reload {
+                bus.install(scenario);
+            }
             bus.restart(scenario, disk, now, missed);
+            if is_reload {
+                bus.agreement.on_site_changed();
+            }
         });
         if let Some((former, wires)) = former {
             self.wires = wires;
