@@ -5,6 +5,8 @@
 //! No bus votes before the time of issue, so every boot after a vote is the later stamp, by the same tree's clocks.
 //!
 //! If the clocks are set forward later, they may have been behind when the boots were stamped. The stamps then move with them.
+//! A monotonic clock that has stood still looks the same. But a forecast that a bus has once found newer than its boot was
+//! dated by the client's clock, and so bounds that boot whatever its own clocks do afterwards.
 
 use crate::timing::Start;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, LONGEST_LEAD};
@@ -50,6 +52,8 @@ pub(crate) struct Calendar {
     agreed: Option<Start>,
     pub has_majority: bool,
     pub booted: Option<UnixTime>,
+    /// The time of issue of the first forecast that was [fresh](Self::is_fresh) here.
+    pub first_fresh: Option<UnixTime>,
     /// How far the tree's time has gone forward since the boot was stamped.
     set_forward_us: i64,
     /// The same when the clocks were last compared.
@@ -78,6 +82,7 @@ impl Calendar {
             agreed: agreed.map(zero),
             has_majority,
             booted,
+            first_fresh: None,
             set_forward_us: since_stamp_us(boot_by_now),
             compared_us: 0,
             unexplained_us: since_stamp_us(boot_by_now - paused),
@@ -88,7 +93,7 @@ impl Calendar {
 
     /// The same, with the stamps left where they were `before`, unless they `may_move` and no pause explains the change.
     pub fn after(mut self, before: Self, may_move: bool) -> Self {
-        self.stood_still_us = before.stood_still_us;
+        (self.first_fresh, self.stood_still_us) = (before.first_fresh, before.stood_still_us);
         if before.has_link_jumped && self.is_agreed() {
             self.stood_still_us = self.set_forward_us.saturating_sub(before.compared_us).max(0);
         }
@@ -163,6 +168,8 @@ impl Calendar {
 
     /// Whether it is known to have been after the boot.
     pub fn is_fresh(self, issued: UnixTime, now: Instant) -> bool {
-        self.booted.is_some_and(|booted| self.restamp(booted) <= issued) && self.is_credible(issued, now)
+        let is_after_boot = self.booted.is_some_and(|booted| self.restamp(booted) <= issued);
+        (is_after_boot || self.first_fresh.is_some_and(|first| first < issued))
+            && self.is_credible(issued, now)
     }
 }

@@ -6,6 +6,10 @@
 
 use crate::{KnownCommits, RecoveryReply};
 use feederwide_model::{Fingerprint, SessionId};
+use std::collections::BTreeSet;
+
+/// Neighbours differ only while a change is under way.
+const SHARED_TREES_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Membership {
@@ -18,10 +22,12 @@ pub(crate) struct Membership {
     pub disk: Saved,
     /// The tree that it saw as it caught up.
     pub first_view: Option<Fingerprint>,
-    /// The last version that it has seen around it.
+    /// The last version that it has seen around it since the boot.
     pub seen_version: Option<Fingerprint>,
     /// If its disk had no vote: the tree that it saw when it first had a survivor's word, or the age of a session.
     pub home: Option<Fingerprint>,
+    /// The trees that its neighbours have seen it in.
+    pub shared_trees: BTreeSet<Fingerprint>,
     /// Those in its neighbours' answers.
     pub commits: KnownCommits,
     /// See [`RecoveryReply::peak`].
@@ -56,7 +62,15 @@ impl Membership {
 
     /// Whether the bus is known to be one of the buses of `tree`.
     pub fn belongs_to(&self, tree: Fingerprint) -> bool {
-        self.whole_view().into_iter().chain(self.disk.tree).any(|own| own.has_buses_of(tree))
+        let own = [self.whole_view(), self.first_view, self.disk.tree].into_iter().flatten();
+        own.chain(self.shared_trees.iter().copied()).any(|own| own.has_buses_of(tree))
+    }
+
+    /// The tree for which its word is most likely to be wanted: one that it has seen since the boot, and if it can, one of
+    /// those that its forecast has `named`. A change that is under way can make it see others meanwhile.
+    pub fn seen_tree(&self, named: &[Fingerprint]) -> Option<Fingerprint> {
+        let is_named = |seen: &Fingerprint| named.iter().any(|tree| tree.has_buses_of(*seen));
+        self.seen_version.into_iter().chain(self.first_view).find(is_named).or(self.seen_version)
     }
 
     /// Whether it has been among other buses than now, or its `informant` has.
@@ -68,6 +82,9 @@ impl Membership {
     /// Takes what a neighbour's answer says of trees.
     pub fn hear(&mut self, reply: RecoveryReply) {
         self.commits = self.commits.and(reply.commits);
+        if self.shared_trees.len() < SHARED_TREES_MAX {
+            self.shared_trees.extend(reply.shared_tree);
+        }
         self.peak = self.peak.max(reply.peak);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{BootStamp, Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Fingerprint, SessionId};
+use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -52,6 +52,8 @@ pub struct Versions {
     pub revision: u64,
     /// Likewise, once every bus on that side has stamped its boot: the earliest stamp that the sender has had from there.
     pub oldest_boot: Option<BootStamp>,
+    /// Likewise: the time of issue of the first forecast that a bus on that side has found newer than its boot.
+    pub first_fresh: Option<UnixTime>,
     /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.
     pub session: Option<Fingerprint>,
     /// Of the tree that made the commit in the outcomes. Without one, of the tree that the sender last voted on.

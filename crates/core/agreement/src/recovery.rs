@@ -103,6 +103,8 @@ pub struct RecoveryReply {
     pub joined: u64,
     /// A bus whose own word is part of `voted`.
     pub informant: Option<Informant>,
+    /// A tree that the sender has seen since its boot. The asking bus was its neighbour then too, and so one of that tree.
+    pub shared_tree: Option<Fingerprint>,
     /// The newest in which it knows of a vote.
     pub seen_vote: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
@@ -131,7 +133,7 @@ pub struct RecoveryReply {
 pub struct Informant {
     /// The latest that it can have booted.
     pub booted: UnixTime,
-    /// The tree in which it last took part in a session.
+    /// A tree that it has been in.
     pub tree: Fingerprint,
 }
 

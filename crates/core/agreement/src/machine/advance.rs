@@ -63,6 +63,7 @@ impl<P: Payload> Agreement<P> {
         let issued = self.open_sessions.issued(self.session).filter(|&issued| {
             self.forecasts.real.contains(self.session) && self.calendar.is_fresh(issued, now)
         });
+        self.calendar.first_fresh = self.calendar.first_fresh.or(issued);
         if let Some(start) = issued.and_then(|issued| self.calendar.date(issued)) {
             self.inherit_start(start.min(self.heard_at));
         }

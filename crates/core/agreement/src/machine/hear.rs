@@ -267,7 +267,9 @@ impl<P: Payload> Agreement<P> {
     fn hear_shape(&mut self, port: Port, subtree: Option<Subtree>, versions: Versions) {
         let before = self.peers[port].versions;
         let Versions { side, landmark, revision, .. } = if subtree.is_some() { versions } else { before };
-        self.peers[port].versions = Versions { side, landmark, revision, ..versions };
+        let first_fresh =
+            before.first_fresh.filter(|_| side == before.side).into_iter().chain(versions.first_fresh).min();
+        self.peers[port].versions = Versions { side, landmark, revision, first_fresh, ..versions };
         let told = self.peers[port].oldest_boot.filter(|_| side == before.side);
         self.peers[port].oldest_boot = versions.oldest_boot.map(|boot| boot.or_earlier(told)).or(told);
         if side != before.side {

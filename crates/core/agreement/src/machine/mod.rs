@@ -137,7 +137,6 @@ impl<P: Payload> Agreement<P> {
             version: newer_vote.map(|vote| vote.tree).or(saved_tree),
             revision: boot.revision,
             disk,
-            seen_version: disk.tree,
             ..Membership::default()
         };
         let mut agreement = Self {

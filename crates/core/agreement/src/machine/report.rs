@@ -3,13 +3,21 @@
 use super::Agreement;
 use crate::open_sessions::{Known, OpenSessions, Past};
 use crate::{BootStamp, Event, Outcomes, Output, Payload, RecoveryReply};
-use feederwide_model::{Instant, Port, SessionId};
+use feederwide_model::{Instant, Port, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     /// The stamp of this bus's boot, and the oldest beyond each port but the `excluded` one.
     pub(super) fn boots(&self, excluded: Option<Port>) -> impl Iterator<Item = Option<BootStamp>> {
         let told = self.peers_except(excluded).map(|peer| Some(self.calendar.moved(peer.oldest_boot?)));
         told.chain([self.calendar.boot()])
+    }
+
+    /// A time by which this bus, or one beyond a port but the `excluded` one, has surely booted.
+    pub(super) fn first_fresh(&self, excluded: Option<Port>) -> Option<UnixTime> {
+        self.peers_except(excluded)
+            .filter_map(|peer| peer.versions.first_fresh)
+            .chain(self.calendar.first_fresh)
+            .min()
     }
 
     pub(super) fn past(&self) -> Past<'_> {
@@ -24,7 +32,12 @@ impl<P: Payload> Agreement<P> {
                 .map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
             undecided: self.undecided,
             booted_at: self.booted_at,
-            oldest_boot: self.boots(None).flatten().map(|boot| boot.latest).min(),
+            oldest_boot: self
+                .boots(None)
+                .flatten()
+                .map(|boot| boot.latest)
+                .chain(self.first_fresh(None))
+                .min(),
             oldest_stamp: self.boots(None).flatten().map(|boot| boot.stamp).min(),
             has_every_boot: self.boots(None).all(|boot| boot.is_some()),
             revision: self.highest_revision(None),

@@ -181,10 +181,12 @@ impl<P: Payload> Agreement<P> {
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
         // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
         let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
-        let own = self.calendar.boot().zip(self.membership.seen_version);
+        let shared_tree = self.membership.seen_tree(&self.forecasts.trees);
+        let own = self.calendar.boot().zip(shared_tree.or(self.membership.disk.tree));
         let own = own.map(|(boot, tree)| Informant { booted: boot.latest, tree });
         let older = reply.informant.filter(|older| own.is_none_or(|own| own.tree.has_buses_of(older.tree)));
         RecoveryReply {
+            shared_tree,
             informant: own.into_iter().chain(older).min(),
             watermark: reply.watermark.max(unsure.map(|refusal| refusal.commit.session)),
             searched: reply.unknown_up_to.is_none().then_some(self.membership.view),

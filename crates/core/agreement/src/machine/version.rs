@@ -46,9 +46,17 @@ impl<P: Payload> Agreement<P> {
         let side = self.membership.view.minus(self.peers[port].versions.side);
         // `None` is the least, so one side that has not told leaves it open.
         let oldest_boot = self.boots(Some(port)).min().flatten();
+        let first_fresh = self.first_fresh(Some(port));
         (
             height,
-            Versions { side, landmark, revision: self.highest_revision(Some(port)), oldest_boot, ..sideless },
+            Versions {
+                side,
+                landmark,
+                revision: self.highest_revision(Some(port)),
+                oldest_boot,
+                first_fresh,
+                ..sideless
+            },
         )
     }
 

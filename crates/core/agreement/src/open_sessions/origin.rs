@@ -16,7 +16,7 @@ pub(super) struct Origin {
     pub trees: Vec<Fingerprint>,
     /// If the bus suspects that it was in another tree then, which may have committed it: when it is to say so.
     pub foreign_due: Option<Instant>,
-    /// Whether it has seen the session's own tree around it, which no later change takes back.
+    /// Whether it has seen the session's own tree around it, or has that tree's word that it failed, which no later change takes back.
     pub is_native: bool,
     /// Whether what it knows of the session is known to come from that tree, and not from one that was joined to it later.
     pub is_first_hand: bool,
@@ -68,8 +68,10 @@ impl<O: Copy> Entry<O> {
         let last_tree = self.origin.last_tree.filter(|_| self.origin.trees.is_empty());
         let has_informant =
             self.origin.trees.iter().chain(&last_tree).any(|&tree| past.has_informant_in(tree, issued));
-        self.origin.is_first_hand |= ((has_informant || is_fresh) && self.part == Part::NoVote)
+        let is_proved = (has_informant && self.part == Part::NoVote)
             || self.origin.failed_in.is_some_and(|tree| past.membership.belongs_to(tree));
+        self.origin.is_native |= is_proved && !self.origin.trees.is_empty();
+        self.origin.is_first_hand |= is_proved || (is_fresh && self.part == Part::NoVote);
         self.origin.is_second_hand = is_suspect && !has_informant && !self.origin.is_first_hand;
     }
 

@@ -203,12 +203,11 @@ fn a_bus_without_its_disk_reports_an_earlier_session_while_a_neighbour_is_down()
         feeder.offer(2, [3]);
         feeder.run(55.0);
         let status = feeder.status(3);
-        assert_eq!(status.phase, if is_lost { Phase::InDoubt } else { Phase::Failed });
+        assert_eq!(status.phase, Phase::Failed);
         assert!(status.is_joining);
         feeder.run(5.0);
         assert!(feeder.reported(2, EventKind::Failed, 2).is_some());
-        let reports = [EventKind::Failed, EventKind::InDoubt].map(|kind| feeder.reported(3, kind, 2));
-        assert!(reports.iter().any(Option::is_some), "it reports the session, with a lost disk: {is_lost}");
+        assert!(feeder.reported(3, EventKind::Failed, 2).is_some(), "with a lost disk: {is_lost}");
     }
 }
 

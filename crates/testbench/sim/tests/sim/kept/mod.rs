@@ -309,6 +309,10 @@ fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_u
 }
 
 recovers! {
+    a_stopped_clock_does_not_move_a_boot_that_a_forecast_has_confirmed: "stopped-beside-a-restart", 70 s, Lan, 700006506;
+    nor_does_it_in_a_tree_that_has_been_changed: "stopped-in-a-changed-tree", 20 s, Uniform, 700029689;
+    a_wiped_bus_takes_its_tree_from_a_neighbour_while_a_change_is_held_up: "wiped-in-a-stale-view", 150 s, Bursty, 700035424;
+    a_survivor_answers_for_the_tree_that_its_forecast_names: "old-disk-in-a-stale-view", 300 s, Radio, 700018771;
     the_check_allows_for_a_release_that_a_kill_kept_off_the_record: "killed-as-it-releases", 300 s, Field, 101078784, 4 machines;
     a_bus_whose_clock_is_ahead_sends_no_iterate_of_a_misdated_session: "false-time-from-a-backup", 20 s, Bursty, 101076398;
     a_forecast_on_record_is_answered_in_time_although_the_whole_tree_turns_out_to_have_restarted:
