@@ -1,6 +1,6 @@
 # A restart of the whole tree stranded a changeover
 
-Found by the review of 0.2.0's checks.
+Found by the review of 0.2.0's checks. The lull that is described here [has since been deleted](../evidence.md#the-lull), so such a tree waits for the next commit again.
 
 K4, and part of K38. All controllers were down for 3 s while a commit crossed the tree. With every disk intact, 27 of 30 buses then stayed under local control until the next forecast, five minutes later.
 
@@ -21,5 +21,4 @@ Those cannot be helped. In one run, the tree stops while a bus has released for 
 moment with backups of the first run's disks. Disks, clocks and that bus's devices are the same, and so are all devices once their timers have run out. The first run wants session 2 applied, and in the second that breaks promise 4.
 Only a lull rules out the second run, and one that is longer, or follows every commit, makes a prompt forecast miss its deadline.
 
-**Tests.** `restarts::a_tree_that_restarts_in_a_changeover_finishes_it` and `restarts::known_issue_a_tree_that_is_down_for_long_...` in the simulator.
-`restarts::a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed` in the controller fails if buses vote in the lull.
+**Test.** `restarts::a_tree_that_restarts_in_a_changeover_changes_nothing_until_the_next_commit` in the simulator.

@@ -80,9 +80,9 @@ Its side's release was withheld, as it must be behind a rewired bus.
 
 ## What is left
 
-**A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
+**A rewired bus without its disk cannot know.** It [now waits for a forecast](../evidence.md#a-rewired-bus-without-its-commit), and this is why it has to. In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
-The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`.
+The test is `switching::rewired_buses_that_have_lost_the_commit_keep_their_setpoints_unless_no_forecast_comes`.
 Sweep seed 84700053 shows it with empty disks, as a device that "fell back, although nothing had failed" (`kept::known_issue_a_rewired_bus_drops_...`). Such a release names no session, so a record has it only if the device is later left out.
 A later commit on another disk stops the release if the tree still has the buses that made it, or if no bus on the way from a voter has been changed since (`a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus`).
 Otherwise that commit may be of a tree which this bus was never in.

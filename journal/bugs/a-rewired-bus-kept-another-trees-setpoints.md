@@ -1,6 +1,6 @@
 # A rewired bus kept another tree's setpoints
 
-Who found it was not recorded.
+Who found it was not recorded. The rules for old bundles below [have since been replaced by one](../evidence.md#old-bundles), which also mends the cases that they left.
 
 Two adjacent buses held different sessions until the next commit, against promise 2.
 
