@@ -41,15 +41,15 @@ layout! {
         awaits_release, blocker, offered_vote,
     } unsent { versions };
 
-    struct Versions { side, landmark, revision, oldest_boot, session, commit };
+    struct Versions { side, landmark, revision, oldest_boot, first_fresh, session, commit };
 
     struct BootStamp { stamp, latest };
 
     struct Subtree { height, slack, has_border };
 
     struct RecoveryReply {
-        voted, joined, informant, seen_vote, unknown_up_to, watermark, unwitnessed, border, searched, released,
-        side_released, commits, peak,
+        voted, joined, informant, shared_tree, seen_vote, unknown_up_to, watermark, unwitnessed, border, searched,
+        released, side_released, commits, peak,
     };
 
     struct Informant { booted, tree };

@@ -14,6 +14,9 @@ use crate::{
 use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
 use std::time::Duration;
 
+/// A round trip on a usual link, and little enough for a report to be in time after it.
+const COMPARED_WITHIN: Duration = Duration::from_millis(500);
+
 impl<P: Payload> Agreement<P> {
     /// A forecast has come that is meant for these `trees`.
     pub fn on_forecast(
@@ -68,6 +71,7 @@ impl<P: Payload> Agreement<P> {
     /// report a failure while a commit is still possible, and that report would not outlive its disk.
     pub fn on_clock_leap(&mut self, now: Instant, leap: Duration) {
         self.dirty = true;
+        self.open_sessions.note_leap(now + COMPARED_WITHIN);
         let told = self.peers.iter_mut().map(|peer| &mut peer.start);
         let starts = told.chain([&mut self.own_start, &mut self.start]).flatten();
         for start in

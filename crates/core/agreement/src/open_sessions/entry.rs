@@ -57,6 +57,8 @@ pub(super) struct Entry<O> {
     pub issued: Option<UnixTime>,
     pub part: Part,
     pub deadline: Deadline,
+    /// When the deadline would have come but for a leap of the clock, which may really have been a pause.
+    pub unleapt_end: Option<Instant>,
     /// What was known to be wrong at the deadline, which may have mended by the time the failure is known.
     pub blocker: Option<Reason<O>>,
     pub failed: Option<Reason<O>>,
@@ -79,6 +81,7 @@ impl<O: Copy> Entry<O> {
             issued: None,
             part: Part::Unknown,
             deadline: Deadline::Ahead,
+            unleapt_end: None,
             blocker: None,
             failed: None,
             passed_over: false,
@@ -237,6 +240,11 @@ impl<O: Copy> Entry<O> {
             events.push(Event::Forecast(session));
         }
         if now < self.ends_at() {
+            // Only the tree's time could tell. Doubt is true of a voter either way, as a failure would not be.
+            let may_be_due = self.unleapt_end.take_if(|end| *end <= now).is_some() && !calendar.is_agreed();
+            if may_be_due && self.part == Part::Voted {
+                events.push(Event::InDoubt { session, reason: blocker });
+            }
             return true;
         }
         if let Some(reason) = failure.filter(|_| past.was_sole_until(self.ends_at())) {

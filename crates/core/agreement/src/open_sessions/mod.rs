@@ -77,6 +77,13 @@ impl<O: Copy + Ord> OpenSessions<O> {
         }
     }
 
+    /// Notes the deadlines before a leap moves them. The clocks have until `compared_by` to be compared again.
+    pub fn note_leap(&mut self, compared_by: Instant) {
+        for entry in &mut self.entries {
+            entry.unleapt_end.get_or_insert(entry.ends_at().max(compared_by));
+        }
+    }
+
     pub fn starts_mut(&mut self) -> impl Iterator<Item = &mut Start> {
         self.entries.iter_mut().flat_map(|entry| [&mut entry.start].into_iter().chain(&mut entry.opened))
     }
@@ -177,10 +184,9 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        let times = self
-            .entries
-            .iter()
-            .flat_map(|entry| [Some(entry.ends_at()), Some(entry.waits_until()), entry.doubt_due(false)]);
+        let times = self.entries.iter().flat_map(|entry| {
+            [Some(entry.ends_at()), Some(entry.waits_until()), entry.doubt_due(false), entry.unleapt_end]
+        });
         times.flatten().filter(|&at| at > now).min()
     }
 

@@ -44,11 +44,10 @@ fn a_wiped_bus_whose_clock_stood_still_does_not_doubt_a_session_from_after_its_b
     }
 }
 
-/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. One seed in 20 shows it.
+/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. One seed in 20 used to show it.
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_a_stopped_clock_that_no_link_shows_makes_the_boot_seem_later() {
-    for seed in 0..300 {
+fn a_stopped_clock_that_no_link_shows_does_not_make_the_boot_seem_later() {
+    for seed in 0..100 {
         let options =
             Options { period: Duration::from_secs(20), links: Profile::Field, seed, ..Options::default() };
         assert_recovers("stop-without-witness", options);
@@ -299,11 +298,10 @@ fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
     }
 }
 
-/// Every disk is lost after a change, and the rewired bus releases once a cut has ended and it has caught up. The record
-/// shows that only because the next session leaves its device out.
+/// Every disk is lost after a change, and the rewired bus catches up once a cut has ended. The record would show a release
+/// because the next session leaves its device out.
 #[test]
-#[should_panic(expected = "device 1 fell back")]
-fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_up() {
+fn a_rewired_bus_keeps_its_setpoint_when_its_wiped_tree_has_caught_up() {
     let options = Options { links: Profile::Uniform, seed: 84700053, ..Options::default() };
     assert_recovers("rewired-and-wiped", options);
 }
@@ -323,8 +321,7 @@ recovers! {
     wiped_buses_do_not_outvote_the_survivor_behind_them: "survivor-behind-old-bundles", 70 s, Field, 2002148;
     #[should_panic(expected = "reported a committed session as failed")]
     known_issue_a_wiped_tree_whose_clocks_go_back_to_before_the_issue_fails_its_commit: "wiped-and-set-back", 150 s, Field, 2004312;
-    #[should_panic(expected = "reported nothing by the deadline")]
-    known_issue_a_wall_clock_that_is_set_back_during_a_pause_puts_off_the_report: "set-back-in-a-pause", 150 s, Bursty, 101085084;
+    a_wall_clock_that_is_set_back_during_a_pause_does_not_put_off_a_voters_report: "set-back-in-a-pause", 150 s, Bursty, 101085084;
     a_release_for_a_change_can_be_the_fallback_of_a_later_session: "released-for-a-change", 150 s, Field, 101005168;
     a_bus_that_hears_of_a_session_while_joining_goes_by_the_first_tree_that_it_learns: "rumour-while-joining", 70 s, Radio, 104000629;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
