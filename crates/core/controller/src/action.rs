@@ -48,9 +48,9 @@ pub enum Action {
         /// With a release, the positions of devices that are known to hold no older setpoint. It need not wait for them.
         already_released: Vec<usize>,
     },
-    /// Contact the bus's devices now, and call `on_device_condition` for each, even if nothing has changed.
+    /// Contact the bus's devices now, and call `on_device` for each, even if nothing has changed.
     ///
-    /// Only a host that has called `on_device_condition` before is asked.
+    /// Only a host that has called `on_device` before is asked.
     ProbeDevices,
     /// Have the bus's solar inverters shed, or give back, in proportion to this.
     Shed(Overload),

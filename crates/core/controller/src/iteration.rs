@@ -17,7 +17,8 @@ mod peer;
 mod ranges;
 mod warm_start;
 
-use crate::devices::{DeviceCondition, Devices, Driving, LeftOut, Problem};
+use crate::DeviceFacts;
+use crate::devices::{Devices, Driving, LeftOut, Problem};
 use crate::forecast;
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
@@ -25,10 +26,7 @@ use crate::scenarios::Scenarios;
 use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
-use feederwide_model::{
-    Capability, Device, DeviceId, DeviceKind, Fingerprint, Forecast, Instant, Port, Position, Power,
-    SessionId, Site,
-};
+use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver, Spreads};
 use peer::IteratePeer;
 use std::borrow::Cow;
@@ -56,31 +54,10 @@ pub(crate) struct Checkpoint<'a> {
     pub left_out: Vec<bool>,
     /// And whether it has answered since the site changed, without another fallback curve.
     pub answered: Vec<bool>,
-    /// And its cap, as it was last read back.
-    pub caps_mw: Vec<Option<f64>>,
-    /// And the limits that it last published.
-    pub published: Vec<Published>,
     pub steppers: Vec<Course>,
 }
 
-/// A device's limits, with enough to know it again after its site has changed.
-pub(crate) struct Published {
-    pub id: DeviceId,
-    /// One of another kind or rating has replaced it.
-    pub make: (DeviceKind, f64),
-    pub capability: Capability,
-}
-
 impl Checkpoint<'_> {
-    /// The limits that the devices in these places of `site` last published, whichever site it is for.
-    pub fn capabilities_in(&self, site: &Site) -> Vec<(usize, Capability)> {
-        let of = |(place, device): (usize, &Device)| {
-            let is_it = |one: &&Published| (one.id, one.make) == (device.id, (device.kind, device.s_max_mva));
-            Some((place, self.published.iter().find(is_it)?.capability))
-        };
-        site.devices.iter().enumerate().filter_map(of).collect()
-    }
-
     pub fn is_from_before_a_change_of(&self, site: &Site) -> bool {
         self.site != Fingerprint::of(site)
     }
@@ -143,7 +120,6 @@ impl Iteration {
         has_changed: bool,
         method: Method,
         saved: Option<Checkpoint>,
-        capabilities: Vec<(usize, Capability)>,
         links: &mut [Link],
         now: Instant,
     ) -> Self {
@@ -175,28 +151,20 @@ impl Iteration {
             unproved: 0,
             fruitless: 0,
         };
-        for (device, capability) in capabilities {
-            iteration.devices.recall_capability(device, capability);
-        }
         if let Some(saved) = saved {
             if let Some(solver) = saved.solver.filter(|_| saved.method == method) {
                 (iteration.solver, iteration.resumed) = (solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
             iteration.devices.recall_answered(&saved.answered);
-            iteration.devices.restore(&saved.left_out, &saved.caps_mw, &saved.steppers);
+            iteration.devices.restore(&saved.left_out, &saved.steppers);
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
         iteration
     }
 
-    pub fn checkpoint(&self, site: &Site) -> Option<Checkpoint<'_>> {
+    pub fn checkpoint(&self) -> Option<Checkpoint<'_>> {
         let forecast = Cow::Borrowed(self.forecast.as_ref()?);
-        let published = site.devices.iter().zip(self.capabilities()).map(|(device, capability)| Published {
-            id: device.id,
-            make: (device.kind, device.s_max_mva),
-            capability,
-        });
         Some(Checkpoint {
             method: self.method,
             site: self.site,
@@ -205,8 +173,6 @@ impl Iteration {
             solver: Some(Cow::Borrowed(&self.solver)),
             left_out: self.devices.left_out(),
             answered: self.devices.answered(),
-            caps_mw: self.caps(),
-            published: published.collect(),
             steppers: self.devices.courses(),
         })
     }
@@ -245,45 +211,15 @@ impl Iteration {
     }
 
     /// Returns whether that has changed the problem.
-    pub fn set_device_condition(&mut self, site: &Site, device: usize, condition: DeviceCondition) -> bool {
-        self.devices.set_condition(device, condition) && self.pose_again(site)
-    }
-
-    /// Returns whether that changes the checkpoint.
-    pub fn set_device_cap(&mut self, site: &Site, device: usize, cap_mw: Option<f64>) -> bool {
-        let is_news = self.devices.set_cap(device, cap_mw);
-        if is_news && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device)) {
-            self.pose_again(site);
-        }
-        is_news && self.forecast.is_some()
-    }
-
-    /// Takes the least and the most that a device was measured to inject while it would not obey.
-    pub fn set_device_seen(&mut self, site: &Site, device: usize, seen: Option<[Power; 2]>) {
-        if self.devices.set_seen(device, seen)
-            && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device))
-        {
-            self.pose_again(site);
-        }
-    }
-
-    /// For each device, the most that it injects without a setpoint, if that is known.
-    pub fn caps(&self) -> Vec<Option<f64>> {
-        self.devices.caps()
+    pub fn set_device(&mut self, site: &Site, device: usize, facts: DeviceFacts) -> bool {
+        let has_other_range = self.devices.set_bounds(device, facts)
+            && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device));
+        (self.devices.set_condition(device, facts.condition) || has_other_range) && self.pose_again(site)
     }
 
     /// See [`Devices::bear_out`].
     pub fn bears_out(&self, site: &Site, proved: &LeftOut) -> bool {
         self.devices.bear_out(site, proved)
-    }
-
-    pub fn capabilities(&self) -> Vec<Capability> {
-        self.devices.capabilities()
-    }
-
-    pub fn recall_capability(&mut self, site: &Site, device: usize, capability: Capability) {
-        self.devices.recall_capability(device, capability);
-        self.pose_again(site);
     }
 
     pub fn is_deep(&self) -> bool {
@@ -555,10 +491,6 @@ impl Iteration {
 
     pub fn doubts(&self) -> Vec<Option<Position>> {
         self.devices.doubts()
-    }
-
-    pub fn spare_doubted(&self, order: &mut crate::Order) {
-        self.devices.spare_doubted(order);
     }
 
     pub fn driving(&self) -> Driving {

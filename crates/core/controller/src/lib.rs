@@ -18,6 +18,7 @@
 
 mod action;
 mod controller;
+mod device_facts;
 mod devices;
 mod farewell;
 mod followed;
@@ -30,7 +31,6 @@ mod overloads;
 mod pace;
 mod pending_io;
 mod scenarios;
-mod serials;
 mod staleness;
 mod status;
 mod steppers;
@@ -42,6 +42,7 @@ mod wire;
 
 pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use controller::{Config, Controller};
+pub use device_facts::DeviceFacts;
 pub use devices::{DeviceCondition, LeftOut};
 pub use farewell::Farewell;
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
@@ -55,7 +56,6 @@ pub use followed::Followed;
 pub use forecast::ForecastError;
 pub use forecasts::{ForecastKind, ForecastRecord, Forecasts, commit_revision, last_applied};
 pub use meter::MeterState;
-pub use serials::{Serials, ShownStates};
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
 pub use store::{ERASED_RECORD, RECORD_VERSION, Records, Slot, tagged};

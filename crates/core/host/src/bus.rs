@@ -1,14 +1,13 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
+use crate::device_records::{DeviceRecords, SavedDevices, Visited, recall};
 use crate::doubt::Doubts;
 use crate::holdover::Unreported;
 use crate::inbox::Inbox;
 use crate::records::Records;
 use crate::{BusConfig, Now, Record, Settings, Tap};
-use feederwide_controller::{
-    Controller, DeviceCondition, Followed, Serials, ShownStates, Slot, commit_revision, last_applied,
-};
-use feederwide_model::{BusId, Capability, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
+use feederwide_controller::{Controller, Followed, Slot, commit_revision, last_applied};
+use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,10 +21,7 @@ pub(crate) struct Bus {
     pub records: Records,
     pub inbox: Inbox,
     pub followed: Followed,
-    /// As its devices last gave them, to this host or another holder.
-    pub serials: Serials,
-    /// Likewise.
-    pub shown: BTreeMap<DeviceId, ShownStates>,
+    pub saved_devices: SavedDevices,
     pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
@@ -41,8 +37,6 @@ pub(crate) struct Bus {
     pub has_new_line: bool,
     /// Whether a reload has stopped its controller for a later revision of its site, and the next has yet to be told.
     pub has_new_site: bool,
-    /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
-    pub former_caps: Vec<(DeviceId, f64, Capability)>,
     /// The timings that the host last drove devices with, before a reload.
     pub former_timing: Option<DeviceTiming>,
     /// The [`Supervisor::found_revert`] of its last supervisor, and when that was last polled.
@@ -68,14 +62,10 @@ impl Bus {
         let inbox = Inbox::open(config.site.bus, &mut records);
         let followed =
             records.remove(&Slot::Followed).and_then(|record| Followed::open(config.site.bus, &record));
-        let serials =
-            records.remove(&Slot::Serials).and_then(|record| Serials::open(config.site.bus, &record));
-        let (serials, mut shown) = serials.unwrap_or_default();
-        shown.retain(|id, _| config.site.devices.iter().any(|device| device.id == *id));
+        let saved_devices = SavedDevices::open(config.site.bus, records.remove(&Slot::Devices).as_ref());
         Self {
             config,
-            serials,
-            shown,
+            saved_devices,
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
             inbox,
@@ -87,7 +77,6 @@ impl Bus {
             was_sole_holder: false,
             has_new_line: false,
             has_new_site: false,
-            former_caps: Vec::new(),
             former_timing: None,
             found: Default::default(),
             since: None,
@@ -99,7 +88,6 @@ impl Bus {
     pub fn stop(&mut self) {
         self.stop_controller();
         (self.supervising, self.held_over, self.was_sole_holder) = (None, None, false);
-        self.former_caps.clear();
     }
 
     pub fn stop_controller(&mut self) {
@@ -114,7 +102,13 @@ impl Bus {
     }
 
     /// Starts a supervisor, if it needs one and has none.
-    pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
+    pub fn supervise(
+        &mut self,
+        settings: &Settings,
+        epoch: Epoch,
+        devices: &DeviceRecords,
+        Now { instant: now, wall }: Now,
+    ) {
         let site = &self.config.site;
         let commit = self.records.durable().get(&Slot::Commit).map(|record| &record[..]);
         let has_lost_device =
@@ -134,6 +128,9 @@ impl Bus {
             }
             supervisor.recall_revert(self.found_revert(now));
             let (applied, revision) = last_applied(site.bus, commit);
+            let polled_at = Some(self.found.1).filter(|&at| at != Instant::default());
+            let visited = Visited { polled_at, applied };
+            recall(&mut supervisor, &self.config, devices, visited, Now { instant: now, wall });
             for (position, device) in site.devices.iter().enumerate() {
                 let moved_in = self.config.moved_in.get(&device.id);
                 if moved_in.is_some_and(|&it| it > revision || applied == SessionId(0)) {
@@ -190,25 +187,12 @@ impl Bus {
         if std::mem::take(&mut self.has_new_site) {
             controller.on_site_changed();
         }
-        for (id, cap_mw, capability) in std::mem::take(&mut self.former_caps) {
-            if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
-                controller.on_former_cap(now.instant, position, cap_mw, capability);
-            }
-        }
-        for (position, device) in self.config.site.devices.iter().enumerate() {
-            if self.is_replaced(device.id, &self.config) {
-                controller.on_replaced_device(now.instant, position);
-            } else if self.config.serials.0.get(&device.id).is_some_and(String::is_empty) {
-                // The settings cannot show that one without a serial has been replaced by another.
-                controller.on_device_cap(now.instant, position, None);
-            }
-        }
         if let Some(Supervising { supervisor, .. }) =
             self.supervising.as_mut().filter(|_| settings.devices.is_some())
         {
-            for position in 0..self.config.site.equipment().count() {
-                controller.on_device_condition(now.instant, position, DeviceCondition::Unknown);
-            }
+            (0..)
+                .zip(supervisor.facts())
+                .for_each(|(position, facts)| controller.on_device(now.instant, position, facts));
             supervisor.probe();
         }
         self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });

@@ -1,10 +1,11 @@
 //! What a host is told, and how it takes a new bundle while it runs.
 
 use crate::bus::Bus;
+use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, LinkKeys, Method, Serials, WireVersions};
+use feederwide_controller::{Address, ClockId, LinkKeys, Method, WireVersions};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +64,7 @@ pub struct BusConfig {
     /// The longest timings of the hosts that drove the devices which it has lost, or which have come to it.
     pub earlier_timing: DeviceTiming,
     /// The serial numbers that the settings name for its devices.
-    pub serials: Serials,
+    pub serials: BTreeMap<DeviceId, String>,
 }
 
 /// A bus that has been switched out, and whose devices may still hold setpoints.
@@ -103,7 +104,6 @@ impl<T: Tap> Host<T> {
         let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
             config;
         let settings = Settings { speaks: self.settings.speaks, ..settings };
-        self.gather_serials();
         self.part_from(&unsupplied, former_sites.clone(), former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
@@ -120,14 +120,15 @@ impl<T: Tap> Host<T> {
                 was_in == is_in
             });
             let mut bus = match former.remove(&config.site.bus) {
-                Some(bus) => bus.reconfigured(config, has_same_shard && settings == self.settings),
+                Some(bus) => {
+                    bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
+                }
                 None => Bus::new(config, BTreeMap::new()),
             };
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
 
-        self.share_out_serials(&former_sites);
         self.settings = settings;
         self.forwards.clear();
         self.regroup(&failover.groups, &adjacent, &former_pieces, out);
@@ -143,6 +144,7 @@ impl<T: Tap> Host<T> {
         let has_other_buses = std::mem::replace(&mut self.bus_numbers, numbers) != self.bus_numbers;
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
+        self.share_out_devices(&former_sites, now.instant, out);
         if has_other_buses {
             self.adopt_strays(now.instant, out);
         }
@@ -180,7 +182,7 @@ impl<T: Tap> Host<T> {
 }
 
 impl Bus {
-    fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
+    fn reconfigured(mut self, config: BusConfig, has_same_settings: bool, devices: &DeviceRecords) -> Self {
         // A change and its undoing count too, or the next commit would seem to be from before them.
         let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
         let has_new_neighbour =
@@ -189,26 +191,16 @@ impl Bus {
         self.has_new_line |= has_new_neighbour
             && config.revision > self.config.revision
             && self.running.as_ref().is_some_and(|running| running.controller.is_applying());
-        let has_new_device = config
-            .serials
-            .0
-            .keys()
-            .any(|&id| self.is_replaced(id, &config) && !self.is_replaced(id, &self.config));
+        let has_new_device = config.serials.iter().any(|(id, named)| {
+            let known =
+                [self.config.serials.get(id), devices.get(id).and_then(|record| record.serial.as_ref())];
+            !known.contains(&Some(named))
+        });
         if has_new_device || !(has_same_settings && has_same_site && config.home == self.config.home) {
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
-            // One of another kind or rating has replaced the device whose cap was read.
-            let make = |site: &Site, id| {
-                site.devices
-                    .iter()
-                    .find(|device| device.id == id)
-                    .map(|device| (device.kind, device.s_max_mva))
-            };
-            let caps = self.running.iter().flat_map(|running| running.controller.device_caps());
-            let caps =
-                caps.filter(|&(id, ..)| make(&config.site, id) == make(&self.config.site, id)).collect();
             self.stop();
-            (self.was_sole_holder, self.former_caps) = (was_sole_holder, caps);
+            self.was_sole_holder = was_sole_holder;
         }
         if let Some(running) = &mut self.running {
             config.keys.iter().enumerate().for_each(|(port, &keys)| running.controller.set_keys(port, keys));

@@ -55,7 +55,8 @@ fn room_for(site: &Site, slot: Slot) -> Option<usize> {
     let parts = site.neighbours.len() + site.equipment().count();
     match slot {
         Slot::Commit | Slot::Iterate => Some(16_384 + 4096 * parts),
-        Slot::Vote(_) | Slot::Serials => Some(1536 + 256 * parts),
+        Slot::Vote(_) => Some(1536 + 256 * parts),
+        Slot::Devices => Some(1536 + 1024 * parts),
         _ => None,
     }
 }
@@ -80,7 +81,7 @@ impl<T: Tap> Host<T> {
         let (config, Some(slot)) = (&self.buses[place].config, Slot::numbered(key.1)) else { return };
         if config.home == shard && Some(record.len()) <= room_for(&config.site, slot) {
             match slot {
-                Slot::Serials => self.store_serials(place, &record, now, out),
+                Slot::Devices => self.store_devices(place, &record, now, out),
                 _ => self.write(place, slot, record, None, now, out),
             }
         }

@@ -2,17 +2,16 @@
 
 use crate::bus::{Bus, Running};
 use crate::copies::Strays;
+use crate::device_records::{DeviceRecords, SavedDevices};
 use crate::disk::Disk;
 use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
-use feederwide_controller::{
-    Action, Address, Controller, FRAMING, Serials, ShownStates, Slot, addressee, version_of,
-};
+use feederwide_controller::{Action, Address, Controller, FRAMING, Slot, addressee, version_of};
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
+use feederwide_model::{BusId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,12 +35,9 @@ pub struct Host<T = ()> {
     pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
-    /// Likewise those whose serial numbers have changed.
-    pub(crate) unsaved_serials: BTreeSet<BusId>,
-    /// Those of the devices that are switched out.
-    pub(crate) former_serials: Serials,
-    /// And the states that those have shown.
-    pub(crate) former_shown: BTreeMap<DeviceId, ShownStates>,
+    pub(crate) devices: DeviceRecords,
+    /// The buses that have a write of those pending.
+    pub(crate) saving_devices: Vec<BusId>,
     /// What this process has last saved of other hosts, and the bus that has it.
     pub(crate) other_hosts: Option<(BusId, OtherHosts)>,
     pub(crate) schedule: Schedule,
@@ -91,10 +87,11 @@ impl<T: Tap> Host<T> {
         let other_hosts = Vec::from_iter(
             saved.iter_mut().filter_map(|(&bus, records)| Some((bus, records.remove(&Slot::Host)?))),
         );
-        let serials =
-            saved.iter().filter_map(|(&bus, records)| Serials::open(bus, records.get(&Slot::Serials)?));
-        let (serials, shown): (Vec<_>, Vec<_>) = serials.unzip();
-        let former_serials = Serials(serials.into_iter().flat_map(|serials| serials.0).collect());
+        // A bus that has been switched out may have an older record of a device that has moved since.
+        let numbers = BTreeSet::from_iter(config.buses.iter().map(|bus| bus.site.bus));
+        let (own, former): (Vec<_>, Vec<_>) = saved.keys().partition(|bus| numbers.contains(bus));
+        let open = |bus: &BusId| SavedDevices::open(*bus, saved[bus].get(&Slot::Devices)).records();
+        let devices = former.into_iter().chain(own).flat_map(open).collect();
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -108,9 +105,8 @@ impl<T: Tap> Host<T> {
             strays: Strays::default(),
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
-            unsaved_serials: BTreeSet::new(),
-            former_serials,
-            former_shown: shown.into_iter().flatten().collect(),
+            devices,
+            saving_devices: Vec::new(),
             other_hosts: None,
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -170,6 +166,7 @@ impl<T: Tap> Host<T> {
     /// This many of the writes since the boot are durable.
     pub fn on_synced(&mut self, now: Instant, writes: u64) {
         self.disk.on_synced(writes, now);
+        self.note_devices_saved(writes);
         self.saving.retain(|&place| {
             let Bus { records, running, .. } = &mut self.buses[place];
             records.on_synced(writes, |ticket| {
@@ -193,9 +190,6 @@ impl<T: Tap> Host<T> {
             return;
         };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
-            if let Ok(reading) = &answer {
-                self.note_identity(place, asker.position, reading);
-            }
             self.tell_supervisor(place, |supervisor| supervisor.on_answer(asker.position, answer));
         }
     }

@@ -17,7 +17,7 @@
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
-//! | `serials` | likewise which device has answered for each number |
+//! | `device_records` | likewise all that is known of each device |
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
@@ -29,6 +29,7 @@ mod authority;
 mod bus;
 mod config;
 mod copies;
+mod device_records;
 mod disk;
 mod doubt;
 mod followed;
@@ -44,7 +45,6 @@ mod poll;
 mod records;
 mod review;
 mod schedule;
-mod serials;
 mod shard;
 mod status;
 

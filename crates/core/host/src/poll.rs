@@ -40,7 +40,8 @@ impl<T: Tap> Host<T> {
         }
         let piece = &shard.pieces[bus.piece];
         if shard.has_had_second_copy(self.has_seen_second_copy) {
-            controller.set_sole_until(piece.confirmed_at());
+            let has_one = shard.has_second_copy(self.has_seen_second_copy);
+            controller.set_sole_until(if has_one { piece.confirmed_at() } else { Instant::NEVER });
         }
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
@@ -206,7 +207,7 @@ impl<T: Tap> Host<T> {
         if supervisor.awaits_lease() {
             shard.awaiting_lease.insert(place);
         }
-        let (bus, epoch) = (bus.config.site.bus, *epoch);
+        let (bus, epoch, mut must_save) = (bus.config.site.bus, *epoch, false);
         for output in outputs {
             let id = |position| {
                 let site = &self.buses[place].config.site;
@@ -227,17 +228,21 @@ impl<T: Tap> Host<T> {
                     out.push(Output::DeviceProblem(id(position), problem))
                 }
                 Supervised::Confirmed(ticket) => self.tell_controller(place, |own| own.on_done(ticket)),
-                Supervised::Cap(position, cap_mw) => {
-                    self.tell_controller(place, |own| own.on_device_cap(now, position, cap_mw))
-                }
-                Supervised::Limits(position, limits) => {
-                    self.tell_controller(place, |own| own.on_device_limits(now, position, limits))
-                }
                 // A controller that boots later has the devices probed.
-                Supervised::Condition(position, condition) => {
-                    self.tell_controller(place, |own| own.on_device_condition(now, position, condition))
+                Supervised::Facts(position, facts) => {
+                    self.tell_controller(place, |own| own.on_device(now, position, facts))
+                }
+                // A successor may know better.
+                Supervised::Record(..) if terms.is_holdover => {}
+                Supervised::Record(position, mut record) => {
+                    record.saved_at = Some(self.last_step.wall);
+                    self.devices.insert(id(position), record);
+                    must_save = true;
                 }
             }
+        }
+        if must_save {
+            self.save_devices(place, now, out);
         }
         timer
     }

@@ -16,7 +16,6 @@ impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
         out.append(&mut self.forwards);
         self.save_followed(now.instant, out);
-        self.save_serials(now.instant, out);
         self.save_other_hosts(now.instant, out);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
@@ -150,7 +149,7 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
         bus.since.get_or_insert(now.instant);
-        bus.supervise(&self.settings, epoch, now);
+        bus.supervise(&self.settings, epoch, &self.devices, now);
         if self.failover.lacks_driver_of(bus.config.home) {
             bus.wait_without_driver(self.failover.others_device_timing(bus.config.home), epoch, now.instant);
         }
@@ -175,6 +174,6 @@ impl<T: Tap> Host<T> {
         for (slot, record) in bus.records.durable().clone() {
             self.copy(place, slot, &record, now.instant);
         }
-        self.copy_serials(place, now.instant);
+        self.copy_devices(place, now.instant);
     }
 }

@@ -131,7 +131,7 @@ impl Shard {
     }
 
     /// Whether it must reckon with a second copy, given whether the host `has_heard_of_one`.
-    fn has_second_copy(&self, has_heard_of_one: bool) -> bool {
+    pub fn has_second_copy(&self, has_heard_of_one: bool) -> bool {
         self.guard == Guard::Witnesses && (has_heard_of_one || !self.marked_over.is_empty())
     }
 

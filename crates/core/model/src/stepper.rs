@@ -3,6 +3,7 @@
 use crate::{Connection, DeviceId, Phases};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 /// Far wider than any regulator's range. A number outside it was surely meant as a count of steps.
 pub(crate) const TAP_RANGE_PU: RangeInclusive<f64> = 0.7..=1.3;
@@ -30,6 +31,9 @@ pub struct Stepper {
     pub position: Position,
     /// The price of one step.
     pub wear: f64,
+    /// The longest time from an order for a step until its indicator shows that, if it is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub travel_s: Option<f64>,
 }
 
 /// What a stepper changes.
@@ -49,6 +53,11 @@ impl Stepper {
         1.0 + self.step * f64::from(position)
     }
 
+    /// Its `travel_s`.
+    pub fn travel(&self) -> Option<Duration> {
+        self.travel_s.and_then(|travel_s| Duration::try_from_secs_f64(travel_s).ok())
+    }
+
     /// Whether it has this position.
     pub fn has(&self, position: Position) -> bool {
         (self.lowest..=self.highest).contains(&position)
@@ -63,6 +72,10 @@ impl Stepper {
         let checks = [
             (phases.has(self.connection), "a stepper is not connected to its phases"),
             (self.step > 0.0 && self.wear >= 0.0, "a stepper needs a step above 0, and a wear of at least 0"),
+            (
+                self.travel_s.is_none_or(|it| (0.0..=3600.0).contains(&it)),
+                "a stepper's travel_s must be from 0 to 3600",
+            ),
             (self.has(self.position), "a stepper's position must be from its lowest to its highest"),
             (!(is_regulator && is_source), "a source has no regulator"),
             (!is_regulator || is_to_ground, "a regulator's connection must be like 1, 120 or 123"),

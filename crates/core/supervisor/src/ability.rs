@@ -17,7 +17,6 @@ use crate::Service;
 use crate::delivery::{ACCURACY_SHARE, Measured, Miss};
 use crate::fitness::next_rest;
 use feederwide_model::{Capability, Device, DeviceKind, Instant, Power};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Enough that a miss shows, and that a solar inverter which gives none of it counts as dead.
@@ -30,8 +29,8 @@ const FIRST_REST: Duration = Duration::from_secs(10 * 60);
 const IDLE_SHARE: f64 = 0.02;
 
 /// What has been learnt of a device. It outlasts restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Learnt {
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Learnt {
     /// The last state that it showed clearly.
     pub service: Service,
     /// The most that it gave when it was told more: of real power down and up, and of reactive power down and up.
@@ -61,6 +60,11 @@ fn directions(Power { p, q }: Power) -> [f64; 4] {
 }
 
 impl Ability {
+    /// Whoever has mended a device may restart its node, so that cuts a long rest short.
+    pub fn recalled(learnt: Learnt, now: Instant) -> Self {
+        Self { learnt, rests_until: (learnt.rest_s > 0).then_some(now + FIRST_REST), ..Self::default() }
+    }
+
     /// Takes any reading, with or without a setpoint.
     pub fn note_reading(&mut self, device: &Device, shown: Service, at: Option<Measured>, now: Instant) {
         let (learnt, tolerance) = (&mut self.learnt, ACCURACY_SHARE * device.s_max_mva);

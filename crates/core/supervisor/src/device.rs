@@ -9,8 +9,8 @@ use crate::permit::{Permit, has_own_marks, mark_after};
 use crate::shedding::Shedding;
 use crate::status::Reporter;
 use crate::{
-    Answer, Cause, Change, Claim, Contents, Delivery, DeviceState, DeviceStatus, Failure, Output, Reading,
-    Request, Terms, Turn, Values, Writes,
+    Answer, Cause, Change, Claim, Contents, Delivery, DeviceRecord, DeviceState, DeviceStatus, Failure,
+    Output, Reading, Request, Terms, Turn, Values, Writes,
 };
 use feederwide_controller::DeviceCondition;
 use feederwide_model::{
@@ -134,7 +134,12 @@ pub(crate) struct DeviceVisits {
     /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
     shed_read: Option<f64>,
     shed_written: Option<f64>,
-    reporter: Reporter,
+    pub reporter: Reporter,
+    /// When its cap was last read back, or else the start and how old that reading was then.
+    read_at: Instant,
+    recalled_age: Duration,
+    /// Whether a probe has come since the last poll.
+    is_probed: bool,
     polled_at: Instant,
 }
 
@@ -178,6 +183,9 @@ impl DeviceVisits {
             shed_read: None,
             shed_written: None,
             reporter: Reporter::new(position, device.id, now),
+            read_at: now,
+            recalled_age: Duration::ZERO,
+            is_probed: false,
             polled_at: now,
         }
     }
@@ -193,6 +201,12 @@ impl DeviceVisits {
         if is_writing {
             self.renewals.count_cut_off(span, now);
         }
+    }
+
+    pub fn recall(&mut self, record: DeviceRecord, now: Instant) {
+        (self.ability, self.recalled_age) =
+            (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
+        self.reporter.recall(record);
     }
 
     pub fn set_moved(&mut self, former: DeviceTiming) {
@@ -228,7 +242,7 @@ impl DeviceVisits {
     }
 
     pub fn probe(&mut self) {
-        (self.reporter.told, self.needs_reading) = (None, true);
+        (self.reporter.told, self.needs_reading, self.is_probed) = (None, true, true);
     }
 
     pub fn on_answer(&mut self, answer: Answer) {
@@ -275,7 +289,7 @@ impl DeviceVisits {
             status.state = DeviceState::Unconfirmed;
         }
         if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
-            let cap_mw = self.reporter.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
+            let cap_mw = self.reporter.record.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
             status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
         }
         status
@@ -301,6 +315,12 @@ impl DeviceVisits {
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
         }
+        // A cap lapses only as a session begins, which does not wait for a device that has been silent so long.
+        if std::mem::take(&mut self.is_probed) && self.reporter.record.drop_old_cap() {
+            self.tell(DeviceCondition::OutOfReach, turn);
+        }
+        self.reporter.record.learnt = self.ability.learnt;
+        self.reporter.save(turn.out);
         if let Some(until) = self.permitted_until.as_mut().filter(|until| **until != terms.change_until) {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));
@@ -380,9 +400,12 @@ impl DeviceVisits {
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
         }
         self.conflict.clone_from(&reading.conflict);
-        // One that has gone beyond its setpoint may go beyond its cap too.
-        self.reporter.tell_cap(reading.cap_mw.filter(|_| self.ability.learnt.seen.is_none()), turn.out);
-        self.reporter.fresh_limits = Some(self.counted_on().capability);
+        let limits = Some(self.counted_on().capability);
+        let record = &mut self.reporter.record;
+        (record.make, record.limits) = (Some((self.device.kind, self.device.s_max_mva)), limits);
+        (record.cap_mw, record.cap_age_s) = (reading.cap_mw, 0);
+        record.serial = reading.serial.clone().or(record.serial.take());
+        (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
         if let Goal::Hold(_, setpoint) = self.goal {
             if reading.holds(Values::of(setpoint, self.shed_written, reading.resolution)) {
                 self.shed_read = self.shed_written;
@@ -610,14 +633,14 @@ impl DeviceVisits {
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
             if self.lacks_cap && failure.writes == Writes::InDoubt {
-                self.reporter.tell_cap(None, turn.out);
+                self.reporter.record.cap_mw = None;
             }
             if self.is_mark_of_released(change) {
                 self.lapse.note_released(asked, turn.terms);
             }
         }
         if matches!(failure.cause, Cause::Stranger(_)) {
-            self.reporter.withdraw_cap(turn.out);
+            self.reporter.record.cap_mw = None;
         }
         match failure.cause {
             Cause::Interrupted => self.stage = Stage::Resting { until: turn.now },
@@ -655,6 +678,7 @@ impl DeviceVisits {
                 if change.is_none() {
                     self.reporter.status.set_measured(None);
                     self.reporter.status.delivery = None;
+                    self.reporter.record.set_age(self.recalled_age + (turn.now - self.read_at));
                     self.permit.lost();
                     self.fitness.note_lost();
                 }
@@ -704,6 +728,7 @@ impl DeviceVisits {
             self.fitness.note_taken();
         }
         let miss = self.judge_delivery(state, now);
+        self.reporter.record.limits = Some(self.counted_on().capability);
         let unfit = self.fitness.problem();
         let condition = if unfit.is_some() || self.ability.learnt.seen.is_some() {
             DeviceCondition::OutOfReach
@@ -785,6 +810,7 @@ impl DeviceVisits {
         let levels = self.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
         self.reporter.status.step_kw = levels.map(|levels| levels.step * KW_PER_MW);
         self.is_left_out = !matches!(condition, DeviceCondition::Ready(..));
+        self.reporter.record.learnt = self.ability.learnt;
         self.reporter.tell(condition, turn.out);
     }
 

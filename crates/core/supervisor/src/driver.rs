@@ -99,9 +99,6 @@ pub struct Reading {
     pub drops_idle: Option<bool>,
     /// Its serial number, if it gives one.
     pub serial: Option<String>,
-    /// The points of state that it is known to have.
-    #[serde(default)]
-    pub shown: feederwide_controller::ShownStates,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
 }

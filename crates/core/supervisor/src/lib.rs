@@ -16,6 +16,7 @@
 //! | `shedding` | the cap that an overloaded line brings down |
 //! | `device` | the visits to one device |
 //! | `stepper` | the visits to one regulator or capacitor |
+//! | `record` | what of all this outlasts a supervisor |
 //! | `status` | what operators, the log and the controller are told |
 
 mod ability;
@@ -26,21 +27,22 @@ mod fitness;
 mod holdover;
 mod lapse;
 mod permit;
+mod record;
 mod shedding;
 mod status;
 mod stepper;
 
-pub use ability::Learnt;
 pub use delivery::Delivery;
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
 pub use permit::Terms;
+pub use record::DeviceRecord;
 pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
-use feederwide_controller::{DeviceCondition, Order, Ticket};
-use feederwide_model::{Capability, Device, DeviceTiming, Instant, Overload, Stepper};
+use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
+use feederwide_model::{Device, DeviceTiming, Instant, Overload, Stepper};
 use lapse::Lapse;
 use std::time::Duration;
 use stepper::StepperVisits;
@@ -54,12 +56,10 @@ pub enum Output {
     Extend(usize, Instant),
     /// Tell the controller that the devices have met this order.
     Confirmed(Ticket),
-    /// Tell the controller what it can count on. Until then, that is [`DeviceCondition::Unknown`].
-    Condition(usize, DeviceCondition),
-    /// Tell the controller the most that a device injects without a setpoint, or that this is no longer known.
-    Cap(usize, Option<f64>),
-    /// Tell the controller the limits that a device publishes, although it is not ready. Those of one that is are in its condition.
-    Limits(usize, Capability),
+    /// Tell the controller what it can count on.
+    Facts(usize, DeviceFacts),
+    /// Save this in place of the device's last record, and call [`Supervisor::on_saved`] once it is durable.
+    Record(usize, DeviceRecord),
     /// Log that a device has begun to have a problem, or is well again.
     Problem(usize, Option<String>),
 }
@@ -132,6 +132,27 @@ impl Supervisor {
     pub fn found_revert(&self) -> Duration {
         let lapses = self.devices.iter().map(|own| own.lapse).chain(self.removed.map(|(lapse, _)| lapse));
         lapses.map(|lapse| lapse.found_revert()).max().unwrap_or_default()
+    }
+
+    /// Before the first poll: takes up what earlier supervisors knew of the device or stepper at `position`.
+    pub fn recall(&mut self, position: usize, record: DeviceRecord, now: Instant) {
+        match position.checked_sub(self.devices.len()) {
+            None => self.devices[position].recall(record, now),
+            Some(place) => self.steppers[place].recall(record, now),
+        }
+    }
+
+    /// Every [`Output::Record`] so far is durable.
+    pub fn on_saved(&mut self) {
+        self.steppers.iter_mut().for_each(StepperVisits::on_saved);
+    }
+
+    /// What a controller that has just booted may take for true of each device and stepper, until it has been probed.
+    pub fn facts(&self) -> impl Iterator<Item = DeviceFacts> {
+        let reporters = self.devices.iter().map(|own| &own.reporter);
+        reporters
+            .chain(self.steppers.iter().map(|own| &own.reporter))
+            .map(|own| own.facts(DeviceCondition::Unknown))
     }
 
     /// Takes over the [`found_revert`](Self::found_revert) of an earlier supervisor of the bus.

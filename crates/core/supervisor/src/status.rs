@@ -1,8 +1,8 @@
 //! What is known of each device, and when the controller and the log are told of it.
 
-use crate::{Delivery, Output};
-use feederwide_controller::DeviceCondition;
-use feederwide_model::{Capability, DeviceId, Instant, KW_PER_MW, Position, Terminals};
+use crate::{Delivery, DeviceRecord, Output};
+use feederwide_controller::{DeviceCondition, DeviceFacts};
+use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Terminals};
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
@@ -99,11 +99,10 @@ pub(crate) struct Reporter {
     pub position: usize,
     pub status: DeviceStatus,
     /// What the controller was last told, unless it has asked again since.
-    pub told: Option<DeviceCondition>,
-    /// The device's cap, as the controller was last told it.
-    pub cap_mw: Option<f64>,
-    /// The limits of the last reading, until a visit has ended with them.
-    pub fresh_limits: Option<Capability>,
+    pub told: Option<DeviceFacts>,
+    pub record: DeviceRecord,
+    /// As the host last got it.
+    saved: DeviceRecord,
     visited_at: Instant,
 }
 
@@ -113,32 +112,38 @@ impl Reporter {
             position,
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
-            cap_mw: None,
-            fresh_limits: None,
+            record: DeviceRecord::default(),
+            saved: DeviceRecord::default(),
             visited_at: now,
         }
     }
 
+    pub fn recall(&mut self, record: DeviceRecord) {
+        (self.saved, self.record) = (record.clone(), record);
+    }
+
+    /// One that has gone beyond its setpoint may go beyond its cap too.
+    pub fn facts(&self, condition: DeviceCondition) -> DeviceFacts {
+        let (seen, limits) = (self.record.learnt.seen, self.record.limits.unwrap_or_default());
+        DeviceFacts { condition, cap_mw: self.record.cap_mw.filter(|_| seen.is_none()), limits, seen }
+    }
+
     pub fn tell(&mut self, condition: DeviceCondition, out: &mut Vec<Output>) {
-        let limits = self.fresh_limits.take().filter(|_| condition == DeviceCondition::OutOfReach);
-        out.extend(limits.map(|limits| Output::Limits(self.position, limits)));
-        if self.told.replace(condition) != Some(condition) {
-            // The controller may have started since.
-            out.extend(self.cap_mw.map(|cap_mw| Output::Cap(self.position, Some(cap_mw))));
-            out.push(Output::Condition(self.position, condition));
+        let facts = self.facts(condition);
+        if self.told.replace(facts) != Some(facts) {
+            out.push(Output::Facts(self.position, facts));
         }
     }
 
-    pub fn tell_cap(&mut self, cap_mw: Option<f64>, out: &mut Vec<Output>) {
-        if std::mem::replace(&mut self.cap_mw, cap_mw) != cap_mw {
-            out.push(Output::Cap(self.position, cap_mw));
-        }
+    pub fn save_again(&mut self) {
+        self.saved = DeviceRecord::default();
     }
 
-    /// Also one that the controller has from its disk.
-    pub fn withdraw_cap(&mut self, out: &mut Vec<Output>) {
-        self.cap_mw = None;
-        out.push(Output::Cap(self.position, None));
+    pub fn save(&mut self, out: &mut Vec<Output>) {
+        if self.saved != self.record {
+            self.saved.clone_from(&self.record);
+            out.push(Output::Record(self.position, self.record.clone()));
+        }
     }
 
     pub fn end_visit(&mut self, problem: Option<String>, now: Instant, out: &mut Vec<Output>) {

@@ -9,13 +9,17 @@
 //! and one *step back* makes that true in both cases. If that one shows, the first was only dropped, and it is sent again.
 //! If the first shows after all, it was only slow, and the step back is given as long.
 //!
+//! Each step is saved before it is sent, and so is the doubt. So the next supervisor waits for a step that may be under way.
+//!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
 
 use crate::permit::Permit;
+use crate::record::{Move, StepRecord};
 use crate::status::Reporter;
 use crate::{
-    Answer, Cause, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms, Turn, Writes,
+    Answer, Cause, DeviceRecord, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms, Turn,
+    Writes,
 };
 use feederwide_controller::DeviceCondition;
 use feederwide_model::{DeviceTiming, Instant, Position, Session, Stepper, StepperKind};
@@ -30,6 +34,9 @@ const MOST_MISSES: u8 = 3;
 const DOUBTED: &str =
     "it has not taken a step, or does not show it, so it gets no other until it is seen to move";
 
+/// The `travel_s` that a step is given if nobody knows whether it was sent, and the case has none. A tap changer takes 3 to 10 s.
+const USUAL_TRAVEL: Duration = Duration::from_secs(30);
+
 /// The time between readings while a step is under way.
 const WATCH: Duration = Duration::from_millis(500);
 
@@ -41,6 +48,10 @@ pub(crate) struct StepperVisits {
     goal: Option<(Session, Position)>,
     /// The last step, until a reading has shown what became of it.
     step: Option<Step>,
+    /// The step that is to be sent next, and whether it has been saved.
+    intent: Option<(Move, bool)>,
+    /// For how long a step may go on that a former incarnation has left no record of.
+    unrecorded_travel: Duration,
     /// The last reading, if no step of any incarnation can have followed it.
     resting_at: Option<Position>,
     stuck_until: Instant,
@@ -51,6 +62,8 @@ pub(crate) struct StepperVisits {
     unseen: Option<Step>,
     /// That step from then on, and how much later the step back was sent, until either has shown.
     taken_back: Option<(Step, Duration)>,
+    /// See [`StepRecord::unfinished`]. It is pursued only if the controller orders it again.
+    unfinished: Option<(Session, Position)>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -61,7 +74,7 @@ pub(crate) struct StepperVisits {
     awaits_lease: bool,
     /// Whether it has no order, and no step of any incarnation can still be under way.
     is_still: bool,
-    reporter: Reporter,
+    pub reporter: Reporter,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +87,16 @@ struct Step {
     reply: Reply,
     /// Whether the stepper has failed to answer since then.
     is_overdue: bool,
+}
+
+impl Step {
+    fn new(Move { session, from, to }: Move, due: Instant, reply: Reply) -> Self {
+        Self { session, from, to, due, reply, is_overdue: false }
+    }
+
+    fn moves(self) -> Move {
+        Move { session: self.session, from: self.from, to: self.to }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -90,12 +113,15 @@ impl StepperVisits {
             timing,
             goal: None,
             step: None,
+            intent: None,
+            unrecorded_travel: stepper.travel().unwrap_or_default(),
             resting_at: None,
             stuck_until: now,
             misses: 0,
             doubted_at: None,
             unseen: None,
             taken_back: None,
+            unfinished: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -107,9 +133,51 @@ impl StepperVisits {
         }
     }
 
+    pub fn recall(&mut self, record: DeviceRecord, now: Instant) {
+        if let Some(StepRecord { doubted_at, open, is_accepted, unseen, taken_back, unfinished }) =
+            record.steps
+        {
+            let reply = if is_accepted { Reply::Accepted } else { Reply::Lost };
+            let travel = self.stepper.travel().or((!is_accepted).then_some(USUAL_TRAVEL)).unwrap_or_default();
+            self.step = open.map(|open| Step::new(open, now + self.timing.write_delay + travel, reply));
+            self.unseen = unseen.map(|first| Step::new(first, now, Reply::Accepted));
+            self.taken_back =
+                taken_back.map(|first| (Step::new(first, now, Reply::Accepted), Duration::ZERO));
+            (self.doubted_at, self.unfinished, self.unrecorded_travel) =
+                (doubted_at, unfinished, Duration::ZERO);
+        }
+        self.reporter.recall(record);
+    }
+
+    pub fn on_saved(&mut self) {
+        if let Some((_, is_saved @ false)) = &mut self.intent {
+            (*is_saved, self.needs_reading) = (true, true);
+        }
+    }
+
+    /// A step back counts as sent from when it is meant to be, since it must not be sent twice.
+    fn record(&self) -> StepRecord {
+        let [unseen, taken_back] =
+            [self.unseen, self.taken_back.map(|(first, _)| first)].map(|step| step.map(Step::moves));
+        let intent = self.intent.map(|(step, _)| step);
+        let unseen_left = unseen.filter(|_| intent.is_none());
+        StepRecord {
+            doubted_at: self.doubted_at,
+            open: intent.or(self.step.map(Step::moves)),
+            is_accepted: self.step.is_some_and(|step| step.reply != Reply::Lost),
+            unseen: unseen_left,
+            taken_back: if intent.is_some() { unseen } else { taken_back },
+            unfinished: self
+                .unfinished
+                .or(self.goal)
+                .filter(|_| self.doubted_at.is_some() && unseen_left.is_none()),
+        }
+    }
+
     /// A release is no `goal`: the stepper stays where it is.
     pub fn assign(&mut self, goal: Option<(Session, Position)>) {
-        if std::mem::replace(&mut self.goal, goal) != goal {
+        let unfinished = self.unfinished.take();
+        if std::mem::replace(&mut self.goal, goal).or(unfinished) != goal {
             self.spare_if_doubted();
         }
         self.needs_reading = true;
@@ -147,16 +215,17 @@ impl StepperVisits {
 
     pub fn poll(&mut self, turn: &mut Turn) -> Option<Instant> {
         let (now, terms) = (turn.now, turn.terms);
-        let formers_settled_at = terms.formers_settled_at(self.timing);
+        let formers_settled_at = terms.formers_settled_at(self.timing).map(|at| at + self.unrecorded_travel);
         let is_alone = |at| formers_settled_at.is_some_and(|settled_at| settled_at <= at);
         let mut request = None;
         if let Some(answer) = self.answer.take() {
             let (asked, since) = self.asked.take().expect("a request has one answer");
+            let intent = self.intent.take();
             self.note_step(asked, &answer, now);
             match answer {
                 Ok(reading) => {
                     self.take_reading(&reading, since, is_alone(since), turn);
-                    request = self.next_step(&reading, terms, now);
+                    request = self.next_step(&reading, intent, terms, now);
                 }
                 Err(Failure { cause: Cause::Outdated | Cause::Interrupted, .. }) => self.needs_reading = true,
                 Err(Failure {
@@ -189,6 +258,10 @@ impl StepperVisits {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));
         }
+        if self.reporter.record.steps.is_some() || is_alone(now) {
+            self.reporter.record.steps = Some(self.record());
+            self.reporter.save(turn.out);
+        }
         let is_busy = self.step.map_or(self.goal.is_some(), |step| !step.is_overdue);
         self.is_still = !is_busy && !matches!(self.asked, Some((Request::Step { .. }, _))) && is_alone(now);
         self.asked.is_none().then_some(self.read_due)
@@ -202,8 +275,8 @@ impl StepperVisits {
             Err(Writes::Settled) => Reply::Refused,
             Err(Writes::InDoubt) => Reply::Lost,
         };
-        let due = now + self.timing.write_delay;
-        self.step = Some(Step { session, from, to, due, reply, is_overdue: false });
+        let due = now + self.timing.write_delay + self.stepper.travel().unwrap_or_default();
+        self.step = Some(Step::new(Move { session, from, to }, due, reply));
         self.resting_at = None;
         self.taken_back =
             self.unseen.take().filter(|_| reply != Reply::Refused).map(|first| (first, due - first.due));
@@ -253,7 +326,7 @@ impl StepperVisits {
             let late = self.taken_back.take().filter(|(first, _)| at == first.to);
             // A control that was busy may have ignored the step back, so it is no miss if that never shows.
             self.step = late.map(|(first, gap)| {
-                let due = now + gap + self.timing.write_delay;
+                let due = now + gap + self.timing.write_delay + self.stepper.travel().unwrap_or_default();
                 Step { from: at, to: first.from, due, reply: Reply::Refused, ..first }
             });
         }
@@ -261,8 +334,10 @@ impl StepperVisits {
         let is_fresh = self.resting_at.is_some() && !self.needs_reading;
         self.goal
             .take_if(|(_, goal)| is_fresh && ((*goal == at && self.unseen.is_none()) || reading.is_local));
+        let may_travel = !is_alone && !self.unrecorded_travel.is_zero();
         let is_unsure = self.misses > 0 || self.doubted_at.is_some();
-        let (condition, problem) = if self.step.is_some() || (is_unsure && self.goal.is_some()) {
+        let (condition, problem) = if self.step.is_some() || (is_unsure && self.goal.is_some()) || may_travel
+        {
             (DeviceCondition::Unknown, self.doubted_at.map(|_| DOUBTED))
         } else if self.doubted_at.is_some() {
             (DeviceCondition::Doubted(at), Some(DOUBTED))
@@ -279,13 +354,26 @@ impl StepperVisits {
         self.report(condition, problem.map(Into::into), turn);
     }
 
-    fn next_step(&mut self, reading: &Reading, terms: Terms, now: Instant) -> Option<Request> {
+    fn next_step(
+        &mut self,
+        reading: &Reading,
+        intent: Option<(Move, bool)>,
+        terms: Terms,
+        now: Instant,
+    ) -> Option<Request> {
         let wanted = self.goal.filter(|_| self.resting_at.is_some() && !self.needs_reading);
         self.awaits_lease = wanted.is_some() && !self.permit.allows_change(terms, now);
         let ((session, goal), from) = (wanted.filter(|_| !self.awaits_lease)?, reading.contents.position);
         let is_up = self.unseen.map_or(goal > from, |step| step.to < from);
         let to = if is_up { from + 1 } else { from - 1 };
-        Some(Request::Step { session, from, to, until: terms.change_until })
+        let step = Move { session, from, to };
+        let is_saved = intent == Some((step, true));
+        self.intent = Some((step, is_saved));
+        if !is_saved {
+            // The repeat of a step has the same record as the step.
+            self.reporter.save_again();
+        }
+        is_saved.then_some(Request::Step { session, from, to, until: terms.change_until })
     }
 
     fn report(&mut self, condition: DeviceCondition, problem: Option<String>, turn: &mut Turn) {

@@ -4,7 +4,7 @@ use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{
     Connection, DeviceId, DeviceTiming, Instant, Position, Session, Stepper, StepperKind,
 };
-use feederwide_supervisor::{Contents, Failure, Output, Reading, Request, Supervisor, Terms};
+use feederwide_supervisor::{Contents, DeviceRecord, Failure, Output, Reading, Request, Supervisor, Terms};
 use std::time::Duration;
 
 const TIMING: DeviceTiming =
@@ -18,6 +18,7 @@ const REGULATOR: Stepper = Stepper {
     highest: 16,
     position: 0,
     wear: 0.0,
+    travel_s: None,
 };
 const SWITCH: Stepper = Stepper { kind: StepperKind::Capacitor, lowest: 0, highest: 1, ..REGULATOR };
 
@@ -55,13 +56,15 @@ struct Outcome {
     /// Those of which that was so while the status showed nothing amiss.
     wrong_unseen: usize,
     lowest: Position,
+    was_doubted: bool,
 }
 
 /// Runs twelve sessions. The first orders a step up, and the others the position that is shown.
 fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome {
-    let at = |second: u32| Instant::default() + Duration::from_secs(second.into());
-    let (mut supervisor, mut booted) = (Supervisor::new(&[], &[stepper], TIMING, at(0)), at(0));
+    let at = |second: u32| Instant::default() + Duration::from_secs((60 + second).into());
+    let (mut supervisor, mut booted) = (Supervisor::new(&[], &[stepper], TIMING, at(0)), Instant::default());
     let (mut told, mut doubt, mut outcome) = (DeviceCondition::Unknown, None, Outcome::default());
+    let mut record = DeviceRecord::default();
     // The true position at each second, and the steps that are under way.
     let (mut history, mut under_way, mut steps) = (Vec::new(), Vec::<(u32, Position)>::new(), 0);
     // For each commit: its second, its position, whether that was doubted, and whether it has been wrong, and unseen.
@@ -73,6 +76,7 @@ fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome
         let mut is_ordered = upset == Upset::Reloads;
         if upset == Upset::Restart(second) {
             (supervisor, booted) = (Supervisor::new(&[], &[stepper], TIMING, at(second)), at(second));
+            supervisor.recall(0, record.clone(), booted);
             (told, is_ordered) = (DeviceCondition::Unknown, true);
         }
         if let DeviceCondition::Movable(shown)
@@ -98,7 +102,7 @@ fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome
         };
         let (change_until, confirmed_at, former_until) = (Instant::NEVER, Instant::NEVER, Some(booted));
         let terms = Terms { change_until, confirmed_at, former_until, ..Terms::RENEW_ONLY };
-        for _ in 0..4 {
+        for _ in 0..6 {
             let mut outputs = Vec::new();
             supervisor.poll(at(second), terms, &mut outputs);
             for output in outputs {
@@ -122,7 +126,11 @@ fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome
                 }
                 match output {
                     Output::Request(..) => supervisor.on_answer(0, answer),
-                    Output::Condition(_, condition) => told = condition,
+                    Output::Facts(_, facts) => told = facts.condition,
+                    Output::Record(_, saved) => {
+                        record = saved;
+                        supervisor.on_saved();
+                    }
                     _ => {}
                 }
                 doubt = match told {
@@ -135,6 +143,7 @@ fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome
             }
         }
         let position = history[second as usize];
+        outcome.was_doubted |= doubt.is_some();
         outcome.lowest = outcome.lowest.min(position);
         if let Some((since, goal, was_doubted, [is_wrong, is_unseen])) = commits.last_mut()
             && second > *since + 10
@@ -209,13 +218,36 @@ fn known_issue_a_frozen_indicator_stays_wrong_at_the_end_of_the_range() {
 }
 
 #[test]
-#[should_panic(expected = "nothing shows")]
-fn known_issue_a_restart_undoes_a_step_that_shows_later_than_the_write_delay() {
-    let is_unseen = |&second: &u32| {
-        run(REGULATOR, Defect::LateIndicator(15), Upset::Restart(second), 300).wrong_unseen > 0
+fn a_restart_neither_repeats_nor_undoes_a_step_that_shows_later_than_the_write_delay() {
+    for defect in [Defect::LateIndicator(15), Defect::Slow(15), Defect::Busy(15)] {
+        for (second, travel_s) in (11..50).flat_map(|second| [(second, None), (second, Some(15.0))]) {
+            let outcome = run(Stepper { travel_s, ..REGULATOR }, defect, Upset::Restart(second), 300);
+            assert_eq!((outcome.commits, outcome.wrong_unseen), (12, 0), "{defect:?} {second} {travel_s:?}");
+        }
+    }
+}
+
+#[test]
+fn after_an_empty_disk_nothing_is_counted_on_until_a_step_could_have_shown() {
+    let (boot, stepper) = (Instant::default(), Stepper { travel_s: Some(15.0), ..REGULATOR });
+    let mut supervisor = Supervisor::new(&[], &[stepper], TIMING, boot);
+    let is_known_at = |second: &u64| {
+        let (now, mut outputs) = (boot + Duration::from_secs(*second), Vec::new());
+        let terms = Terms { former_until: Some(boot), ..Terms::RENEW_ONLY };
+        supervisor.poll(now, terms, &mut outputs);
+        supervisor.on_answer(0, Ok(Reading::default()));
+        supervisor.poll(now, terms, &mut outputs);
+        outputs.contains(&Output::Facts(0, DeviceCondition::Movable(0).into()))
     };
-    let seconds = Vec::from_iter((11..40).filter(is_unseen));
-    assert!(seconds.is_empty(), "after restarts at {seconds:?} it is a step off, and nothing shows that");
+    assert_eq!((0..60).find(is_known_at), Some(17));
+}
+
+#[test]
+fn a_step_within_the_travel_time_raises_no_doubt() {
+    for (travel_s, doubted) in [(None, true), (Some(15.0), false)] {
+        let outcome = run(Stepper { travel_s, ..REGULATOR }, Defect::Slow(15), Upset::None, 300);
+        assert_eq!(outcome.was_doubted, doubted);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{
     Connection, DeviceId, DeviceTiming, Instant, Position, Session, Stepper, StepperKind,
 };
-use feederwide_supervisor::{Contents, Failure, Output, Reading, Request, Supervisor, Terms};
+use feederwide_supervisor::{Contents, DeviceRecord, Failure, Output, Reading, Request, Supervisor, Terms};
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
@@ -32,10 +32,13 @@ struct World {
     stage: usize,
     /// Where the stepper may move to: the last position ordered, until a release has been confirmed.
     licence: Option<Position>,
-    /// A step that was accepted and dropped, until another is sent or the supervisor is replaced.
+    /// A step that was accepted and dropped, until another is sent or the disk is lost.
     dropped: Option<Sent>,
     /// Whether a step back has been taken, and no reading has been lost since, nor an accepted step.
     must_return: bool,
+    /// What the disk has, and what is on its way there.
+    saved: DeviceRecord,
+    unsaved: Option<DeviceRecord>,
     faults: u8,
 }
 
@@ -46,7 +49,7 @@ struct Sent {
     /// The last moment for it.
     due: Instant,
     stage: usize,
-    /// Whether it was accepted from the present supervisor, which had taken none back before.
+    /// Whether it was accepted since the disk was last lost, and none was taken back before.
     may_be_taken_back: bool,
     was_accepted: bool,
     is_back: bool,
@@ -61,6 +64,7 @@ const REGULATOR: Stepper = Stepper {
     highest: 16,
     position: 0,
     wear: 0.0,
+    travel_s: None,
 };
 
 fn supervisor(now: Instant) -> Supervisor {
@@ -81,6 +85,8 @@ impl World {
             licence: None,
             dropped: None,
             must_return: false,
+            saved: DeviceRecord::default(),
+            unsaved: None,
             faults: FAULTS,
         }
     }
@@ -153,11 +159,8 @@ impl World {
                         "no return in {next:#?}"
                     );
                 }
-                Output::Extend(..)
-                | Output::Cap(..)
-                | Output::Limits(..)
-                | Output::Condition(..)
-                | Output::Problem(..) => {}
+                Output::Record(_, record) => next.unsaved = Some(record),
+                Output::Extend(..) | Output::Facts(..) | Output::Problem(..) => {}
             }
         }
         Some(next)
@@ -166,11 +169,22 @@ impl World {
     fn successors(&self) -> Vec<Self> {
         let restart = |world: &mut Self| {
             (world.supervisor, world.booted, world.request) = (supervisor(world.now), world.now, None);
-            world.dropped = None;
-            world.under_way.iter_mut().for_each(|sent| sent.may_be_taken_back = false);
+            world.supervisor.recall(0, world.saved.clone(), world.now);
+            world.unsaved = None;
             world.order();
         };
-        let mut all = vec![self.after(1, Self::order), self.after(1, restart)];
+        let lose_disk = |world: &mut Self| {
+            (world.saved, world.dropped) = (DeviceRecord::default(), None);
+            world.under_way.iter_mut().for_each(|sent| sent.may_be_taken_back = false);
+            restart(world);
+        };
+        let mut all = vec![self.after(1, Self::order), self.after(1, restart), self.after(1, lose_disk)];
+        if self.unsaved.is_some() {
+            all.push(self.after(0, |world| {
+                world.saved = world.unsaved.take().unwrap();
+                world.supervisor.on_saved();
+            }));
+        }
         if self.request.is_some() {
             all.push(self.after(0, |world| world.answer(false)));
             all.push(self.after(1, |world| world.answer(true)));
@@ -179,8 +193,9 @@ impl World {
             all.push(self.after(0, |world| world.take_step(index)));
             all.push(self.after(1, |world| world.drop_step(index)));
         }
-        let is_prompt =
-            self.request.is_none() && self.under_way.iter().all(|sent| self.now + TICK < sent.due);
+        let is_prompt = self.request.is_none()
+            && self.unsaved.is_none()
+            && self.under_way.iter().all(|sent| self.now + TICK < sent.due);
         if is_prompt && self.now < Instant::default() + TICKS * TICK {
             all.push(self.after(0, |world| world.now = world.now + TICK));
         }
@@ -225,8 +240,8 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
             supervisor.on_answer(0, answer);
             supervisor.poll(now, terms, &mut outputs);
         }
-        let told = outputs.iter().rfind(|output| matches!(output, Output::Condition(..)));
-        assert_eq!(told, Some(&Output::Condition(0, DeviceCondition::OutOfReach)));
+        let told = outputs.iter().rfind(|output| matches!(output, Output::Facts(..)));
+        assert_eq!(told, Some(&Output::Facts(0, DeviceCondition::OutOfReach.into())));
         assert_eq!(supervisor.statuses(now)[0].position, None);
         assert_eq!(supervisor.statuses(now)[0].state, feederwide_supervisor::DeviceState::Unconfirmed);
     }
@@ -264,7 +279,8 @@ fn with_frozen_indicator(lost: u32) -> [(u32, DeviceCondition); 2] {
                     world.request = Some(request);
                     world.answer(request != Request::Read && steps <= lost);
                 }
-                Output::Condition(_, condition) => told = condition,
+                Output::Facts(_, facts) => told = facts.condition,
+                Output::Record(..) => world.supervisor.on_saved(),
                 _ => {}
             }
         }
@@ -295,16 +311,27 @@ enum Defect {
     GoesOnlyDown,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Kept,
+    Lost,
+}
+
 /// Runs eight sessions, of which each orders a step up if that is offered, and else the position that is shown. The node
-/// restarts at this second, and forgets all. Returns for each session how far the stepper ends from its order, and the steps sent.
-fn errors_with(defect: Defect, restart_s: Option<u32>) -> (Vec<Position>, u32) {
+/// restarts at this second, and may lose its disk. Returns for each session how far the stepper ends from its order, and the steps sent.
+fn errors_with(defect: Defect, restart: Option<(u32, Disk)>) -> (Vec<Position>, u32) {
     let (mut supervisor, mut booted) = (supervisor(Instant::default()), Instant::default());
     let (mut position, mut steps, mut ordered, mut told) = (0, 0, 0, DeviceCondition::Unknown);
-    let mut errors = Vec::new();
+    let (mut errors, mut record) = (Vec::new(), DeviceRecord::default());
     for second in 0..8 * 300 {
         let (now, mut outputs) = (Instant::default() + second * TICK, Vec::new());
-        if Some(second) == restart_s {
+        if let Some((_, disk)) = restart.filter(|&(at, _)| at == second) {
             (supervisor, booted) = (self::supervisor(now), now);
+            supervisor.recall(
+                0,
+                if disk == Disk::Kept { record.clone() } else { DeviceRecord::default() },
+                now,
+            );
         }
         if second % 300 == 10 {
             ordered = match told {
@@ -340,7 +367,11 @@ fn errors_with(defect: Defect, restart_s: Option<u32>) -> (Vec<Position>, u32) {
                 Output::Request(..) => {
                     supervisor.on_answer(0, Ok(Reading { contents, ..Reading::default() }))
                 }
-                Output::Condition(_, condition) => told = condition,
+                Output::Facts(_, facts) => told = facts.condition,
+                Output::Record(_, saved) => {
+                    record = saved;
+                    supervisor.on_saved();
+                }
                 _ => {}
             }
         }
@@ -355,7 +386,20 @@ fn one_step_back_puts_a_stepper_with_a_frozen_indicator_where_it_shows() {
 
 #[test]
 fn a_bus_that_has_forgotten_a_frozen_indicator_does_not_let_the_stepper_drift() {
-    assert_eq!(errors_with(Defect::FrozenIndicator, Some(500)), (vec![0; 8], 4));
+    assert_eq!(errors_with(Defect::FrozenIndicator, Some((500, Disk::Lost))), (vec![0; 8], 4));
+}
+
+#[test]
+fn a_restart_forgets_neither_a_doubt_nor_its_step_back() {
+    for (defect, errors) in [(Defect::FrozenIndicator, [0; 8]), (Defect::Jammed, [-1, 0, 0, 0, 0, 0, 0, 0])] {
+        for second in [50, 100, 305, 400, 700] {
+            assert_eq!(
+                errors_with(defect, Some((second, Disk::Kept))),
+                (errors.to_vec(), 2),
+                "{defect:?} {second}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -379,7 +423,7 @@ fn known_issue_a_stepper_that_goes_only_one_way_is_stepped_back_for_good() {
 
 #[test]
 #[should_panic(expected = "away from where it is proved")]
-fn known_issue_a_restart_before_the_step_back_leaves_a_frozen_indicator_wrong() {
-    let (errors, _) = errors_with(Defect::FrozenIndicator, Some(100));
+fn known_issue_a_lost_disk_before_the_step_back_leaves_a_frozen_indicator_wrong() {
+    let (errors, _) = errors_with(Defect::FrozenIndicator, Some((100, Disk::Lost)));
     assert_eq!(errors[7], 0, "it stays away from where it is proved");
 }

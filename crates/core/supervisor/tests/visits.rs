@@ -237,9 +237,10 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Request(_, request) => asked = Some(request),
             Output::Confirmed(ticket) => own.confirmed = Some(ticket),
             Output::Extend(_, until) => own.extended = Some(until),
-            Output::Condition(_, condition) => own.condition = condition,
-            Output::Cap(_, cap_mw) => own.cap_mw = cap_mw,
-            Output::Limits(_, limits) => own.limits = Some(limits),
+            Output::Facts(_, facts) => {
+                (own.condition, own.cap_mw, own.limits) = (facts.condition, facts.cap_mw, Some(facts.limits))
+            }
+            Output::Record(..) => {}
             Output::Problem(_, problem) => own.problems += u32::from(problem.is_some()),
         }
     }
@@ -1042,4 +1043,39 @@ fn known_issue_a_healthy_device_is_rested_after_two_late_writes() {
     bench.refusal = None;
     bench.run(&mut own, 300.0);
     assert!(own.is_counted_on(), "it answers in time again");
+}
+
+/// A standby is unheard when this holder stalls, so for all that it knows, that one may renew for 500 s.
+#[test]
+fn a_stall_puts_off_the_wait_for_a_removed_device_only_by_its_own_length() {
+    let at = |second: u64| Instant::default() + Duration::from_secs(second);
+    let confirmed_at_s = |stall_s: u64| {
+        let mut supervisor = Supervisor::new(&[], &[], DeviceTiming::default(), at(0));
+        supervisor.wait_for_removed(false, DeviceTiming::default(), at(0));
+        supervisor.command(Ticket(0), &Order::Release, &[]);
+        (0..3).chain(3 + stall_s..1000).find(|&second| {
+            let formers_renew_until = if second < 10 { at(500) } else { at(10) };
+            let terms = Terms { former_until: Some(at(0)), formers_renew_until, ..Terms::RENEW_ONLY };
+            let mut outputs = Vec::new();
+            supervisor.poll(at(second), terms, &mut outputs);
+            !outputs.is_empty()
+        })
+    };
+    assert_eq!([0, 3].map(confirmed_at_s), [Some(54), Some(57)]);
+}
+
+/// It may have been replaced by one that has no cap. The commit in force was proved with it, so that waits for a session.
+#[test]
+fn the_cap_of_a_silent_device_lapses_at_the_first_probe_after_a_quarter_of_an_hour() {
+    let (mut bench, mut own) = Bench::following();
+    bench.device.cap_mw = Some(0.5);
+    bench.run(&mut own, 10.0);
+    bench.device.cut_off(true);
+    for (seconds, cap_mw) in [(850.0, Some(0.5)), (100.0, None)] {
+        bench.run(&mut own, seconds);
+        assert_eq!(own.cap_mw, Some(0.5));
+        own.supervisor.probe();
+        bench.tick(&mut own);
+        assert_eq!(own.cap_mw, cap_mw);
+    }
 }

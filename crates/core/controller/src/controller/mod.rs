@@ -13,14 +13,13 @@ use crate::store::Records;
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Voting};
 use crate::{
-    Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
+    Action, DeviceFacts, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
     Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission, WireVersions};
 use feederwide_model::{
-    BusId, Capability, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Power,
-    Session, SessionId, Site,
+    BusId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session, SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
 use saved::Saved;
@@ -120,17 +119,11 @@ impl Controller {
             .collect();
 
         let records = Records::of_bus(site.bus);
-        let Saved { checkpoint, capabilities, agreement: votes, corrupt_records } =
-            Saved::read(saved, &site, &records);
+        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
         let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
-        let mut iteration =
-            Iteration::boot(&site, revision > 0, method, checkpoint, capabilities, &mut links, now);
-        if header.is_some_and(|saved| saved.session.issued_ms() < revision) {
-            // The disk is from before the last change, and the devices may have been given other caps meanwhile.
-            (0..site.devices.len()).for_each(|device| _ = iteration.set_device_cap(&site, device, None));
-        }
+        let iteration = Iteration::boot(&site, revision > 0, method, checkpoint, &mut links, now);
         let mut tree_wide = TreeWide::new(Settings { method, policy }, speaks, &site, now);
         if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
             tree_wide
@@ -286,53 +279,15 @@ impl Controller {
 
     /// Takes news of the device or stepper at this position in [`Site::equipment`].
     ///
-    /// A host that can tell calls this after the boot, whenever a condition changes, and in answer to
+    /// A host that can tell calls this after the boot, whenever the facts change, and in answer to
     /// [`Action::ProbeDevices`]. Where it never does, the bus only advises, and so must every other with devices.
-    pub fn on_device_condition(&mut self, now: Instant, device: usize, condition: DeviceCondition) {
+    pub fn on_device(&mut self, now: Instant, device: usize, facts: DeviceFacts) {
         let could_vote = self.iteration.solved_problem().is_some();
-        if self.iteration.set_device_condition(&self.site, device, condition) {
+        if self.iteration.set_device(&self.site, device, facts) {
             self.checkpoint_due = Some(now);
         } else if !could_vote && self.iteration.solved_problem().is_some() {
             self.voting.agreement.on_setpoints_changed();
         }
-    }
-
-    /// Takes the most that a device injects without a setpoint, as it was read back. `None` if that is no longer known.
-    pub fn on_device_cap(&mut self, now: Instant, device: usize, cap_mw: Option<f64>) {
-        if self.iteration.set_device_cap(&self.site, device, cap_mw) {
-            self.checkpoint_due = Some(now);
-        }
-    }
-
-    /// Takes the limits that a device publishes which answers, but cannot be driven.
-    pub fn on_device_limits(&mut self, now: Instant, device: usize, capability: Capability) {
-        if self.iteration.capabilities().get(device) != Some(&capability) {
-            self.iteration.recall_capability(&self.site, device, capability);
-            self.checkpoint_due = Some(now);
-        }
-    }
-
-    /// Takes the least and the most that a device was measured to inject while it would not obey. Its range holds those.
-    pub fn on_device_seen(&mut self, device: usize, seen: Option<[Power; 2]>) {
-        self.iteration.set_device_seen(&self.site, device, seen);
-    }
-
-    /// Takes, at the boot, what the controller before it [knew](Self::device_caps) of a device.
-    pub fn on_former_cap(&mut self, now: Instant, device: usize, cap_mw: f64, capability: Capability) {
-        self.iteration.recall_capability(&self.site, device, capability);
-        self.on_device_cap(now, device, Some(cap_mw));
-    }
-
-    /// Takes, at the boot, that another device has replaced the one whose cap and limits it may know.
-    pub fn on_replaced_device(&mut self, now: Instant, device: usize) {
-        self.iteration.recall_capability(&self.site, device, Capability::default());
-        self.on_device_cap(now, device, None);
-    }
-
-    /// The [caps](Self::on_device_cap) that it knows, each with the limits that its device last published.
-    pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64, Capability)> {
-        let caps = self.site.devices.iter().zip(self.iteration.caps()).zip(self.iteration.capabilities());
-        caps.filter_map(|((device, cap_mw), capability)| Some((device.id, cap_mw?, capability)))
     }
 
     /// Takes a reading of the bus's meter, whatever its numbers.
@@ -460,7 +415,7 @@ impl Controller {
             return Some(due);
         }
         self.checkpoint_due = None;
-        let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint(&self.site)?);
+        let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
         let record = self.records.seal(
             Slot::Iterate,
             &SavedIterate {

@@ -4,7 +4,7 @@ use crate::iteration::Checkpoint;
 use crate::store::{ERASED_RECORD, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{Slot, voting};
-use feederwide_model::{Capability, Fingerprint, SessionId, Site};
+use feederwide_model::{Fingerprint, SessionId, Site};
 
 /// What [`Slot::Iterate`] holds.
 pub(crate) struct SavedIterate<'a> {
@@ -26,8 +26,6 @@ impl SavedIterate<'_> {
 #[derive(Default)]
 pub(super) struct Saved {
     pub checkpoint: Option<SavedIterate<'static>>,
-    /// By the devices' places. These outlast a change of the site, which the rest of a checkpoint does not.
-    pub capabilities: Vec<(usize, Capability)>,
     pub agreement: Vec<voting::Record>,
     pub corrupt_records: u32,
 }
@@ -38,11 +36,8 @@ impl Saved {
         for (slot, bytes) in slots.into_iter().filter(|(_, bytes)| bytes != ERASED_RECORD) {
             if slot == Slot::Iterate {
                 match records.open::<SavedIterate>(slot, &bytes) {
-                    Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => {
-                        saved.capabilities = checkpoint.iterate.capabilities_in(site);
-                    }
+                    Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => {}
                     Some(checkpoint) if checkpoint.fits(site) => {
-                        saved.capabilities = checkpoint.iterate.capabilities_in(site);
                         saved.checkpoint = Some(checkpoint);
                     }
                     _ => saved.corrupt_records += 1,

@@ -124,7 +124,7 @@ mod tests {
         }
 
         fn lost(mut self, cap_mw: Option<f64>) -> Self {
-            self.devices.set_cap(0, cap_mw);
+            self.devices.states[0].cap_mw = cap_mw;
             self.devices.set_condition(0, DeviceCondition::OutOfReach);
             self
         }
@@ -187,7 +187,7 @@ mod tests {
     fn what_a_device_was_measured_to_give_is_in_its_range() {
         let mut bus = Bus::with_one(DeviceKind::Battery, CHARGING).lost(None);
         let stuck = [Power { p: 0.009, q: -0.004 }, Power { p: 0.01, q: -0.002 }];
-        bus.devices.set_seen(0, Some(stuck));
+        bus.devices.states[0].seen = Some(stuck);
         assert_eq!(bus.kilowatts(), [-25.0, 10.0, 10.0]);
         assert!(stuck.iter().all(|&power| bus.left_out().range.contains(power)));
     }

@@ -18,7 +18,7 @@ pub use left_out::LeftOut;
 pub(crate) use problem::Problem;
 pub(crate) use rounding::Sensitivity;
 
-use crate::Order;
+use crate::DeviceFacts;
 use crate::steppers::{Course, Steering};
 use feederwide_model::{Capability, Position, Power, Resolution, Site};
 use left_out::Doubt;
@@ -102,10 +102,8 @@ impl Devices {
         }
     }
 
-    /// Leaves out the devices that a former incarnation had left out of its session, and takes up the caps that it knew
-    /// and its steppers' courses.
-    pub fn restore(&mut self, left_out: &[bool], caps_mw: &[Option<f64>], courses: &[Course]) {
-        self.states.iter_mut().zip(caps_mw).for_each(|(state, &saved)| state.cap_mw = saved);
+    /// Leaves out the devices that a former incarnation had left out of its session, and takes up its steppers' courses.
+    pub fn restore(&mut self, left_out: &[bool], courses: &[Course]) {
         self.steppers.iter_mut().zip(courses).for_each(|(stepper, &saved)| stepper.restore(saved));
         self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
     }
@@ -128,15 +126,6 @@ impl Devices {
         self.steppers.iter().any(Steering::is_lost)
     }
 
-    /// Takes the steps of doubted steppers out of an order, which a restart repeats. Each could move one farther unseen.
-    pub fn spare_doubted(&self, order: &mut Order) {
-        if let Order::Apply { positions, .. } = order {
-            for (position, stepper) in positions.iter_mut().zip(&self.steppers) {
-                *position = stepper.doubted_at().unwrap_or(*position);
-            }
-        }
-    }
-
     /// For each stepper, the position that it shows, if that is doubted.
     pub fn doubts(&self) -> Vec<Option<Position>> {
         self.steppers.iter().map(Steering::doubted_at).collect()
@@ -154,27 +143,16 @@ impl Devices {
         self.states.iter_mut().zip(answered).for_each(|(state, &saved)| state.has_answered = saved);
     }
 
-    pub fn caps(&self) -> Vec<Option<f64>> {
-        self.states.iter().map(|state| state.cap_mw).collect()
-    }
-
-    pub fn capabilities(&self) -> Vec<Capability> {
-        self.states.iter().map(|state| state.capability).collect()
-    }
-
-    /// Takes up limits that have not come with a condition, as from a former incarnation.
-    pub fn recall_capability(&mut self, device: usize, capability: Capability) {
-        self.states.get_mut(device).into_iter().for_each(|state| state.capability = capability);
-    }
-
-    /// Returns whether that is news.
-    pub fn set_cap(&mut self, device: usize, cap_mw: Option<f64>) -> bool {
-        std::mem::replace(&mut self.states[device].cap_mw, cap_mw) != cap_mw
-    }
-
-    /// Returns whether that is news.
-    pub fn set_seen(&mut self, device: usize, seen: Option<[Power; 2]>) -> bool {
-        std::mem::replace(&mut self.states[device].seen, seen) != seen
+    /// Takes what bounds a device that is left out. Returns whether that is news.
+    pub fn set_bounds(
+        &mut self,
+        device: usize,
+        DeviceFacts { cap_mw, limits, seen, .. }: DeviceFacts,
+    ) -> bool {
+        let Some(state) = self.states.get_mut(device) else { return false };
+        let before = (state.cap_mw, state.capability, state.seen);
+        (state.cap_mw, state.capability, state.seen) = (cap_mw, limits, seen);
+        before != (cap_mw, limits, seen)
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
@@ -247,32 +225,33 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{BusId, Connection, DeviceId, Session, Stepper, StepperKind};
+    use feederwide_model::{BusId, Connection, DeviceId, Stepper, StepperKind};
 
     fn with_a_regulator() -> Devices {
         let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
-        let stepper =
-            Stepper { id, kind, connection, step: 0.01, lowest: -4, highest: 4, position: 0, wear: 0.0 };
+        let stepper = Stepper {
+            id,
+            kind,
+            connection,
+            step: 0.01,
+            lowest: -4,
+            highest: 4,
+            position: 0,
+            wear: 0.0,
+            travel_s: None,
+        };
         Devices { steppers: vec![Steering::new(stepper)], ..Devices::new(&Site::new(BusId(1)), false) }
     }
 
-    /// A new supervisor knows of no step, and believes what it reads.
     #[test]
     fn a_doubted_position_outlasts_a_restart_and_ends_with_a_move() {
         let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
         assert!(former.set_condition(0, DeviceCondition::Doubted(0)));
-        devices.restore(&[], &[], &former.courses());
-        for (at, doubt, ordered) in [(0, Some(0), 0), (2, None, 1)] {
+        devices.restore(&[], &former.courses());
+        for (at, doubt) in [(0, Some(0)), (2, None)] {
             devices.set_condition(0, DeviceCondition::Movable(at));
             devices.begin_session(5);
-            let order = |position| Order::Apply {
-                session: Session(1),
-                setpoints: Vec::new(),
-                positions: vec![position],
-            };
-            let mut repeated = order(1);
-            devices.spare_doubted(&mut repeated);
-            assert_eq!((devices.doubts(), repeated), (vec![doubt], order(ordered)));
+            assert_eq!(devices.doubts(), [doubt]);
         }
     }
 
@@ -281,7 +260,7 @@ mod tests {
     fn after_a_restart_a_doubt_outlasts_one_step() {
         let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
         former.set_condition(0, DeviceCondition::Doubted(0));
-        devices.restore(&[], &[], &former.courses());
+        devices.restore(&[], &former.courses());
         for (at, doubt) in [(0, Some(0)), (1, Some(1)), (1, Some(1)), (0, None)] {
             devices.set_condition(0, DeviceCondition::Movable(at));
             assert_eq!((devices.steppers[0].position(), devices.doubts()), (at, vec![doubt]));

@@ -9,11 +9,11 @@
 use super::tagged::{Tagged, Value};
 use crate::controller::SavedIterate;
 use crate::devices::{Driving, LeftOut};
-use crate::iteration::{Checkpoint, Published};
+use crate::iteration::Checkpoint;
 use crate::steppers::Course;
 use crate::tree_wide::{Digest, Parameter, SessionHeader};
 use crate::voting::{Hindrance, Objection, Plan, Premises, Record};
-use crate::{Followed, ForecastKind, ForecastRecord, Forecasts, Serials, ShownStates, tagged};
+use crate::{Followed, ForecastKind, ForecastRecord, Forecasts, tagged};
 use feederwide_agreement::{Commit, CommitRecord, CostGap, Failure, Reason, Vote, VoteId, VoteRef};
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_model::{
@@ -83,15 +83,12 @@ tagged! {
 
     struct SessionHeader { 0 session, 1 energy_price, 2 loss_price, 3 issued, 4 edition } unsaved { jump_factor };
 
-    // The solver's state can be computed again. Give it a new tag whenever its postcard form changes.
+    // The solver's state can be computed again. Give it a new tag whenever its postcard form changes. 7 and 8 are retired.
     struct Checkpoint<'_> {
-        0 method, 1 site, 2 session, 3 forecast, 4 solver else None, 5 left_out, 6 answered, 7 caps_mw, 8 published,
-        9 steppers,
+        0 method, 1 site, 2 session, 3 forecast, 4 solver else None, 5 left_out, 6 answered, 9 steppers,
     };
 
     enum Method { 0 Plain, 1 Curvature };
-
-    struct Published { 0 id, 1 make, 2 capability };
 
     struct Course { 0 found, 1 aim, 2 regret, 3 is_doubted };
 }
@@ -111,11 +108,9 @@ tagged! {
     struct DeviceRange { 0 p_ref, 1 p_min, 2 p_max };
 }
 
-// What a host knows of a bus's neighbours and devices.
+// What a host knows of a bus's neighbours.
 tagged! {
-    newtype Followed, Serials;
-
-    struct ShownStates { 0 inverter, 1 connection };
+    newtype Followed;
 }
 
 // What several records share.

@@ -15,17 +15,17 @@ pub enum Slot {
     Followed,
     /// What the host knows of other hosts. Only its first bus has this.
     Host,
-    /// The devices' [serial numbers](crate::Serials).
-    Serials,
+    /// What the host knows of the bus's devices.
+    Devices,
 }
 
-/// The numbers of the slots after the agreement's. None is ever used again for something else, and 260 and 262 are retired.
+/// The numbers of the slots after the agreement's. None is ever used again for something else, and 260 to 262 are retired.
 const NUMBERS: [(Slot, u32); 5] = [
     (Slot::Iterate, 256),
     (Slot::Forecasts, 257),
     (Slot::Followed, 258),
     (Slot::Host, 259),
-    (Slot::Serials, 261),
+    (Slot::Devices, 263),
 ];
 
 const _: () = assert!(feederwide_agreement::SLOTS as u32 <= NUMBERS[0].1);

@@ -250,9 +250,7 @@ impl Voting {
                     });
                 }
                 Output::Command { receipt, order } => {
-                    let (mut order, already_released) =
-                        (self.order(order, now), self.already_released(receipt));
-                    basis.iteration.spare_doubted(&mut order);
+                    let (order, already_released) = (self.order(order, now), self.already_released(receipt));
                     let ticket = pending_io.issue(IoRequest::Order(receipt));
                     out.push(Action::Command { ticket, order, already_released });
                 }

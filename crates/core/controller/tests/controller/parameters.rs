@@ -100,7 +100,7 @@ fn a_tree_in_which_only_some_buses_drive_their_devices_commits_nothing() {
         let mut feeder = Feeder::after(1);
         feeder.offer(2, 0..BUSES);
         for (_, bus) in feeder.buses.iter_mut().enumerate().filter(|&(index, _)| index != advisory) {
-            bus.controller.on_device_condition(feeder.now, 0, DeviceCondition::Ready(Resolution::default()));
+            bus.controller.on_device(feeder.now, 0, DeviceCondition::Ready(Resolution::default()).into());
         }
         assert_fails(&mut feeder, Cause::DifferentSettings, "others have the driver \"advisory\"");
     }

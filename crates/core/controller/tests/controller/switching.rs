@@ -1379,20 +1379,6 @@ fn a_new_line_joins_no_sessions_although_every_disk_is_lost() {
     assert!(feeder.commits(3));
 }
 
-/// Its disk is from before a change of the cap and its undoing.
-#[test]
-fn a_saved_cap_is_not_believed_after_a_later_revision() {
-    for revision in [1, 1 << 42] {
-        let mut feeder = Feeder::after(1);
-        let bus = feeder.buses.iter().position(|bus| !bus.config.site.devices.is_empty()).unwrap();
-        feeder.buses[bus].controller.on_device_cap(feeder.now, 0, Some(0.008));
-        feeder.run(5.0);
-        feeder.buses[bus].config.revision = revision;
-        feeder.restart(bus);
-        assert_eq!(feeder.buses[bus].controller.device_caps().count(), usize::from(revision == 1));
-    }
-}
-
 /// Bus 5 votes in session 2 and misses its commit. It is switched out for session 3, which hides that commit, and in again.
 #[test]
 fn a_bus_that_is_switched_out_after_its_vote_and_in_again_does_not_fail_that_session() {

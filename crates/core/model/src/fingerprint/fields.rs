@@ -102,7 +102,7 @@ impl Bytes {
         if !steppers.is_empty() {
             self.add_each(
                 steppers,
-                |bytes, Stepper { id, kind, connection, step, lowest, highest, position, wear }| {
+                |bytes, Stepper { id, kind, connection, step, lowest, highest, position, wear, travel_s: _ }| {
                     bytes.add((id, kind, connection, step, lowest, highest, position, wear));
                 },
             );

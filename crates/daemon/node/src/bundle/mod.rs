@@ -27,7 +27,7 @@ pub use files::BundleError;
 use crate::StoreOwner;
 use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
-use feederwide_controller::{Address, ClockId, LinkKeys, Serials};
+use feederwide_controller::{Address, ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
 use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -327,7 +327,7 @@ impl Bundle {
                     .filter_map(|device| Some((device.id, *self.part.moved_in.get(&device.id)?)))
                     .collect(),
                 earlier_timing: self.part.earlier_timers.get(&site.bus).copied().unwrap_or_default().timing(),
-                serials: Serials(site.devices.iter().filter_map(serial).collect()),
+                serials: site.devices.iter().filter_map(serial).collect(),
             })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;

@@ -144,7 +144,7 @@ impl Engine {
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => {
-                let serial = self.host.serial_of(asker, device);
+                let serial = self.host.serial_of(device);
                 self.devices.request(asker, device, request, serial)
             }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),

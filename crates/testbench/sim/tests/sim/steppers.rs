@@ -17,6 +17,7 @@ const REGULATOR: Stepper = Stepper {
     highest: 16,
     position: 0,
     wear: 1e-4,
+    travel_s: None,
 };
 
 /// A feeder whose sessions are all alike, with `stepper` at its head and the ratio there times `turns`.

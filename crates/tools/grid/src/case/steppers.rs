@@ -5,15 +5,15 @@ use super::read::find_bus;
 use super::write::{number, row, write_if_any};
 use super::{Case, DEVICES, Layout};
 use crate::BusSpec;
-use crate::table::{InputError, Table};
+use crate::table::{Cell, InputError, Table};
 use feederwide_model::{DeviceId, KW_PER_MW, Position, Stepper, StepperKind};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
-pub(super) const STEPPERS: Layout<9> = (
+pub(super) const STEPPERS: Layout<10> = (
     "steppers.csv",
-    ["device", "bus", "kind", "connection", "step", "lowest", "highest", "position", "wear"],
+    ["device", "bus", "kind", "connection", "step", "lowest", "highest", "position", "wear", "travel_s"],
 );
 
 /// What the file has for a step of 1. A capacitor's is in kvar.
@@ -27,10 +27,12 @@ pub(super) fn read(folder: &Path, specs: &mut [BusSpec]) -> Result<(), InputErro
     if !path.exists() {
         return Ok(());
     }
-    let mut table = Table::open(&path, STEPPERS.1)?;
+    let mut table = Table::open_with_optional(&path, STEPPERS.1, &["travel_s"])?;
     let mut taken: BTreeSet<_> =
         specs.iter().flat_map(|spec| &spec.devices).map(|device| device.id).collect();
-    while let Some([id, bus, kind, connection, step, lowest, highest, position, wear]) = table.next_row()? {
+    while let Some([id, bus, kind, connection, step, lowest, highest, position, wear, travel]) =
+        table.next_row()?
+    {
         let spec = find_bus(specs, bus)?;
         let own = spec.phases.as_mut().ok_or_else(|| bus.error("which has no phases, and so no steppers"))?;
         let kind = kind.text()?.parse().map_err(|_| kind.error("but must be regulator or capacitor"))?;
@@ -43,6 +45,7 @@ pub(super) fn read(folder: &Path, specs: &mut [BusSpec]) -> Result<(), InputErro
             highest: highest.integer()?,
             position: position.integer()?,
             wear: wear.non_negative()?,
+            travel_s: travel.optional(Cell::non_negative)?,
         };
         if !taken.insert(stepper.id) {
             return Err(id.error(format_args!("which is repeated, here or from {}", DEVICES.0)));
@@ -77,9 +80,20 @@ impl Case {
 
     pub(super) fn write_steppers(&self, folder: &Path) -> io::Result<()> {
         let rows = self.network.steppers().map(|(bus, stepper)| {
-            let Stepper { id, kind, connection, step, lowest, highest, position, wear } = stepper;
+            let Stepper { id, kind, connection, step, lowest, highest, position, wear, travel_s } = stepper;
             let (bus, step) = (self.sites()[bus].bus, number(step * unit(kind)));
-            row![id, bus, kind, connection, step, lowest, highest, position, number(wear)]
+            row![
+                id,
+                bus,
+                kind,
+                connection,
+                step,
+                lowest,
+                highest,
+                position,
+                number(wear),
+                travel_s.map(number).unwrap_or_default()
+            ]
         });
         write_if_any(folder, STEPPERS, rows)
     }

@@ -112,7 +112,17 @@ impl Case {
             for (kind, connection, step, lowest, highest) in kinds {
                 if sampler.chance(share) {
                     let (id, wear) = (DeviceId(next_id), sampler.pick(&[0.0, 0.0, 1e-3]) * load_mw);
-                    let stepper = Stepper { id, kind, connection, step, lowest, highest, position: 0, wear };
+                    let stepper = Stepper {
+                        id,
+                        kind,
+                        connection,
+                        step,
+                        lowest,
+                        highest,
+                        position: 0,
+                        wear,
+                        travel_s: None,
+                    };
                     own.steppers.push(stepper);
                     next_id += 1;
                 }

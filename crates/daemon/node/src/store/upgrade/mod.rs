@@ -3,6 +3,7 @@
 //! Those releases saved their structs by position, in postcard's encoding. The types here are frozen copies of them, and
 //! depend on none that is in use. Each of [`v5`] is written with the tags that the first tagged store gave its fields.
 
+mod devices;
 mod solver;
 mod v4;
 mod v5;
@@ -36,6 +37,11 @@ pub(super) fn upgraded(version: u32, old: &BTreeMap<(BusId, u32), Vec<u8>>, owne
     for (&(bus, number), record) in old {
         let records = Records::of_bus(bus);
         let content_of = |number| records.content(version as u8, number, old.get(&(bus, number))?);
+        if version == 5 && [v5::ITERATE, v5::SERIALS].contains(&number) {
+            let site = owner.sites.iter().find(|site| site.bus == bus);
+            let form = devices::gather(content_of(v5::SERIALS), content_of(v5::ITERATE), site);
+            new.extend(form.map(|form| ((bus, Slot::Devices), records.seal(Slot::Devices, &form))));
+        }
         let (number, form) = match (version, number) {
             (4, _) => (number, v4::read(bus, number, content_of, owner)),
             (_, v5::REFILLS | v5::TIMERS) => {

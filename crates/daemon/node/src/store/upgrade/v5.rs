@@ -12,7 +12,7 @@ pub const FORECASTS: u32 = 257;
 const FOLLOWED: u32 = 258;
 pub const REFILLS: u32 = 259;
 pub const TIMERS: u32 = 260;
-const SERIALS: u32 = 261;
+pub const SERIALS: u32 = 261;
 const FALLBACKS: u32 = 262;
 
 /// The tagged form of the `content` of the slot with this `number`.
@@ -22,7 +22,6 @@ pub fn read(number: u32, content: &[u8]) -> Option<Value> {
         ITERATE => retag::<SavedIterate>(content),
         FORECASTS => retag::<Forecasts>(content),
         FOLLOWED => retag::<BTreeMap<u64, u64>>(content),
-        SERIALS => retag::<(BTreeMap<u64, String>, BTreeMap<u64, ShownStates>)>(content),
         FALLBACKS => retag::<Vec<(u64, Fallbacks)>>(content),
         _ => None,
     }

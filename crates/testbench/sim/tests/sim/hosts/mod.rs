@@ -2,7 +2,7 @@
 
 mod fleet;
 
-use feederwide_controller::{Address, Cause, ForecastError, ForecastKind, Key, Phase, Serials, Slot};
+use feederwide_controller::{Address, Cause, ForecastError, ForecastKind, Key, Phase, Records, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
@@ -1654,9 +1654,15 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
     for (serial, unsure) in [("", vec![DeviceId(1)]), ("3006120417", vec![])] {
         let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
         fleet.run_session(1);
-        let (own, serials) = (&mut fleet.machines[1], Serials([(DeviceId(1), serial.into())].into()));
-        let record = serials.seal(&Default::default(), BusId(1));
-        own.disk.entry(BusId(1)).or_default().insert(Slot::Serials, record.into());
+        let (own, serials) = (&mut fleet.machines[1], [(DeviceId(1), serial.into())].into());
+        let (saved, form) = (
+            own.disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap(),
+            Records::of_bus(BusId(1)),
+        );
+        let mut records: std::collections::BTreeMap<DeviceId, feederwide_supervisor::DeviceRecord> =
+            form.open(Slot::Devices, saved).unwrap();
+        records.get_mut(&DeviceId(1)).unwrap().serial = Some(serial.into());
+        *saved = form.seal(Slot::Devices, &records).into();
         own.config.buses[0].serials = serials;
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }

@@ -1,0 +1,29 @@
+//! What a host tells a controller of a device.
+
+use crate::DeviceCondition;
+use feederwide_model::{Capability, Power};
+
+/// What can be ordered of a device, and what bounds it if nothing can.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DeviceFacts {
+    /// Whether it takes orders, and which.
+    pub condition: DeviceCondition,
+    /// The most that it injects without a setpoint, if that has been read back lately.
+    pub cap_mw: Option<f64>,
+    /// Its limits when it last answered, which may have passed since.
+    pub limits: Capability,
+    /// The least and the most that it has been measured to inject while it would not obey.
+    pub seen: Option<[Power; 2]>,
+}
+
+/// With nothing else known.
+impl From<DeviceCondition> for DeviceFacts {
+    fn from(condition: DeviceCondition) -> Self {
+        let limits = if let DeviceCondition::Ready(ready) = condition {
+            ready.capability
+        } else {
+            Capability::default()
+        };
+        Self { condition, cap_mw: None, limits, seen: None }
+    }
+}

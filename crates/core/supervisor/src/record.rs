@@ -1,0 +1,92 @@
+//! All that is known of a device beyond what one visit shows. A host saves it, and copies it to its standbys.
+
+use crate::Service;
+use crate::ability::Learnt;
+use feederwide_controller::tagged;
+use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Session, UnixTime};
+use std::time::Duration;
+
+/// What is known of one device or stepper. An empty one is safe: it claims nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct DeviceRecord {
+    /// The kind and the rating that its case gave it. One with others has replaced it.
+    pub make: Option<(DeviceKind, f64)>,
+    /// The serial number that it has given. Nothing else tells two of one make apart.
+    pub serial: Option<String>,
+    /// The most that it injects without a setpoint, as that was last read back.
+    pub cap_mw: Option<f64>,
+    /// For how long it had not answered since, in whole minutes.
+    pub cap_age_s: u32,
+    /// When its host saved this.
+    pub saved_at: Option<UnixTime>,
+    /// What it could be counted on for when it last answered. Such limits may pass.
+    pub limits: Option<Capability>,
+    pub(crate) learnt: Learnt,
+    /// Of a stepper that has been watched.
+    pub(crate) steps: Option<StepRecord>,
+}
+
+/// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct StepRecord {
+    /// The position that it shows, if it may stand elsewhere.
+    pub doubted_at: Option<Position>,
+    /// A step that may be under way. It is saved before it is sent.
+    pub open: Option<Move>,
+    /// Whether the stepper is known to have accepted that.
+    pub is_accepted: bool,
+    /// The step that has raised the doubt, while it is to be taken back, and then until it has been.
+    pub unseen: Option<Move>,
+    pub taken_back: Option<Move>,
+    /// The order that it was being sent to in spite of the doubt, after a step back that has shown.
+    pub unfinished: Option<(Session, Position)>,
+}
+
+/// One step of a stepper.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Move {
+    pub session: Session,
+    pub from: Position,
+    pub to: Position,
+}
+
+// `controller/src/store/layout.rs` has the rules for tags.
+tagged! {
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at };
+
+    struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
+
+    enum Service { 0 Running, 1 Asleep, 2 Out, 3 Unclear } else Self::Unclear;
+
+    struct StepRecord { 0 doubted_at, 1 open, 2 is_accepted, 3 unseen, 4 taken_back, 5 unfinished };
+
+    struct Move { 0 session, 1 from, 2 to };
+}
+
+impl DeviceRecord {
+    /// Whether it is of this device, which must give the serial number that its settings have `named`, if any.
+    pub fn is_of(&self, device: &Device, named: Option<&String>) -> bool {
+        self.make.is_none_or(|make| make == (device.kind, device.s_max_mva))
+            && named.is_none_or(|named| self.serial.as_ref() == Some(named))
+    }
+
+    /// The device has not been read for this much longer. Someone may have changed its cap meanwhile.
+    pub fn age_by(&mut self, time: Duration) {
+        self.set_age(time.saturating_add(Duration::from_secs(self.cap_age_s.into())));
+        self.drop_old_cap();
+    }
+
+    pub(crate) fn set_age(&mut self, age: Duration) {
+        let seconds = age.min(InjectionRange::CAP_LIFETIME).as_secs() as u32;
+        self.cap_age_s = self.cap_mw.map_or(0, |_| seconds - seconds % 60);
+    }
+
+    /// Returns whether it was too old.
+    pub(crate) fn drop_old_cap(&mut self) -> bool {
+        let is_old = Duration::from_secs(self.cap_age_s.into()) >= InjectionRange::CAP_LIFETIME;
+        if is_old {
+            (self.cap_mw, self.cap_age_s) = (None, 0);
+        }
+        is_old
+    }
+}

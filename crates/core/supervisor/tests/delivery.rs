@@ -1,0 +1,260 @@
+//! What a supervisor makes of the states that a device shows, and of what it measures.
+
+use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
+use feederwide_model::{Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session, Terminals};
+use feederwide_plant::Registers;
+use feederwide_supervisor::{
+    Delivery, DeviceRecord, DeviceStatus, Output, Reading, Service, Supervisor, Terms,
+};
+use std::time::Duration;
+
+const NOTHING: Power = Power { p: 0.0, q: 0.0 };
+const SUN_MW: f64 = 0.8;
+
+/// One device of 1 MVA.
+struct Bench {
+    device: Device,
+    supervisor: Supervisor,
+    registers: Registers,
+    now: Instant,
+    told: Power,
+    /// What it measures, by what it is told and the seconds since.
+    response: fn(Power, f64) -> Option<Power>,
+    told_at: Instant,
+    /// What else it says of itself.
+    says: Reading,
+    facts: DeviceFacts,
+    record: DeviceRecord,
+}
+
+impl Bench {
+    fn new(kind: DeviceKind, response: fn(Power, f64) -> Option<Power>) -> Self {
+        let (device, now) = (Device::new(DeviceId(0), kind, 1.0), Instant::default());
+        Self {
+            device,
+            supervisor: Supervisor::new(&[device], &[], DeviceTiming::default(), now),
+            registers: Registers::new(&device, Default::default()),
+            now,
+            told: NOTHING,
+            response,
+            told_at: now,
+            says: Reading::default(),
+            facts: DeviceCondition::Unknown.into(),
+            record: DeviceRecord::default(),
+        }
+    }
+
+    fn run(&mut self, seconds: u32) -> &mut Self {
+        for _ in 0..4 * seconds {
+            self.now = self.now + Duration::from_millis(250);
+            let (change_until, confirmed_at, former_until) =
+                (Instant::NEVER, Instant::NEVER, Some(Instant::default()));
+            let mut outputs = Vec::new();
+            self.supervisor.poll(
+                self.now,
+                Terms { change_until, confirmed_at, former_until, ..Terms::RENEW_ONLY },
+                &mut outputs,
+            );
+            outputs.into_iter().for_each(|output| self.take(output));
+        }
+        self
+    }
+
+    fn take(&mut self, output: Output) {
+        match output {
+            Output::Request(_, request) => {
+                let Reading { contents, resolution, cap_mw, .. } =
+                    self.registers.serve(self.now, request).unwrap().unwrap();
+                let power = (self.response)(self.told, (self.now - self.told_at).as_secs_f64());
+                let terminals = power.map(|power| Terminals { power, v_pu: None });
+                self.supervisor.on_answer(
+                    0,
+                    Ok(Reading { contents, resolution, cap_mw, terminals, ..self.says.clone() }),
+                );
+            }
+            Output::Facts(_, facts) => self.facts = facts,
+            Output::Record(_, record) => self.record = record,
+            _ => {}
+        }
+    }
+
+    /// Applies a session, and waits until a miss would show.
+    fn tell(&mut self, p: f64, q: f64) -> &mut Self {
+        (self.told, self.told_at) = (Power { p, q }, self.now);
+        let order = Order::Apply {
+            session: Session(1),
+            setpoints: vec![Some(self.told.into())],
+            positions: Vec::new(),
+        };
+        self.supervisor.command(Ticket(0), &order, &[]);
+        self.run(23)
+    }
+
+    fn restart(&mut self) -> &mut Self {
+        self.supervisor = Supervisor::new(&[self.device], &[], DeviceTiming::default(), self.now);
+        self.supervisor.recall(0, self.record.clone(), self.now);
+        self.run(2)
+    }
+
+    fn shows(&mut self, service: Service) -> &mut Self {
+        self.says.service = service;
+        self.run(9)
+    }
+
+    fn fails_a_session(&mut self) -> &mut Self {
+        self.supervisor.note_unsolved();
+        self.supervisor.probe();
+        self.run(1)
+    }
+
+    fn status(&self) -> DeviceStatus {
+        self.supervisor.statuses(self.now).remove(0)
+    }
+
+    fn has_problem(&self) -> bool {
+        self.status().problem.is_some()
+    }
+
+    /// What the next session may tell it: the least and the most real power, and likewise reactive.
+    fn range(&self) -> [f64; 4] {
+        let DeviceCondition::Ready(ready) = self.facts.condition else { panic!("it is left out") };
+        let able = ready.capability;
+        [able.p_min, able.p_max, able.q_min, able.q_max].map(|limit| limit.clamp(-1.0, 1.0))
+    }
+}
+
+const WHOLE: [f64; 4] = [-1.0, 1.0, -1.0, 1.0];
+
+fn obeys(told: Power, _: f64) -> Option<Power> {
+    Some(told)
+}
+
+fn is_dead(_: Power, _: f64) -> Option<Power> {
+    Some(NOTHING)
+}
+
+#[test]
+fn a_battery_that_is_off_or_stuck_on_standby_voids_one_commit_whatever_it_shows() {
+    for service in [Service::Running, Service::Unclear] {
+        let mut bench = Bench::new(DeviceKind::Battery, is_dead);
+        assert_eq!(bench.shows(service).range(), WHOLE);
+        assert_eq!(
+            bench.tell(-0.3, 0.0).status().problem.unwrap(),
+            "it is measured at 0.0 kW in place of -300.0"
+        );
+        assert_eq!(bench.range(), [0.0; 4]);
+        assert!(!bench.tell(0.0, 0.0).has_problem() && bench.status().delivery_problem.is_some());
+        assert_eq!(bench.restart().run(500).range(), [0.0; 4]);
+    }
+}
+
+#[test]
+fn an_inverter_that_gives_none_of_its_sun_is_dead_but_one_that_gives_little_is_under_a_cloud() {
+    let mut cloudy = Bench::new(DeviceKind::Solar, |told, _| Some(Power { p: 0.03 * told.p, ..told }));
+    assert!(!cloudy.tell(SUN_MW, -0.2).run(600).has_problem() && cloudy.range() == WHOLE);
+    let mut dead = Bench::new(DeviceKind::Solar, is_dead);
+    assert!(!dead.shows(Service::Asleep).tell(0.05, 0.0).has_problem(), "it may be dawn");
+    assert!(dead.tell(SUN_MW, 0.0).has_problem() && dead.range()[1] == 0.0);
+}
+
+#[test]
+fn an_inverter_without_vars_at_night_is_not_capped_at_dawn() {
+    let mut bench = Bench::new(DeviceKind::Solar, is_dead);
+    assert!(bench.tell(0.0, 0.3).has_problem());
+    assert_eq!(bench.range(), [-1.0, 1.0, 0.0, 0.0]);
+}
+
+#[test]
+fn a_device_that_is_out_of_service_is_told_nothing_even_if_a_restart_makes_that_unclear() {
+    let mut bench = Bench::new(DeviceKind::Battery, obeys);
+    assert!(!bench.tell(0.5, 0.0).shows(Service::Out).has_problem(), "what it measures counts for more");
+    bench.response = is_dead;
+    assert!(bench.run(9).has_problem() && !bench.tell(0.0, 0.0).has_problem());
+    bench.says.service = Service::Unclear;
+    assert_eq!(bench.restart().fails_a_session().range(), [0.0; 4]);
+    assert_eq!(bench.shows(Service::Running).range(), WHOLE);
+}
+
+#[test]
+fn a_battery_that_wakes_only_for_real_power_is_asked_to_once_a_session_has_failed_without_it() {
+    let mut bench =
+        Bench::new(DeviceKind::Battery, |told, _| Some(if told.p == 0.0 { NOTHING } else { told }));
+    assert_eq!(bench.tell(0.0, -0.3).range(), [0.0; 4]);
+    assert_eq!(bench.fails_a_session().range(), [-1.0, 1.0, 0.0, 1.0]);
+    assert!(!bench.tell(-0.4, 0.0).has_problem());
+}
+
+#[test]
+fn a_sleeping_inverter_is_asked_for_vars_once_a_session_has_failed_without_them_if_it_measures() {
+    const NO_VARS: [f64; 4] = [-1.0, 1.0, 0.0, 0.0];
+    let mut willing = Bench::new(DeviceKind::Solar, obeys);
+    assert_eq!(willing.shows(Service::Asleep).range(), NO_VARS);
+    assert_eq!(willing.fails_a_session().range(), WHOLE);
+    assert!(!willing.tell(0.0, 0.3).has_problem() && willing.tell(0.0, 0.0).range() == WHOLE);
+
+    let mut unwilling = Bench::new(DeviceKind::Solar, is_dead);
+    assert!(unwilling.shows(Service::Asleep).fails_a_session().tell(0.0, 0.3).has_problem());
+    assert_eq!(unwilling.range(), NO_VARS);
+
+    let mut blind = Bench::new(DeviceKind::Solar, |_, _| None);
+    assert_eq!(blind.shows(Service::Asleep).fails_a_session().range(), NO_VARS);
+}
+
+#[test]
+fn a_limit_that_it_does_not_publish_is_learnt_and_ends_when_it_delivers_more() {
+    let mut bench = Bench::new(DeviceKind::Battery, |told, _| Some(Power { p: told.p.min(0.4), ..told }));
+    assert_eq!(bench.tell(0.9, 0.2).range(), [-1.0, 0.4, -1.0, 1.0]);
+    bench.response = obeys;
+    assert!(
+        bench.run(9).range() == WHOLE && !bench.has_problem() && bench.status().delivery_problem.is_none()
+    );
+}
+
+#[test]
+fn one_that_goes_beyond_its_setpoint_is_left_out_with_what_it_was_seen_to_do() {
+    const STUCK: Power = Power { p: 0.9, q: 0.0 };
+    let mut battery = Bench::new(DeviceKind::Battery, |_, _| Some(STUCK));
+    assert!(battery.tell(-0.3, 0.0).has_problem());
+    assert_eq!(
+        (battery.facts.condition, battery.facts.seen),
+        (DeviceCondition::OutOfReach, Some([STUCK; 2]))
+    );
+
+    let mut inverter = Bench::new(DeviceKind::Solar, |told, _| Some(Power { p: SUN_MW, ..told }));
+    assert!(inverter.tell(0.3, 0.0).has_problem());
+    assert_eq!((inverter.facts.condition, inverter.facts.cap_mw), (DeviceCondition::OutOfReach, None));
+    inverter.supervisor.command(Ticket(0), &Order::Release, &[]);
+    assert!(!inverter.run(9).has_problem() && inverter.run(600).range() == WHOLE);
+}
+
+#[test]
+fn a_slow_ramp_and_a_late_start_are_no_miss_unless_they_take_over_a_minute() {
+    let first_alarm_s = |response| {
+        let mut bench = Bench::new(DeviceKind::Battery, response);
+        bench.tell(1.0, 0.0);
+        (23..200).find(|_| bench.has_problem() || bench.run(1).has_problem())
+    };
+    assert_eq!(
+        first_alarm_s(|told, time_s| Some(Power { p: told.p * (time_s / 55.0).min(1.0), ..told })),
+        None
+    );
+    assert_eq!(first_alarm_s(|told, time_s| Some(if time_s < 18.0 { NOTHING } else { told })), None);
+    let crawling =
+        first_alarm_s(|told, time_s| Some(Power { p: told.p * (time_s / 150.0).min(1.0), ..told }));
+    assert!(crawling.is_some_and(|time_s| (59..=63).contains(&time_s)), "{crawling:?}");
+}
+
+#[test]
+fn a_device_that_does_not_measure_is_unverified_and_only_then_is_a_mode_of_its_own_a_problem() {
+    let outcome = |response, lacks_q_meter| {
+        let mut bench = Bench::new(DeviceKind::Battery, response);
+        bench.says =
+            Reading { lacks_q_meter, conflict: Some("its volt-var mode is on".into()), ..Reading::default() };
+        let status = bench.tell(0.5, 0.2).status();
+        (status.delivery.unwrap(), status.problem.is_some())
+    };
+    assert_eq!(outcome(obeys, false), (Delivery::Verified, false));
+    assert_eq!(outcome(|_, _| None, false), (Delivery::Unverified, true));
+    assert_eq!(outcome(|told, _| Some(Power { q: 0.0, ..told }), true), (Delivery::Unverified, true));
+    assert_eq!(outcome(is_dead, true), (Delivery::Missed, true));
+}
