@@ -19,7 +19,7 @@ pub enum Fault {
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
     #[error(
-        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, give its unit `serial = {serial:?}` in node.toml, and restart the node"
+        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, enter that serial in the register, or without one give its unit `serial = {serial:?}` in node.toml, and reload"
     )]
     Stranger { serial: String, expected: String },
     #[error("cannot be driven safely: it lacks {0}")]

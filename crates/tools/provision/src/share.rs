@@ -322,7 +322,7 @@ impl Division<'_> {
 }
 
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
-fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
+pub(crate) fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
     let parts = || old.values().map(|share| &share.part);
     let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();

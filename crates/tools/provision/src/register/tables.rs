@@ -4,7 +4,7 @@ use super::{Entry, Register, Row, Thing};
 use crate::share::{Share, Shares};
 use crate::{Division, Host};
 use anyhow::{Context, Result, bail, ensure};
-use feederwide_model::{BusId, Fingerprint, HostId, Site};
+use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::{DevicesConfig, SunSpecConfig, Timers};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +32,7 @@ impl Division<'_> {
         if !old.is_empty() {
             self.date_sites(old);
         }
-        Ok(self)
+        Ok(self.keeping_identities(old))
     }
 
     /// Notes in each site when the register last changed for it.
@@ -53,7 +53,6 @@ impl Division<'_> {
             let kept = before.iter().map(|(.., was)| was.registered_at).max();
             site.registered_at = kept.filter(|_| before.iter().all(is_kept)).unwrap_or(Some(this));
         }
-        self.trees = Fingerprint::of_hosted_trees(&self.sites, |bus| self.host_of[bus]);
     }
 }
 

@@ -405,6 +405,33 @@ fn steppers_come_back_from_the_bundles_as_they_were_entered() {
     assert_eq!(std::str::from_utf8(&draft.csv).unwrap(), register);
 }
 
+/// The fleets of bundle 2 have the number 0, and other fingerprints for their unaltered buses.
+#[test]
+fn the_publisher_gets_the_fingerprint_that_the_hosts_will_have() {
+    for number in [0, 7] {
+        let (fleet, case) = (Fleet::unprovisioned(), "case/buses.csv");
+        Division::new(&fleet.case(), Host::parse_list("h0 0 1 2\nh1 3 4 5").unwrap())
+            .unwrap()
+            .provision(&fleet.path("bundles"), &Settings::default())
+            .unwrap();
+        for host in 0..2 {
+            let Bundle { dir, part, .. } = fleet.bundle(host).unwrap();
+            Part { fleet: number, ..part }.write(&dir).unwrap();
+        }
+        let ahead = Inquiry { running: [("h1:7400".to_owned(), u64::MAX / 2)].into(), ..Inquiry::default() };
+        for (inquiry, [old, new]) in
+            [(Inquiry::default(), ["\n1,0,0.01,", "\n1,0,0.02,"]), (ahead, ["0.02", "0.03"])]
+        {
+            fleet.edit(case, old, new);
+            fleet.change_after(inquiry).unwrap();
+            let buses = (0..2).flat_map(|host| fleet.bundle(host).unwrap().host_config(None).unwrap().buses);
+            let (sites, homes): (Vec<_>, Vec<_>) = buses.map(|bus| (bus.site, bus.home)).unzip();
+            let tree = Fingerprint::of_hosted_trees(&sites, |bus| homes[bus])[0].unwrap();
+            assert_eq!(fleet.read("bundles/trees").trim(), tree.0.to_string());
+        }
+    }
+}
+
 #[test]
 fn a_fleet_does_not_lose_its_register_in_silence() {
     let fleet = Fleet::new(false);
