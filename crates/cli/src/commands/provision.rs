@@ -34,8 +34,7 @@ pub struct Args {
     replaces: Option<PathBuf>,
     #[command(flatten)]
     hosts: HostList,
-    /// Write each bundle's `[devices]` from this register, which `feederwide register` drafts. By default it is that of
-    /// the fleet which is replaced. Without one, the hosts only advise.
+    /// Write each bundle's `[devices]` from this register, which `feederwide register` drafts. Without one, the hosts only advise.
     // Gains tables that nobody edits by hand, and hosts that commit nothing if they disagree about them. Off since a case
     // does not have the devices' addresses. Give it for any fleet that drives devices. See journal/register.md.
     #[arg(long, value_name = "FILE", conflicts_with = "bench")]
@@ -95,10 +94,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     // The case is valid, but a column that nothing uses may be in another encoding.
     let names = Names::read(&args.case).unwrap_or_default();
     let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
-    let inherited = Some(replaced.join(REGISTER_FILE))
-        .filter(|path| path.exists() && replaced != args.out && !args.bench);
-    let register =
-        args.register.clone().or(inherited).map(|path| Register::read(&path, &case, &names)).transpose()?;
+    let register = args.register.as_ref().map(|path| Register::read(path, &case, &names)).transpose()?;
     let numbering = Numbering::read(replaced, &[], register.as_ref()).map_err(bad_input)?;
     let division = match &register {
         Some(register) => {
@@ -162,6 +158,12 @@ pub fn run(args: &Args) -> Result<Exit> {
         register.write(&transaction.aside(&args.out)?)?;
         report.push(describe_register(&args.out));
         report.extend(register.remarks());
+    } else if replaced.join(REGISTER_FILE).exists() {
+        let path = replaced.join(REGISTER_FILE);
+        report.push(format!(
+            "warning: these hosts drive nothing. To drive the devices, give --register {}.",
+            path.display()
+        ));
     }
     if let Some(address) = &args.broker {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;

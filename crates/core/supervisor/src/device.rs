@@ -285,7 +285,10 @@ impl DeviceVisits {
         if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }
-        if self.is_moved && status.state == DeviceState::Lapsed {
+        // A former host that has not heard of the move visits it twice in this time, and restores its setpoint.
+        let may_be_restored = status.state == DeviceState::Released
+            && self.lapse.idle_for() < (self.timing.revert + self.former_excess) / 2;
+        if self.is_moved && (may_be_restored || status.state == DeviceState::Lapsed) {
             status.state = DeviceState::Unconfirmed;
         }
         if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {

@@ -33,8 +33,8 @@ pub(crate) struct Lapse {
     is_untimed: bool,
     /// Whether a former holder can no longer be renewing a setpoint in it.
     has_shut_formers_out: bool,
-    /// Whether it was last found without a setpoint.
-    was_idle: bool,
+    /// If it was last found without a setpoint: since when it has been, and when that last was.
+    idle: Option<[Instant; 2]>,
 }
 
 impl Lapse {
@@ -48,7 +48,7 @@ impl Lapse {
             has_outstayed: false,
             is_untimed: false,
             has_shut_formers_out: false,
-            was_idle: false,
+            idle: None,
         }
     }
 
@@ -79,7 +79,8 @@ impl Lapse {
     /// The device has just been read. A former holder stops at our mark, or at a setpoint that is no longer in force, but
     /// may have read it just before.
     pub fn note_found(&mut self, is_marked: bool, is_in_force: bool, now: Instant, terms: Terms) {
-        let was_idle = std::mem::replace(&mut self.was_idle, !is_in_force);
+        let was_idle = self.idle.is_some();
+        self.idle = (!is_in_force).then(|| [self.idle.map_or(now, |[since, _]| since), now]);
         self.is_untimed &= is_in_force;
         let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
         if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
@@ -88,6 +89,11 @@ impl Lapse {
             self.note_timer_started(now);
         }
         self.has_shut_formers_out |= is_marked;
+    }
+
+    /// For how long every reading has found it without a setpoint.
+    pub fn idle_for(&self) -> Duration {
+        self.idle.map_or(Duration::ZERO, |[since, last]| last - since)
     }
 
     /// It is known in some other way to hold no setpoint of a former holder.

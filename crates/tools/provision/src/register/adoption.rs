@@ -28,16 +28,20 @@ struct Written {
     entries: BTreeMap<Thing, Vec<(String, Entry)>>,
     timers: Vec<Timers>,
     has_register: bool,
+    /// What has an entry, but is at no bus of its bundle.
+    strays: BTreeSet<Thing>,
 }
 
 /// One with a row for each device of the `case`, filled in with all that the `bundles` say of it.
 pub fn draft_register(case: &Case, names: &Names, bundles: Option<&Path>) -> Result<Draft> {
     let equipment = equipment_of(case);
-    let mut written = bundles.map(|dir| Written::read(dir, &equipment)).transpose()?.unwrap_or_default();
+    let mut written =
+        bundles.map(|dir| Written::read(dir, case, &equipment)).transpose()?.unwrap_or_default();
     written.share_serials()?;
     let has_bus = |bus: &BusId| case.network().bus_index(*bus).is_some() || case.unsupplied().contains(bus);
     let things = equipment.keys().copied().map(Thing::Equipment).chain(written.entries.keys().copied());
     let (mut rows, mut unplaced, mut unnamed) = (Vec::new(), 0, 0);
+    let mut lost = written.strays.clone();
     for thing in BTreeSet::from_iter(things) {
         let about = match thing {
             Thing::Equipment(device) if equipment.contains_key(&device) => {
@@ -51,13 +55,17 @@ pub fn draft_register(case: &Case, names: &Names, bundles: Option<&Path>) -> Res
             Thing::Meter(bus) if has_bus(&bus) => {
                 [("bus", bus.to_string()), ("kind", METER.to_owned())].into()
             }
-            _ => continue,
+            _ => {
+                lost.insert(thing);
+                continue;
+            }
         };
         let Some([(_, usual), others @ ..]) = written.entries.get(&thing).map(Vec::as_slice) else {
             unplaced += 1;
             rows.push(about);
             continue;
         };
+        lost.remove(&thing);
         unnamed += usize::from(
             matches!(usual, Entry::Device(unit) if unit.serial.is_none()) && !written.has_register,
         );
@@ -78,6 +86,11 @@ pub fn draft_register(case: &Case, names: &Names, bundles: Option<&Path>) -> Res
     remarks.extend(
         (unnamed > 0).then(|| format!("Fill in the serial of {unnamed} devices whose units had none.")),
     );
+    remarks.extend(lost.iter().map(|thing| {
+        format!(
+            "The entry for {thing} is not copied, since its bundle or the case has no such thing with supply."
+        )
+    }));
     let timers = written.timers(&mut remarks);
     if let Some(first) = rows.first_mut() {
         first.extend([
@@ -89,13 +102,16 @@ pub fn draft_register(case: &Case, names: &Names, bundles: Option<&Path>) -> Res
 }
 
 impl Written {
-    fn read(dir: &Path, equipment: &BTreeMap<DeviceId, Described>) -> Result<Self> {
+    fn read(dir: &Path, case: &Case, equipment: &BTreeMap<DeviceId, Described>) -> Result<Self> {
         let mut written = Self::default();
         for host in hosts_in(dir)?.into_iter().filter(|host| !host.is_retired()) {
             let bundle = dir.join(&host.name);
             let part = Part::read(&bundle)?;
             written.has_register |= part.registered.is_some();
-            let mut bus_of = BTreeMap::new();
+            let dark_meters = case.unsupplied().iter().map(|&bus| (Thing::Meter(bus), bus));
+            let dark_devices =
+                case.unsupplied_devices().iter().map(|(&device, &bus)| (Thing::Equipment(device), bus));
+            let mut bus_of = BTreeMap::from_iter(dark_meters.chain(dark_devices));
             for site in part.sites.iter().chain(part.former_sites.iter().map(|former| &former.site)) {
                 bus_of.insert(Thing::Meter(site.bus), site.bus);
                 for device in site.equipment() {
@@ -120,7 +136,10 @@ impl Written {
                 table.steppers.into_iter().map(|it| (Thing::Equipment(it.device), Entry::Stepper(it)));
             let meters = table.meters.into_iter().map(|meter| (Thing::Meter(meter.bus), Entry::Meter(meter)));
             for (thing, entry) in units.chain(steppers).chain(meters) {
-                let Some(bus) = bus_of.get(&thing) else { continue };
+                let Some(bus) = bus_of.get(&thing) else {
+                    written.strays.insert(thing);
+                    continue;
+                };
                 let said = written.entries.entry(thing).or_default();
                 said.insert(
                     if host.buses.contains(bus) { 0 } else { said.len() },

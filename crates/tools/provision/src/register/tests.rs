@@ -325,6 +325,10 @@ fn a_section_that_is_switched_out_keeps_its_units() {
     fleet.edit("case/switches.csv", "true", "false");
     fleet.change();
     assert_eq!(fleet.bundle(5).unwrap().former_sites()[0].site.devices.len(), 2);
+    let draft = draft_register(&fleet.case(), &Names::default(), Some(&fleet.path("bundles"))).unwrap();
+    assert!(
+        draft.remarks.is_empty() && std::str::from_utf8(&draft.csv).unwrap().contains("A6,10.0.0.5:502,2")
+    );
     fleet.edit("case/switches.csv", "false", "true");
     fleet.change();
     assert_eq!(fleet.table(5).units.len(), 2);

@@ -197,7 +197,7 @@ impl Fleet {
         UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64())
     }
 
-    fn clocks(&self, machine: usize) -> Now {
+    pub fn clocks(&self, machine: usize) -> Now {
         let own = &self.machines[machine];
         let wall = UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64() - own.wall_lag_s);
         Now { instant: own.clock(self.now), wall }

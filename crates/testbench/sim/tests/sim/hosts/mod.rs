@@ -1328,20 +1328,23 @@ fn known_issue_a_new_fleet_without_the_old_bundles_does_not_wait_for_a_former_ho
 
 /// The battery of bus 1 goes to bus 4, whose host reloads first.
 #[test]
-#[should_panic(expected = "has its old setpoint again")]
-fn known_issue_a_former_host_undoes_the_release_of_a_moved_device() {
+fn a_moved_device_shows_released_only_once_its_former_host_has_left_it() {
     let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
     fleet.run_session(1);
     fleet.case = with_moving_battery_not_at(1);
     fleet.move_device(DeviceId(1), 4);
     reload_with_moved_battery(&mut fleet, 2, false);
-    let mut was_released = false;
-    for _ in 0..60 {
+    let shows_released = |fleet: &Fleet| {
+        let mut buses = fleet.machines[2].host.as_ref().unwrap().bus_statuses(None, fleet.clocks(2).instant);
+        buses.next().is_some_and(|bus| bus.devices[0].state == feederwide_supervisor::DeviceState::Released)
+    };
+    for _ in 0..300 {
         fleet.run_for(1);
-        let is_released = fleet.held([4]) == [None];
-        assert!(is_released || !was_released, "it has its old setpoint again");
-        was_released = is_released;
+        assert!(!shows_released(&fleet), "its former host will restore its setpoint");
     }
+    (0..2).for_each(|machine| reload_with_moved_battery(&mut fleet, machine, false));
+    fleet.run_for(45);
+    assert!(shows_released(&fleet) && fleet.held([4]) == [None]);
 }
 
 /// Machine 1 drives its device, and holds session 1.
