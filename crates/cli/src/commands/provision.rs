@@ -28,7 +28,7 @@ pub struct Args {
     /// The folder to write the bundles into, one for each host. It must be new or empty.
     #[arg(long, value_name = "DIR", default_value = USUAL_FOLDER)]
     out: PathBuf,
-    /// The bundles of the fleet that this one replaces, whose caps a lost inverter may still keep. By default they are
+    /// The bundles of the fleet that this one replaces, whose hosts may still drive its devices. By default they are
     /// those in `bundles`, if it holds any.
     #[arg(long, value_name = "DIR")]
     replaces: Option<PathBuf>,
@@ -151,7 +151,6 @@ pub fn run(args: &Args) -> Result<Exit> {
     let wrote =
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
-    report.extend(describe_earlier_caps(args, &bundles));
     report.extend(describe_refed_buses(args, &bundles));
     report.extend(numbering.warnings(&names, &[]));
     if let Some(register) = &register {
@@ -179,25 +178,14 @@ fn past(args: &Args) -> Result<Past> {
     match &args.replaces {
         Some(dir) => Past::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
         None if usual.is_dir() && args.out != usual => {
-            let hint = "the new fleet takes its earlier caps from bundles, and its meters' lines. Mend that folder, or move it away if it is not replaced";
+            let hint = "the new fleet takes its meters' lines and its devices' former hosts from bundles. Mend that folder, or move it away if it is not replaced";
             Ok(Past::read(usual).context(hint)?.unwrap_or_default())
         }
         None => Ok(Past::default()),
     }
 }
 
-/// Another network's devices may have the same numbers, and only the user can tell.
-fn describe_earlier_caps(args: &Args, bundles: &[Bundle]) -> Option<String> {
-    let count = BTreeSet::from_iter(bundles.iter().flat_map(|bundle| bundle.part.earlier_caps.keys())).len();
-    let dir = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER)).display();
-    (count > 0).then(|| {
-        format!(
-            "Took earlier caps from {dir} for {count} of the devices. If that is another network's, move it away and provision again."
-        )
-    })
-}
-
-/// Likewise its buses.
+/// Another network's buses may have the same numbers, and only the user can tell.
 fn describe_refed_buses(args: &Args, bundles: &[Bundle]) -> Option<String> {
     let refed = bundles.iter().flat_map(|Bundle { part, .. }| {
         part.sites.iter().map(|site| site.bus).filter(|bus| part.first_parents.contains_key(bus))

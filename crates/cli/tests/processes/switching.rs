@@ -420,64 +420,13 @@ fn bundles_remember_which_buses_have_lost_a_device() {
     }
 }
 
-/// Makes device 11 an inverter with this cap.
-fn give_an_inverter(bench: &Bench, cap_kw: &str) {
-    bench.edit("case/forecast.csv", |text| text.replace(",11,11,0,,-40,40", ",11,11,40,,0,40"));
-    let header = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw\n";
-    let rows = (1..24).step_by(2).map(|bus| match bus {
-        11 => format!("11,11,solar,50,,75,800,100,{cap_kw}\n"),
-        _ => format!("{bus},{bus},battery,50,,75,800,100,\n"),
-    });
-    bench.write("case/devices.csv", &(header.to_owned() + &String::from_iter(rows)));
-}
-
 #[test]
-fn bundles_remember_each_cap_that_a_device_has_had() {
-    let (bench, hosts) = two_feeders("--failover");
-    for (cap_kw, earlier) in [("10", "null"), ("20", "[0.01]"), ("", "[0.01,0.02]"), ("10", "[0.02]")] {
-        give_an_inverter(&bench, cap_kw);
-        change(&bench, &hosts, "");
-        let part: Value = serde_json::from_str(&hosts[3].read("sites.json")).unwrap();
-        assert_eq!(part["earlier_caps"]["11"].to_string(), earlier);
-    }
-}
-
-#[test]
-fn a_new_fleet_knows_the_caps_of_the_one_that_it_replaces() {
-    let (bench, hosts) = two_feeders("--failover");
-    for cap_kw in ["10", "20"] {
-        give_an_inverter(&bench, cap_kw);
-        change(&bench, &hosts, "");
-    }
-    let provision = |cap_kw, out: &str, options: &str| {
-        give_an_inverter(&bench, cap_kw);
-        bench.succeed(&format!("provision case --hosts hosts --out {out}{options}"));
-        let sites = format!("{out}/{}/sites.json", hosts[3].name());
-        (serde_json::from_str::<Value>(&bench.read(&sites)).unwrap()["earlier_caps"]["11"].to_string(), sites)
-    };
-    let (earlier, sites) = provision("30", "second", "");
-    assert_eq!(earlier, "[0.01,0.02]");
-    // As in a bundle of another version.
-    bench.edit(&sites, |text| text.replacen('{', "{\"unknown\": 1,", 1));
-    assert_eq!(provision("", "third", " --replaces second").0, "[0.01,0.02,0.03]");
-    bench.refuses("provision case --hosts hosts --out fourth --replaces case", "case holds no bundles");
-}
-
-#[test]
-fn caps_are_neither_taken_from_old_bundles_nor_skipped_in_silence() {
-    let (bench, hosts) = two_feeders("--failover");
-    give_an_inverter(&bench, "10");
-    change(&bench, &hosts, "");
-    let tells = |out: &str| {
-        let report = bench.succeed(&format!("provision case --hosts hosts --out {out}"));
-        report.contains("Took earlier caps from bundles for 1 of the devices")
-    };
-    assert!(!tells("same"));
-    give_an_inverter(&bench, "20");
-    assert!(tells("raised"));
+fn the_bundles_of_a_fleet_that_is_replaced_are_not_skipped_in_silence() {
+    let (bench, _) = two_feeders("--failover");
+    bench.refuses("provision case --hosts hosts --out other --replaces case", "case holds no bundles");
     // Unlike a lack of rights, a folder in its place stops even the superuser.
     std::fs::create_dir_all(bench.path("bundles/other/sites.json")).unwrap();
-    bench.refuses("provision case --hosts hosts --out unread", "takes its earlier caps from bundles");
+    bench.refuses("provision case --hosts hosts --out unread", "former hosts from bundles");
 }
 
 /// Gives each row of a case's file further cells, by the number that it begins with.

@@ -1,7 +1,7 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
 use anyhow::{Context, Result};
-use feederwide_model::{BusId, ControlMode, DeviceId, Site};
+use feederwide_model::{BusId, DeviceId, Site};
 use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -13,10 +13,6 @@ use std::path::Path;
 /// The past of some bundles' devices and buses.
 #[derive(Clone, Debug, Default)]
 pub struct Past {
-    /// Each cap that a device has or had, in MW. An inverter that was lost meanwhile may still keep any of them.
-    caps: BTreeMap<DeviceId, Vec<f64>>,
-    /// The narrowest voltage limits under which a device has or had a curve. It may likewise keep their fallback curve.
-    pub(crate) bands: BTreeMap<DeviceId, [f64; 2]>,
     /// The bus that first fed each bus. A meter that names no parent is on that line.
     pub(crate) first_parents: BTreeMap<BusId, BusId>,
     /// The devices in each bundle of a fleet that is being replaced, by the name of its host.
@@ -27,14 +23,10 @@ pub struct Past {
     timers: BTreeMap<DeviceId, Timers>,
 }
 
-/// What every version of a bundle says of those. An upgrade provisions anew from bundles that nothing else reads.
+/// What every version of a bundle says of those.
 #[derive(Deserialize)]
 struct AnyPart {
     sites: Vec<AnySite>,
-    #[serde(default)]
-    earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
-    #[serde(default)]
-    earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
     #[serde(default)]
     first_parents: BTreeMap<BusId, BusId>,
     #[serde(default)]
@@ -49,18 +41,12 @@ struct AnySite {
     line: Option<IgnoredAny>,
     /// With a line, the first is the parent.
     neighbours: Vec<BusId>,
-    v_min_pu: Option<f64>,
-    v_max_pu: Option<f64>,
     devices: Vec<AnyDevice>,
 }
 
 #[derive(Deserialize)]
 struct AnyDevice {
     id: DeviceId,
-    fallback_mw: Option<f64>,
-    q_per_p: Option<f64>,
-    #[serde(default)]
-    control: ControlMode,
 }
 
 impl Past {
@@ -77,20 +63,7 @@ impl Past {
                 read => read.and_then(|bytes| Ok(serde_json::from_slice::<AnyPart>(&bytes)?)),
             };
             let part = part.with_context(|| format!("reading {}", path.display()))?;
-            let devices = part.sites.iter().flat_map(|site| &site.devices);
-            let present = devices.map(|device| (device.id, device.fallback_mw));
             let past = all.get_or_insert_default();
-            past.note_caps(present, &part.earlier_caps);
-            for site in &part.sites {
-                let curved = site
-                    .devices
-                    .iter()
-                    .filter(|one| one.control == ControlMode::Curve && one.q_per_p.is_none());
-                past.note_bands(
-                    curved.filter_map(|device| Some((device.id, [site.v_min_pu?, site.v_max_pu?]))),
-                );
-            }
-            past.note_bands(part.earlier_bands);
             // A retired host's buses may since have been added elsewhere.
             if entry.file_name().to_string_lossy().starts_with('.') {
                 continue;
@@ -116,13 +89,6 @@ impl Past {
 
     /// This, and that of a `part`.
     pub(crate) fn with(mut self, part: &Part) -> Self {
-        let devices = part.sites.iter().flat_map(|site| &site.devices);
-        self.note_caps(devices.map(|device| (device.id, device.fallback_mw)), &part.earlier_caps);
-        for site in &part.sites {
-            let curved = site.devices.iter().filter(|device| device.has_curve());
-            self.note_bands(curved.map(|device| (device.id, [site.v_min_pu, site.v_max_pu])));
-        }
-        self.note_bands(part.earlier_bands.clone());
         let parents = part.sites.iter().filter_map(|site| Some((site.bus, parent_of(site)?)));
         self.note_parents(parents, &part.first_parents);
         self
@@ -143,22 +109,6 @@ impl Past {
         self.timers.get(&device).copied().unwrap_or_default()
     }
 
-    pub(crate) fn caps_of(&self, device: DeviceId) -> &[f64] {
-        self.caps.get(&device).map_or(&[], Vec::as_slice)
-    }
-
-    /// Those that have or had a cap or a curve.
-    pub(crate) fn devices(&self) -> impl Iterator<Item = DeviceId> {
-        self.caps.keys().chain(self.bands.keys()).copied()
-    }
-
-    fn note_bands(&mut self, bands: impl IntoIterator<Item = (DeviceId, [f64; 2])>) {
-        for (device, [low, high]) in bands {
-            let band = self.bands.entry(device).or_insert([low, high]);
-            *band = [band[0].max(low), band[1].min(high)];
-        }
-    }
-
     fn note_parents(
         &mut self,
         present: impl Iterator<Item = (BusId, BusId)>,
@@ -168,22 +118,6 @@ impl Past {
             self.first_parents.entry(bus).or_insert(parent);
         }
         self.first_parents.extend(first);
-    }
-
-    /// The `earlier` ones include those of devices that are switched out, and so are not `present`.
-    fn note_caps(
-        &mut self,
-        present: impl Iterator<Item = (DeviceId, Option<f64>)>,
-        earlier: &BTreeMap<DeviceId, Vec<f64>>,
-    ) {
-        let earlier = earlier.iter().flat_map(|(&device, caps)| caps.iter().map(move |&cap| (device, cap)));
-        for (device, cap_mw) in present.filter_map(|(device, cap_mw)| Some((device, cap_mw?))).chain(earlier)
-        {
-            let caps = self.caps.entry(device).or_default();
-            caps.push(cap_mw);
-            caps.sort_by(f64::total_cmp);
-            caps.dedup();
-        }
     }
 }
 

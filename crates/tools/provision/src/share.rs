@@ -8,7 +8,7 @@ use crate::past::parent_of;
 use crate::{Division, Past};
 use anyhow::Result;
 use feederwide_controller::{Key, LinkKeys};
-use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
+use feederwide_model::{BusId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -95,10 +95,9 @@ impl Division<'_> {
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
-            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &past))).collect();
+            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at))).collect();
         let site_revisions = site_revisions(old, &self.sites, this);
         let mut fleet_keys = FleetKeys::kept_from(old, generator);
-        let removed = self.keepers_of_removed_devices(old, &past, &parts);
         let share = |(host, mut part): (HostId, Part)| {
             part.revision = if old.is_empty() { 0 } else { this };
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
@@ -126,13 +125,6 @@ impl Division<'_> {
                 .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
             let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
             part.first_parents = refed.chain(kept).collect();
-            let removed = removed.iter().filter(|&(_, &keeper)| keeper == host);
-            for &device in unsupplied().chain(removed.map(|(device, _)| device)) {
-                part.earlier_bands.extend(past.bands.get_key_value(&device));
-                if !past.caps_of(device).is_empty() {
-                    part.earlier_caps.insert(device, past.caps_of(device).to_vec());
-                }
-            }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
             // A removed bus's devices must let go as well, however late its own host hears of the change.
             let was_unsupplied = |bus| old.get(&host).is_some_and(|old| old.part.unsupplied.contains(&bus));
@@ -193,29 +185,7 @@ impl Division<'_> {
         unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
     }
 
-    /// A device that has left the case can come back, still lost. A host that had its past keeps that, or else the first.
-    fn keepers_of_removed_devices(
-        &self,
-        old: &Shares,
-        past: &Past,
-        parts: &[(HostId, Part)],
-    ) -> BTreeMap<DeviceId, HostId> {
-        let is_removed = |device: &DeviceId| {
-            self.case.network().device_index(*device).is_none()
-                && !self.case.unsupplied_devices().contains_key(device)
-        };
-        let mut keepers =
-            BTreeMap::from_iter(past.devices().filter(is_removed).map(|device| (device, parts[0].0)));
-        for (host, Share { part, .. }) in parts.iter().filter_map(|(host, _)| old.get_key_value(host)) {
-            let present = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
-            for device in present.chain(part.earlier_caps.keys().chain(part.earlier_bands.keys()).copied()) {
-                keepers.entry(device).and_modify(|keeper| *keeper = *host);
-            }
-        }
-        keepers
-    }
-
-    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, past: &Past) -> Part {
+    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>) -> Part {
         let (sites, buses) = (&self.sites, &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
@@ -223,22 +193,11 @@ impl Division<'_> {
         let own = buses.iter().map(|&bus| sites[bus].clone());
         let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
         let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
-        let earlier_caps = buses.iter().flat_map(|&bus| &sites[bus].devices).filter_map(|device| {
-            let others = past.caps_of(device.id).iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
-            Some((device.id, Vec::from_iter(others.copied()))).filter(|(_, others)| !others.is_empty())
-        });
-        let earlier_bands = buses.iter().map(|&bus| &sites[bus]).flat_map(|site| {
-            let bands =
-                site.devices.iter().filter_map(|device| Some((device.id, *past.bands.get(&device.id)?)));
-            bands.filter(|(_, [low, high])| *low > site.v_min_pu || *high < site.v_max_pu)
-        });
         Part {
             fleet,
             revision: 0,
             differs_in: self.case.differs_in().map(str::to_owned),
             registered: self.tables.get(&HostId(host as u32)).cloned(),
-            earlier_caps: earlier_caps.collect(),
-            earlier_bands: earlier_bands.collect(),
             sites: own.collect(),
             revisions: BTreeMap::new(),
             first_parents: BTreeMap::new(),

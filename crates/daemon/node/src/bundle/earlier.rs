@@ -13,7 +13,7 @@ use std::path::Path;
 /// The oldest version that this build reads.
 pub const OLDEST_BUNDLE_VERSION: u32 = 2;
 
-const RETIRED_FIELDS: [&str; 0] = [];
+const RETIRED_FIELDS: [&str; 2] = ["earlier_caps", "earlier_bands"];
 
 /// Reads a `sites.json` of any version.
 pub(super) fn read_part(path: &Path) -> Result<Part, BundleError> {

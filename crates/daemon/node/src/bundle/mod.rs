@@ -107,13 +107,6 @@ pub struct Part {
     /// For each of its buses that is to wait for a removed or moved device, the longest timers of the hosts that drove that.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_timers: BTreeMap<BusId, Timers>,
-    /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
-    /// A device that is switched out or removed has all its values here.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
-    /// For each of its devices that was given a fallback curve under narrower voltage limits, or is switched out or removed, the narrowest.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub earlier_bands: BTreeMap<DeviceId, [f64; 2]>,
     /// For each of its buses that is switched out or is fed from another bus than at first, that first parent.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_parents: BTreeMap<BusId, BusId>,
