@@ -142,7 +142,10 @@ fn a_store_of_another_version_is_refused_and_left_alone() {
     let bundle = &bench.one_host().bundle;
     for command in ["validate", "run"] {
         let command = format!("feederwided {command} {bundle} --data-dir elsewhere");
-        bench.refuses(&command, &format!("the store has version 9, and this build reads {STORE_VERSION}"));
+        bench.refuses(
+            &command,
+            &format!("the store has version 9, and this build reads 4 to {STORE_VERSION}"),
+        );
         assert_eq!(std::fs::read(&store).unwrap()[USER_VERSION_BYTE], 9);
     }
 }

@@ -253,6 +253,22 @@ fn a_fleet_is_changed_and_rotates_its_keys_with_no_new_bundles() {
     }
 }
 
+#[test]
+fn a_first_register_leaves_the_tree_its_fingerprint() {
+    for_each_release("chain", |Recorded { bench, hosts, .. }| {
+        let trees = bench.read("bundles/trees");
+        for host in &hosts {
+            (0..4).for_each(|device| host.name_serial(device, &format!("S{device}")));
+            host.edit("node.toml", |text| {
+                text.replace("revert_s = 9", "revert_s = 8").replace("revert_s = 10", "revert_s = 8")
+            });
+        }
+        bench.output("register case --bundles bundles");
+        bench.succeed("change case --bundles bundles --register register.csv");
+        assert_eq!(bench.read("bundles/trees"), trees);
+    });
+}
+
 /// The node is killed at each of its syncs in turn, and at every fifth write, until it has upgraded its store.
 #[test]
 fn an_interrupted_upgrade_loses_nothing() {

@@ -29,10 +29,7 @@ fn upgrade_and_roll_back(options: &str) {
                 if is_upgrade { NEXT_RELEASE.to_owned() + &text } else { text.replace(NEXT_RELEASE, "") }
             });
             host.restart();
-            hosts
-                .iter()
-                .filter(|other| other.address != host.address)
-                .for_each(|other| assert_eq!(give(other), 200));
+            hosts.iter().filter(|other| other.address != host.address).for_each(give);
             chain.watch_until("both follow", || chain.sessions() == [Some(session); 2]);
             // One host of the earlier release holds the whole tree back.
             let in_tree = if is_upgrade && place + 1 < hosts.len() { WIRE_VERSION } else { version };
