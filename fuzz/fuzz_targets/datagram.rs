@@ -4,7 +4,7 @@
 
 use arbitrary::Arbitrary;
 use feederwide_fuzz::{KEY, data_key, hello_key, sealed};
-use feederwide_link::{Address, Identity, Key, KeyExchange, LANES, Link, Received, WIRE_VERSION, addressee};
+use feederwide_link::{Address, FRAMING, Identity, Key, KeyExchange, LANES, Link, Received, WIRE_VERSION, addressee};
 use feederwide_model::{BusId, Instant};
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 const THEIR_INCARNATION: [u8; 17] = [9; 17];
 const THEIR_KEY: Key = Key([5; 32]);
 /// To bus 1, from bus 2.
-const HELLO_HEADER: [u8; 3] = [WIRE_VERSION << 4, 1, 2];
+const HELLO_HEADER: [u8; 3] = [FRAMING << 4, 1, 2];
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
@@ -29,7 +29,7 @@ fn hello(body: &[u8]) -> Vec<u8> {
 }
 
 fn data(sequence: u64, body: &[u8]) -> Vec<u8> {
-    let header = postcard::to_allocvec(&(WIRE_VERSION << 4 | 1, 1u8, 2u8, sequence)).unwrap();
+    let header = postcard::to_allocvec(&(FRAMING << 4 | 1, 1u8, 2u8, sequence)).unwrap();
     sealed(data_key(THEIR_KEY), &header, body)
 }
 
@@ -45,7 +45,7 @@ static JOINED: LazyLock<Link> = LazyLock::new(|| {
     let reply = exchange.reply(postcard::from_bytes(request).unwrap(), THEIR_KEY);
     let head = [&[0][..], &THEIR_INCARNATION, &[0, 1], &[0; 4], &[0; 48]].concat();
     let echo = [&[1], &request[..8], &[0; 4], &postcard::to_allocvec(&reply).unwrap()].concat();
-    let answer = hello(&[&head, &echo, &[1][..], incarnation].concat());
+    let answer = hello(&[&head, &echo, &[1][..], incarnation, &[WIRE_VERSION; 2]].concat());
     assert_eq!(link.receive(&answer, &mut Vec::new(), now), Some(Received::NewIncarnation));
     link.clone().receive(&data(1, b"\0\0\0\0\x01\x20\0\x01\0"), &mut Vec::new(), now).expect("data is read");
     link

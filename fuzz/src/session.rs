@@ -1,7 +1,7 @@
 //! Two chains of four honest buses, one of them unbalanced, from their boot through two sessions, recorded once.
 
 use crate::{KEY, SEED, data_key, hello_key};
-use feederwide_controller::{Action, Config, Controller, ForecastKind, ForecastRecord, Key, Method, Order, Slot, WIRE_VERSION};
+use feederwide_controller::{Action, Config, Controller, ForecastKind, ForecastRecord, Key, Method, Order, Slot, FRAMING};
 use feederwide_grid::Case;
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line, Port, Power, Session, Setpoint, Site,
@@ -46,7 +46,7 @@ pub struct Arrival {
 pub fn config(bus: usize) -> Config {
     let site = bus.checked_sub(UNBALANCED).map_or_else(|| balanced_site(bus), |index| UNBALANCED_CASE.sites()[index].clone());
     let keys = vec![KEY.into(); site.neighbours.len()];
-    Config { site, revision: 0, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), is_advisory: true }
+    Config { site, revision: 0, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, speaks: Default::default(), epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), is_advisory: true }
 }
 
 fn balanced_site(bus: usize) -> Site {
@@ -162,7 +162,7 @@ impl Recording {
         let (to, from) = (usize::from(datagram[1]), usize::from(datagram[2]));
         let (controller, port) = (buses[to].clone(), usize::from(to % UNBALANCED > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
-        if datagram[0] == WIRE_VERSION << 4 {
+        if datagram[0] == FRAMING << 4 {
             let hello = hello_key().open(&datagram[..3], &datagram[3..]).expect("it is authentic");
             incarnations[from][to].copy_from_slice(&hello[1..18]);
         } else {

@@ -10,7 +10,7 @@ mod upgrade;
 
 pub(crate) use database::Saved;
 pub use database::{STORE_VERSION, StoreError, read_store};
-pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner};
+pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner, upgraded as upgraded_records};
 
 use anyhow::{Context, Result};
 use database::{Changes, Database};

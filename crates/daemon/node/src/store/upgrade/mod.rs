@@ -32,7 +32,7 @@ pub struct Owner<'a> {
 /// The records of a store of this `version`, by bus and the number of their slot, as they are saved now.
 ///
 /// One that is damaged stays as it is, so that the controller counts it.
-pub(super) fn upgraded(version: u32, old: &BTreeMap<(BusId, u32), Vec<u8>>, owner: Owner) -> Changes {
+pub fn upgraded(version: u32, old: &BTreeMap<(BusId, u32), Vec<u8>>, owner: Owner) -> Changes {
     let mut new = Changes::new();
     for (&(bus, number), record) in old {
         let records = Records::of_bus(bus);
