@@ -34,6 +34,10 @@ pub struct Args {
     /// What the meters read: plant, which takes --weather and a case with curves; none; or erratic, drawn from the seed.
     #[arg(long, value_name = "SOURCE", default_value_t)]
     meters: Meters,
+    /// Take a host to the next release, whose wire format differs, or back again, each time that it restarts.
+    // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
+    #[arg(long)]
+    upgrades: bool,
     /// The threads to use; by default one for each core. The record does not depend on it.
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
@@ -44,6 +48,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let (case, shared) = args.scenario.read()?;
     let mut options =
         Options { machines: args.machines, weather: args.weather, meters: args.meters, ..shared };
+    options.upgrades = args.upgrades;
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }

@@ -65,6 +65,10 @@ pub struct Args {
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
     meters: bool,
+    /// Take a host to the next release, whose wire format differs, or back again, each time that it restarts.
+    // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
+    #[arg(long)]
+    upgrades: bool,
     /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
     // Covers the supervisor: see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
@@ -101,6 +105,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             options.meters = Meters::Erratic;
         }
         options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
+        options.upgrades = args.upgrades;
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
             let lines: String =
@@ -147,6 +152,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
         if options.policy == Policy::BestEffort { " --best-effort" } else { "" },
         machine_flags(options.machines, options.failover)
             + &device_flag(options.devices.request_time.as_millis())
+            + if options.upgrades { " --upgrades" } else { "" }
     );
     Ok(())
 }
@@ -156,6 +162,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let curves = if args.curves { " --curves" } else { "" };
     let caps = if args.caps { " --caps" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
+    let meters = meters.to_owned() + if args.upgrades { " --upgrades" } else { "" };
     let loads = if args.zip { " --zip" } else { "" };
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));

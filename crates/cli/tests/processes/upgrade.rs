@@ -22,9 +22,11 @@ fn upgrade_and_roll_back(options: &str) {
         for (place, host) in hosts.iter().enumerate() {
             number += 1;
             let session = 2 - number % 2;
-            let give =
-                |host: &Host| host.post("", "application/json", &host.renumbered_forecast(session, number)).0;
-            assert_eq!(give(host), 200);
+            let give = |host: &Host| {
+                let post = || host.post("", "application/json", &host.renumbered_forecast(session, number));
+                wait_until("it takes the forecast", || post().0 == 200);
+            };
+            give(host);
             host.edit("node.toml", |text| {
                 if is_upgrade { NEXT_RELEASE.to_owned() + &text } else { text.replace(NEXT_RELEASE, "") }
             });

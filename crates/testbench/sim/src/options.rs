@@ -29,6 +29,10 @@ pub struct Options {
     pub devices: DeviceOptions,
     /// What the meters read.
     pub meters: Meters,
+    /// Whether each restart takes a host to the next release or back. With an odd seed they all begin on the next.
+    // Gains a test of fleets that mix two wire formats. Off since no release speaks the further one. Turn it on after a
+    // change of the wire. See journal/formats.md.
+    pub upgrades: bool,
     /// What goes wrong.
     // Gains a test of the promises under faults: 16 of the first 100 random seeds failed. Off so that a run shows the
     // times of a healthy fleet. Turn it on to test recovery. See journal/faults.md.
@@ -103,6 +107,7 @@ impl Default for Options {
             seed: 1,
             devices: DeviceOptions::default(),
             meters: Meters::default(),
+            upgrades: false,
             faults: Faults::None,
             machines: None,
             failover: false,

@@ -68,6 +68,7 @@ impl<'a> Placement<'a> {
         let world = World {
             links: options.links,
             seed: options.seed,
+            has_upgrades: options.upgrades,
             has_standbys: options.failover,
             request_time: options.devices.request_time,
             resolution: options.devices.resolution,

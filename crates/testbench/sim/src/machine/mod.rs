@@ -92,6 +92,7 @@ struct Process {
 pub(crate) struct World {
     pub links: Profile,
     pub seed: u64,
+    pub has_upgrades: bool,
     pub has_standbys: bool,
     pub request_time: Duration,
     pub resolution: feederwide_model::Resolution,
@@ -232,7 +233,11 @@ impl Machine {
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         let saved = self.buses.iter().map(|bus| (bus.id, bus.read_disk(self.world.bug, queue))).collect();
         let (probe, reading) = (Probe::new(&self.buses, self.world.bug), self.read(now));
-        let host = Host::boot(self.bundle(), saved, self.random.random(), probe, reading, &mut queue.outputs);
+        let mut config = self.bundle();
+        if self.world.has_upgrades && !(self.world.seed ^ u64::from(self.incarnation)).is_multiple_of(2) {
+            config.settings.speaks = feederwide_controller::WireVersions::REHEARSAL;
+        }
+        let host = Host::boot(config, saved, self.random.random(), probe, reading, &mut queue.outputs);
         let (backlog, starting, unsynced, drivers) = Default::default();
         self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, drivers });
         self.carry_out_all(queue);

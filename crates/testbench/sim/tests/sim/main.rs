@@ -27,6 +27,7 @@ mod three_bus;
 mod time_scale;
 mod trees;
 mod unbalanced;
+mod upgrades;
 mod weather;
 
 use feederwide_grid::generate::{Recipe, generate};
