@@ -3,7 +3,7 @@
 use crate::host::{Host, buses, start_all, wait_until_applied};
 use crate::inverters::Inverters;
 use crate::support::{Bench, DAEMON, assert_says, curl, on_loopback, wait_until};
-use feederwide_controller::{Records, Slot, tagged};
+use feederwide_controller::{Records, Slot, Solver, tagged};
 use feederwide_model::Setpoint;
 use feederwide_node::{Bundle, read_store};
 use serde_json::Value;
@@ -33,7 +33,18 @@ struct Plan {
     positions: Vec<i16>,
 }
 
+/// As much of the iterate's record as shows the solver's state.
+struct SavedIterate {
+    iterate: Checkpoint,
+}
+
+struct Checkpoint {
+    solver: Option<Solver>,
+}
+
 tagged! {
+    struct SavedIterate { 3 iterate };
+    struct Checkpoint { 4 solver };
     enum Saved { 0 Commit(record) };
     struct CommitRecord { 2 chosen, 3 applied };
     struct Vote { 7 plan };
@@ -101,7 +112,7 @@ impl Recorded {
         assert_eq!(Vec::from_iter(buses(&self.hosts).iter().map(kept)), before);
     }
 
-    /// Checks that each home's store has the setpoints and positions that its buses had applied.
+    /// Checks that each home's store has the setpoints and positions that its buses had applied, and their iterates.
     fn assert_commits_are_kept(&self) {
         for host in &self.hosts {
             let bundle = Bundle::read(&host.path("")).unwrap();
@@ -128,6 +139,9 @@ impl Recorded {
                     seen["positions"].as_object().into_iter().flat_map(|all| all.values().cloned());
                 assert_eq!(Vec::from_iter(seen_positions), positions, "bus {bus}");
                 assert_eq!(seen["session"], session);
+                let (_, record) = saved[&bus].iter().find(|(slot, _)| *slot == Slot::Iterate).unwrap();
+                let SavedIterate { iterate } = records.open(Slot::Iterate, record).unwrap();
+                assert!(iterate.solver.is_some(), "bus {bus} would start cold");
             }
         }
     }

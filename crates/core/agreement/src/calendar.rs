@@ -11,11 +11,10 @@
 use crate::timing::Start;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, LONGEST_LEAD};
 use feederwide_model::{Instant, UnixTime};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// When some bus has booted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BootStamp {
     /// By the tree's time as it was then.
     pub stamp: UnixTime,

@@ -246,7 +246,7 @@ pub enum Phase {
 }
 
 /// A bus's view of the agreement, for its operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Status<O> {
     /// The newest session this bus has heard of.
     pub session: SessionId,

@@ -3,12 +3,11 @@
 use crate::{BootStamp, Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
-use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
 ///
 /// Only the offered vote is large, and only inward messages of an open session have one. A commit is therefore small.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Message<S, O> {
     /// Whether the sender has caught up since its boot. If not, it is asking for a recovery reply.
     pub caught_up: bool,
@@ -21,7 +20,6 @@ pub struct Message<S, O> {
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
     pub dated: bool,
     /// Which trees it speaks of. That seldom changes, so the link's encoding is left to send it only when it does.
-    #[serde(skip)]
     pub versions: Versions,
     /// How sessions ended.
     pub outcomes: Outcomes<O>,
@@ -42,7 +40,7 @@ pub struct Message<S, O> {
 }
 
 /// The part of a [`Message`] that changes only when the network does, or the whole tree restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Versions {
     /// With a `subtree`: of the sender's side of the link.
     pub side: Fingerprint,
@@ -61,7 +59,7 @@ pub struct Versions {
 }
 
 /// What a bus says of a decision that is not a commit yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verdict {
     /// Outward: the centre has decided this.
     Proposed(Proposal),
@@ -70,7 +68,7 @@ pub enum Verdict {
 }
 
 /// The answer to a proposal that has come too late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Refusal {
     /// The commit that it would have been.
     pub commit: Commit,
@@ -79,7 +77,7 @@ pub struct Refusal {
 }
 
 /// The centre's decision, on its way to another machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Proposal {
     /// The commit that it would be.
     pub commit: Commit,
@@ -97,7 +95,7 @@ pub struct Proposal {
 pub type MachineId = [u8; 4];
 
 /// A durable vote, as the next bus inward sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct OfferedVote<S> {
     /// The vote.
     pub vote: VoteRef,

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::fmt;
 
 /// The centre's decision to commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Commit {
     /// The committed session.
     pub session: SessionId,
@@ -36,7 +36,7 @@ impl CostGap {
 }
 
 /// A session that will never be committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Failure<O> {
     /// The session.
     pub session: SessionId,
@@ -45,8 +45,7 @@ pub struct Failure<O> {
 }
 
 /// Why a session is not committed. The order is from causes to their symptoms, so the least is the one to tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Reason<O> {
     /// A neighbour hears nothing from this bus.
     Silent(BusId),
@@ -119,7 +118,7 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
 /// by the tree that they belong to.
 /// The field-wise maximum of two true claims is true, so a newer session never hides an older outcome.
 /// The claim does not cover commits from before a restart of the whole tree, which each bus allows for itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Outcomes<O> {
     /// The newest commit.
     pub commit: Option<Commit>,

@@ -19,7 +19,6 @@
 
 use crate::Outcomes;
 use feederwide_model::{Fingerprint, Session, SessionId, UnixTime};
-use serde::{Deserialize, Serialize};
 
 /// How far a bus has got since its boot. Until it has caught up, it can rule out nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -94,7 +93,7 @@ impl Recovery {
 }
 
 /// One side's answer to a bus that is catching up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus, or cannot rule that out.
     pub voted: SessionId,
@@ -129,7 +128,7 @@ pub struct RecoveryReply {
 }
 
 /// A bus that has caught up. Its word rules out a commit only in a tree that it belongs to, and in a session from after its boot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Informant {
     /// The latest that it can have booted.
     pub booted: UnixTime,
@@ -138,7 +137,7 @@ pub struct Informant {
 }
 
 /// What an answer says of commits, which may be those of other trees.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct KnownCommits {
     /// The newest, and the tree that made it.
     pub newest: (SessionId, Fingerprint),

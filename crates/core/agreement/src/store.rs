@@ -2,13 +2,12 @@
 
 use crate::{Commit, Failure, Vote};
 use feederwide_model::{Fingerprint, SessionId};
-use serde::{Deserialize, Serialize};
 
 /// The number of disk slots used. The commit record is in slot 0, and each session's votes fill the rest from 1 up.
 pub const SLOTS: u16 = 256;
 
 /// The contents of one slot.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Record<S, V, O> {
     /// The outcomes that this bus has acted on.
     Commit(CommitRecord<S, V, O>),
@@ -35,7 +34,7 @@ impl<S, V, O> Record<S, V, O> {
 }
 
 /// The outcomes that a bus has acted on. All of it stays true, however old the disk is that it is read from.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CommitRecord<S, V, O> {
     /// The newest commit.
     pub commit: Option<Commit>,

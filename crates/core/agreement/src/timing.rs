@@ -14,7 +14,6 @@
 
 use feederwide_model::Instant;
 use feederwide_model::timings::LEAST_COMMIT_LEAD;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The margin in standard deviations. It is wide because stalls give a path's time a long tail.
@@ -39,7 +38,7 @@ pub struct Link {
 }
 
 /// Sent with every message. It changes all the time, and is no reason to send one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MessageTiming {
     /// The time since the first forecast of the message's session that the sender knows of.
     pub age_ms: Option<u32>,
@@ -62,7 +61,7 @@ impl MessageTiming {
 }
 
 /// The mean and variance of the time that news takes along a path.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PathDelay {
     /// The mean.
     pub mean_us: u32,

@@ -5,14 +5,13 @@
 //! is the centre if `a = b`, and one of two centres if `a = b + 1`. Otherwise the centre lies towards `a`.
 
 use feederwide_model::{BusId, Port};
-use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// The height of a side that contains a ring.
 pub(crate) const ENDLESS: u16 = u16::MAX;
 
 /// The sender's side of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Subtree {
     /// The hops from the receiver to the farthest bus on this side.
     pub height: u16,

@@ -23,7 +23,7 @@ impl fmt::Display for VoteId {
 }
 
 /// A vote as the next bus inward remembers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct VoteRef {
     /// The vote.
     pub id: VoteId,
@@ -33,7 +33,7 @@ pub struct VoteRef {
 }
 
 /// A bus's setpoints, frozen together with one vote of each outer neighbour.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Vote<S, V> {
     /// The session voted in.
     pub session: SessionId,

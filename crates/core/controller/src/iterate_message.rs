@@ -1,10 +1,9 @@
 //! What neighbours tell each other about their iterates.
 
 use crate::scenarios::SunSample;
-use crate::store;
+use crate::wire::{Reader, Writer};
 use feederwide_model::SessionId;
 use feederwide_solver::{Message, SpreadMessage};
-use serde::{Deserialize, Serialize};
 
 /// A balanced feeder's iterates fit this.
 const TYPICAL_BYTES: usize = 80;
@@ -23,9 +22,8 @@ pub(crate) enum IterateMessage {
     Iterate(SessionId, Message, Option<SunSample>, SpreadMessage),
 }
 
-/// How a value begins on the wire, in postcard's form. In the last three kinds the solver's message follows.
-#[derive(Serialize, Deserialize)]
-enum Head {
+/// How a value begins on the wire. In the last three kinds the solver's message follows.
+pub(crate) enum Head {
     Unknown,
     Cold,
     Paused,
@@ -42,7 +40,7 @@ impl IterateMessage {
         }
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, wire_version: u8) -> Vec<u8> {
         let head = match *self {
             Self::Unknown => Head::Unknown,
             Self::Cold => Head::Cold,
@@ -53,15 +51,17 @@ impl IterateMessage {
             Self::Iterate(session, _, None, _) => Head::Iterate(session),
             Self::Iterate(session, _, Some(sample), _) => Head::SampledIterate(session, sample.to_bytes()),
         };
-        let mut bytes = store::encode(&head, Vec::with_capacity(TYPICAL_BYTES));
+        let mut out = Writer::after(Vec::with_capacity(TYPICAL_BYTES), wire_version);
+        out.put(&head);
         if let Some((_, message)) = self.iterate() {
-            message.encode(&mut bytes);
+            message.encode(&mut out.bytes);
         }
-        bytes
+        out.bytes
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (session, sample, spread, rest) = match postcard::take_from_bytes(bytes).ok()? {
+    pub fn decode(bytes: &[u8], wire_version: u8) -> Option<Self> {
+        let mut input = Reader::new(bytes, wire_version);
+        let (session, sample, spread, rest) = match (input.take()?, input.rest) {
             (Head::Unknown, []) => return Some(Self::Unknown),
             (Head::Cold, []) => return Some(Self::Cold),
             (Head::Paused, []) => return Some(Self::Paused),

@@ -6,10 +6,9 @@
 
 use crate::farewell::UNSUPPLIED;
 use crate::meter::{Meter, READING_LASTS};
-use crate::store;
+use crate::wire::{Reader, Writer};
 use feederwide_link::{Lane, Link, Update};
 use feederwide_model::{Instant, Measurement, Overload, Site};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub(crate) const OVERLOAD_LANE: Lane = 4;
@@ -28,12 +27,19 @@ const OLDEST: Duration = Duration::from_secs(60);
 const LEAST_INTERVAL: Duration = Duration::from_millis(250);
 const LATENCY_BUDGET: Duration = Duration::from_millis(50);
 
-#[derive(Serialize, Deserialize)]
-struct Message {
+pub(crate) struct Message {
     /// [`Overload::share`], in thousandths.
-    per_mille: i16,
+    pub per_mille: i16,
     /// The time from the measurement until this was offered.
-    age_ms: u16,
+    pub age_ms: u16,
+}
+
+impl Message {
+    fn encode(&self, wire_version: u8) -> Vec<u8> {
+        let mut out = Writer::after(Vec::new(), wire_version);
+        out.put(self);
+        out.bytes
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,7 +79,10 @@ impl Overloads {
             self.is_unsupplied = true;
             return true;
         }
-        let Ok(Message { per_mille, age_ms }) = postcard::from_bytes(update.bytes) else { return false };
+        let Some(Message { per_mille, age_ms }) = Reader::new(update.bytes, update.wire_version).take()
+        else {
+            return false;
+        };
         self.is_unsupplied = false;
         let age = update.age + Duration::from_millis(age_ms.into());
         self.heard = (age < OLDEST).then(|| Overload {
@@ -92,16 +101,18 @@ impl Overloads {
     /// Tells the children any news that is due, and returns it for the bus's own devices.
     pub fn tell(&mut self, site: &Site, links: &mut [Link], now: Instant) -> Option<Overload> {
         if std::mem::replace(&mut self.has_told_unsupplied, self.is_unsupplied) != self.is_unsupplied {
-            let no_news = store::encode(&Message { per_mille: 0, age_ms: u16::MAX }, Vec::new());
-            let bytes = if self.is_unsupplied { UNSUPPLIED } else { &no_news };
-            site.child_ports().for_each(|port| links[port].offer(OVERLOAD_LANE, bytes, Duration::ZERO, now));
+            let no_news = Message { per_mille: 0, age_ms: u16::MAX };
+            let write =
+                |version| if self.is_unsupplied { UNSUPPLIED.to_vec() } else { no_news.encode(version) };
+            site.child_ports()
+                .for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, Duration::ZERO, now));
         }
         let worst = self.news(now).filter(|_| self.next_message <= now)?;
         (self.told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
         let age_ms = (now - worst.measured_at).as_millis().try_into().unwrap_or(u16::MAX);
         let message = Message { per_mille: (1e3 * worst.share).round() as i16, age_ms };
-        let bytes = store::encode(&message, Vec::new());
-        site.child_ports().for_each(|port| links[port].offer(OVERLOAD_LANE, &bytes, LATENCY_BUDGET, now));
+        let write = |version| message.encode(version);
+        site.child_ports().for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, LATENCY_BUDGET, now));
         Some(worst)
     }
 
@@ -120,7 +131,7 @@ mod tests {
     fn a_message_that_has_waited_or_a_measurement_that_is_old_is_no_news() {
         let now = Instant::default() + 2 * OLDEST;
         let is_news = |waited_s, age_ms| {
-            let bytes = &postcard::to_allocvec(&Message { per_mille: 100, age_ms }).unwrap();
+            let bytes = &Message { per_mille: 100, age_ms }.encode(crate::WIRE_VERSION);
             let (mut overloads, age) = (Overloads::default(), Duration::from_secs(waited_s));
             overloads.hear(
                 Update {

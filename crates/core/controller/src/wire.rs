@@ -1,4 +1,4 @@
-//! The format of the agreement's lane and of the tree-wide one: the order of every field, and the number of every variant.
+//! The format of the lanes: the order of every field, and the number of every variant.
 //!
 //! Names and types' own orders are free to change. What is listed here is not, since other releases read it:
 //!
@@ -7,6 +7,8 @@
 //! - Remove one only when no release that is still spoken to sends it.
 
 use crate::devices::Driving;
+use crate::iterate_message::Head;
+use crate::overloads;
 use crate::tree_wide::{
     Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
 };
@@ -18,7 +20,7 @@ use feederwide_agreement::{
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::layout;
 use feederwide_model::{Policy, Violation};
-use feederwide_solver::Method;
+use feederwide_solver::{Method, SpreadMessage};
 
 /// The protocol between adjacent buses.
 pub(crate) enum Lanes {}
@@ -112,4 +114,17 @@ layout! {
     struct SessionHeader { session, energy_price, loss_price, issued, edition } unsent { jump_factor };
 
     struct Report { reading, sample, has_leapt };
+}
+
+// The lanes of the iterate and of the overloads. The solver's own messages follow the first, and fill the scenarios' lane.
+layout! {
+    for Lanes;
+
+    plain SpreadMessage;
+
+    enum Head {
+        0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample), 5 SpreadIterate(session, sample, spread),
+    };
+
+    struct overloads::Message { per_mille, age_ms };
 }

@@ -197,7 +197,7 @@ impl Controller {
                 return true;
             }
             Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
-                IterateMessage::decode(update.bytes)
+                IterateMessage::decode(update.bytes, update.wire_version)
                     .map(|iterate_message| self.iteration.hear(port, iterate_message, update.age, now))
                     .is_some()
             }

@@ -90,5 +90,5 @@ impl IteratePeer {
 }
 
 fn offer(iterate_message: &IterateMessage, link: &mut Link, latency_budget: Duration, now: Instant) {
-    link.offer(ITERATE_LANE, &iterate_message.encode(), latency_budget, now);
+    link.offer_in(ITERATE_LANE, |version| iterate_message.encode(version), latency_budget, now);
 }

@@ -1,7 +1,6 @@
 //! The value of the scenario lane.
 
 use super::scenario::SCENARIOS;
-use crate::store;
 use feederwide_model::Session;
 use feederwide_solver::Message;
 
@@ -16,7 +15,7 @@ impl Batch {
     /// The session and a mask of the scenarios present, as varints, and then their messages.
     pub fn encode(&self) -> Vec<u8> {
         let bits = self.messages.iter().enumerate().map(|(at, message)| u16::from(message.is_some()) << at);
-        let mut bytes = store::encode(&(self.session, bits.sum::<u16>()), Vec::new());
+        let mut bytes = postcard::to_allocvec(&(self.session, bits.sum::<u16>())).expect("numbers serialise");
         self.messages.iter().flatten().for_each(|message| message.encode(&mut bytes));
         bytes
     }

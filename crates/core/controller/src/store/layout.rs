@@ -151,5 +151,6 @@ saved_as! {
     Violation: (u16, (Limit, BusId)) = |it| (it.tolerances(), (it.limit, it.bus)),
         |(tolerances, (limit, bus))| Some(Self::new(bus, limit, f64::from(tolerances) * limit.tolerance()));
     Summary: Value = |summary| summary.as_bytes().into(), |bytes| bytes.into_bytes().ok()?.try_into().ok();
-    Solver: Value = |solver| super::encode(solver, Vec::new()).into(), |bytes| super::decode(bytes.as_bytes()?);
+    Solver: Value = |solver| postcard::to_allocvec(solver).expect("plain data always serialises").into(),
+        |bytes| postcard::take_from_bytes(bytes.as_bytes()?).ok().and_then(|(solver, rest)| rest.is_empty().then_some(solver));
 }

@@ -12,8 +12,6 @@ pub use slot::Slot;
 
 use crate::voting::Record;
 use feederwide_model::BusId;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tagged::Tagged;
 
 /// The version of the records that this build reads and writes. A new tag or slot leaves it as it is.
@@ -70,15 +68,4 @@ impl Records {
             blake3::Hasher::new_keyed(&self.key).update(&number.to_le_bytes()).update(bytes).finalize();
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
-}
-
-/// Appends the postcard form of `value` to `out`.
-pub(crate) fn encode(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, out).expect("plain data always serialises")
-}
-
-/// Reads a value in that form, which fills `bytes` exactly.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    rest.is_empty().then_some(value)
 }
