@@ -1,23 +1,17 @@
 //! The record in which a forecast reaches a bus, and the one rule for keeping such records.
 
+use crate::admission::HORIZON;
 use crate::store::Records;
 use crate::voting::Record;
-use crate::{Event, EventKind, ForecastError, LONGEST_LEAD, Slot, forecast};
+use crate::{Event, EventKind, ForecastError, Slot, forecast};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceId, Edition, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::time::Duration;
 
 /// A provisional forecast stands in only for a session that is issued within three periods of it.
 const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(15 * 60);
-
-/// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
-pub(crate) const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
-
-/// A session from the disk counts as having come this long ago. So it is [disproved](ForecastRecord::disproves) if it is still
-/// 3 s ahead. That harms no right one, since no bus votes before the time of issue.
-const SINCE_SAVED: Duration = HORIZON.saturating_sub(Duration::from_secs(3));
 
 const UNRECORDED_MAX: usize = 4;
 
@@ -73,52 +67,6 @@ impl ForecastRecord {
     /// The session that it starts, if it is a real one.
     pub fn session(&self) -> SessionId {
         SessionId::new(self.issued, self.forecast.session)
-    }
-
-    /// Refuses a time of issue that is too far ahead of this `time`.
-    pub(crate) fn check_not_early(&self, time: UnixTime) -> Result<(), ForecastError> {
-        let lead = self.issued - time;
-        if lead > LONGEST_LEAD { Err(ForecastError::FromTheFuture(lead)) } else { Ok(()) }
-    }
-
-    /// The same where two clocks disagree. The `later` may be ahead by any amount, so it vouches only for a forecast that it
-    /// finds current: the client's clock then agrees with it.
-    pub(crate) fn check_between(&self, earlier: UnixTime, later: UnixTime) -> Result<(), ForecastError> {
-        self.check_not_early(later)?;
-        if self.is_current_at(later) { Ok(()) } else { self.check_not_early(earlier) }
-    }
-
-    fn is_early_at(&self, time: UnixTime) -> bool {
-        self.check_not_early(time).is_err()
-    }
-
-    /// Whether its session is under way at this `time`.
-    pub fn is_current_at(&self, time: UnixTime) -> bool {
-        !self.is_early_at(time) && time - self.issued < DEADLINE
-    }
-
-    /// Whether it shows at this `time` that `session` was from the future. That came this long `since`, or earlier if it
-    /// `is_from_the_disk`.
-    ///
-    /// One whose time has nearly come could also be right, and seem to have come early through a jump of the monotonic clock.
-    /// So the client's numbers must then gainsay its times as well.
-    pub fn disproves(
-        &self,
-        session: SessionId,
-        since: Duration,
-        is_from_the_disk: bool,
-        time: UnixTime,
-    ) -> bool {
-        let since = if is_from_the_disk { since.max(SINCE_SAVED) } else { since };
-        let judged_at = if self.gainsays(session) { time - since } else { time };
-        session.issued() - judged_at > HORIZON && self.is_current_at(time)
-    }
-
-    /// Whether it comes after `session` by its number, but before it by its time of issue.
-    pub fn gainsays(&self, session: SessionId) -> bool {
-        self.kind == ForecastKind::Real
-            && self.session() < session
-            && self.forecast.session > session.number()
     }
 
     /// The same with a range for each device that `site` has now, in their order, if it is valid there.
@@ -268,15 +216,18 @@ impl Forecasts {
         self.superseded.clone_from(&held.superseded);
     }
 
-    /// Whether a superseded one holds the number of `session`. One that has skipped just one number does not, unless the
-    /// client has counted on from it to the `newest`.
-    pub(crate) fn has_superseded_namesake(&self, session: SessionId, newest: SessionId) -> bool {
-        let is_free = |at: usize| {
-            let before = self.superseded[..at].last().map(|before| before.number().0);
-            newest.number() <= session.number()
-                && before.is_some_and(|before| before.checked_add(2) == Some(session.number().0))
-        };
-        self.superseded.iter().enumerate().any(|(at, &known)| session.is_namesake_of(known) && !is_free(at))
+    /// Whether a superseded session, or `another`, holds the number of `session`, now that `newest` has come.
+    ///
+    /// Running buses free a number that has skipped one once it is committed, which is not known here. To refuse it would
+    /// tell the client that nothing has changed, while they commit it.
+    pub(crate) fn hold_number_of(
+        &self,
+        session: SessionId,
+        another: Option<SessionId>,
+        newest: SessionId,
+    ) -> bool {
+        let known = Vec::from_iter(self.superseded.iter().copied().chain(another));
+        session > newest && session.is_number_held(&known, known.iter().copied().fold(newest, SessionId::max))
     }
 
     fn newest_real(&self) -> Option<&ForecastRecord> {
@@ -302,35 +253,22 @@ impl Forecasts {
             || named.any(|&id| site.equipment().all(|own| own != id))
     }
 
-    /// Refuses what a controller with these records would, for a host that is not running one and has this `time`,
-    /// or the `earliest` by another clock.
-    pub fn check(
-        &self,
-        record: &ForecastRecord,
-        earliest: UnixTime,
-        time: UnixTime,
-    ) -> Result<(), ForecastError> {
-        if record.kind == ForecastKind::Provisional {
-            return Ok(());
-        }
-        record.check_between(earliest, time)?;
+    /// The newest real one, unless a `record` that is current at this `time` shows it to be from the future.
+    pub fn rival_of(&self, record: &ForecastRecord, time: UnixTime) -> Option<&ForecastRecord> {
         let is_disproved = |kept: &ForecastRecord| kept.is_early_at(time) && record.is_current_at(time);
-        let newest = self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept));
-        let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };
-        let (session, newest_session) = (record.session(), newest.session());
-        let is_reused = session > newest_session && self.has_superseded_namesake(session, newest_session);
-        // Running buses free a number that has skipped one once it is committed, which is not known here. To refuse it
-        // would tell the client that nothing has changed, while they commit it.
-        let before = self.superseded.iter().rfind(|&&known| known < newest_session);
-        let is_free = session > newest_session
-            && before.is_some_and(|before| before.number().0.checked_add(2) == Some(session.number().0));
-        if session == newest_session || (session.is_namesake_of(newest_session) && !is_free) || is_reused {
-            Err(ForecastError::Conflicting(record.forecast.session))
-        } else if session < newest_session {
-            Err(ForecastError::Stale { given: record.forecast.session, current: newest.forecast.session })
-        } else {
-            Ok(())
-        }
+        self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept))
+    }
+
+    /// Refuses a real one whose session or number belongs to another, as of this `time`.
+    pub fn check_number(&self, record: &ForecastRecord, time: UnixTime) -> Result<(), ForecastError> {
+        let Some(rival) = self.rival_of(record, time).filter(|&rival| rival != record) else { return Ok(()) };
+        let (session, newest) = (record.session(), rival.session());
+        let is_taken = match session.cmp(&newest) {
+            Ordering::Less => session.is_namesake_of(newest),
+            Ordering::Equal => true,
+            Ordering::Greater => self.hold_number_of(session, Some(newest), newest),
+        };
+        if is_taken { Err(ForecastError::Conflicting(record.forecast.session)) } else { Ok(()) }
     }
 
     /// Notes that the real forecast of `session` has been taken, and is to be put on record.
@@ -404,7 +342,7 @@ mod tests {
         let takes = |posts: [(u32, i64); 3], session| {
             let mut forecasts = Forecasts::default();
             posts.into_iter().for_each(|(session, at)| _ = forecasts.keep(real(session, at, 0.0), now()));
-            forecasts.check(&real(session, 0, 0.0), now(), now()).is_ok()
+            forecasts.check_number(&real(session, 0, 0.0), now()).is_ok()
         };
         assert!(!takes([(1, -300), (2, -20), (3, -10)], 2));
         assert!(takes([(1, -300), (2, -61), (3, -10)], 2));
@@ -420,7 +358,7 @@ mod tests {
 
     #[test]
     fn a_standby_takes_the_newest_number_again_if_that_had_skipped_one() {
-        let takes = |held: &Forecasts, at| held.check(&real(3, at, 1.0), now(), now()).is_ok();
+        let takes = |held: &Forecasts, at| held.check_number(&real(3, at, 1.0), now()).is_ok();
         let skipped = standby_after([(1, -300), (3, -10)]);
         assert!(takes(&skipped, 0));
         assert!(!takes(&skipped, -10) && !takes(&skipped, -11));
@@ -430,7 +368,7 @@ mod tests {
     #[test]
     fn a_standby_remembers_every_number_of_the_last_minute_and_few_others() {
         let mut held = standby_after((1..=20).map(|session| (session, i64::from(session) - 30)));
-        assert!((1..=20).all(|session| held.check(&real(session, 0, 0.0), now(), now()).is_err()));
+        assert!((1..=20).all(|session| held.check_number(&real(session, 0, 0.0), now()).is_err()));
         for (session, at) in [(21, 300), (22, 600)] {
             let record = real(session, at, 0.0);
             held.keep(record.clone(), record.issued);

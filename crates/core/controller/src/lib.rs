@@ -17,6 +17,7 @@
 //! have in common. `scenarios` prepares warm starts between sessions. `meter` and `overloads` act on measurements.
 
 mod action;
+mod admission;
 mod controller;
 mod device_facts;
 mod devices;
@@ -41,6 +42,7 @@ mod voting;
 mod wire;
 
 pub use action::{Action, Event, EventKind, Order, Ticket};
+pub use admission::{Compared, Standpoint};
 pub use controller::{Config, Controller};
 pub use device_facts::DeviceFacts;
 pub use devices::{DeviceCondition, LeftOut};

@@ -1,11 +1,15 @@
 //! Which forecasts a bus takes, and keeps for its controllers.
+//!
+//! Each is judged from a [`Standpoint`]: that of the bus's controller, or else what the host knows without one.
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Record, Settings, Tap};
-use feederwide_controller::{ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot};
+use feederwide_controller::{
+    Compared, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot, Standpoint,
+};
 use feederwide_model::{BusId, Instant, SessionId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,6 +37,79 @@ impl Inbox {
         let held = records.remove(&Slot::Forecasts).and_then(|record| Forecasts::open(bus, &record));
         Self { held: held.unwrap_or_default(), ..Self::default() }
     }
+
+    /// Judges a forecast for a controller that may start later.
+    fn admit(&mut self, record: &ForecastRecord, clocks: HostClocks) -> Result<(), ForecastError> {
+        if record.kind == ForecastKind::Provisional {
+            return Ok(());
+        }
+        let came = self.first_came(record).unwrap_or(clocks.now.instant);
+        let (then, now) = (self.standpoint(clocks, came), self.standpoint(clocks, clocks.now.instant));
+        if clocks.is_borne_out && then.is_disproved_by(record) {
+            self.held.drop_void(then.newest, record.session());
+        }
+        let newest = self.held.rival_of(record, then.time).map_or(SessionId(0), ForecastRecord::session);
+        then.check_not_early(record)
+            .map_err(|why| if clocks.is_borne_out { why } else { why.by_lone_clock() })
+            .and_then(|()| self.held.check_number(record, then.time))
+            .and_then(|()| {
+                if record.session() < newest {
+                    Err(Standpoint { newest, ..now }.refusal_of_older(record))
+                } else {
+                    Ok(())
+                }
+            })
+            .inspect_err(|why| self.note_answer(record, came, why))
+    }
+
+    /// What is known without a controller, of the time as that was `at` some instant.
+    fn standpoint(
+        &self,
+        HostClocks { now, is_borne_out, other_behind }: HostClocks,
+        at: Instant,
+    ) -> Standpoint {
+        let (newest, time) = (self.held.newest(ForecastKind::Real), now.wall - (now.instant - at));
+        let (last_kept, kept_at) = self.last_kept;
+        let is_from_the_disk = last_kept != newest;
+        Standpoint {
+            newest,
+            known_for: if is_from_the_disk { Duration::ZERO } else { at - kept_at },
+            is_from_the_disk,
+            own: time,
+            time,
+            compared: Some(Compared {
+                agreed: time,
+                earliest: time - other_behind,
+                earliest_once_heard: time,
+            }),
+            borne_out: is_borne_out.then_some(time),
+        }
+    }
+
+    /// When a forecast that awaits the clocks first came.
+    fn first_came(&self, record: &ForecastRecord) -> Option<Instant> {
+        self.early.iter().find(|(other, _)| other == record).map(|&(_, arrived)| arrived)
+    }
+
+    /// Keeps a forecast that awaits the clocks, and forgets one that is refused.
+    fn note_answer(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
+        let arrived = self.first_came(record).unwrap_or(arrived);
+        self.early.retain(|(other, _)| other != record);
+        if why.awaits_clocks() {
+            self.early.push((record.clone(), arrived));
+            self.early.drain(..self.early.len().saturating_sub(EARLY_MAX));
+        }
+    }
+}
+
+/// What a host knows of the time without a controller.
+#[derive(Clone, Copy)]
+struct HostClocks {
+    now: Now,
+    /// Whether the other hosts of its groups agree with its wall clock.
+    is_borne_out: bool,
+    /// If there is only one other, how far that one's is behind.
+    other_behind: Duration,
 }
 
 impl<T: Tap> Host<T> {
@@ -59,13 +136,10 @@ impl<T: Tap> Host<T> {
         let taken = if shard.may_act(now.instant) && bus.running.is_some() {
             bus.give(&record, None, &self.settings, now, &mut self.tap)
         } else {
-            let is_borne_out = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
-            bus.check(
-                &record,
-                is_borne_out && shard.guard == Guard::Standbys,
-                self.failover.other_clock_behind(),
-                now,
-            )
+            let has_agreed = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
+            let is_borne_out = has_agreed && shard.guard == Guard::Standbys;
+            let clocks = HostClocks { now, is_borne_out, other_behind: self.failover.other_clock_behind() };
+            bus.inbox.admit(&record, clocks)
         };
         if taken.is_err() && bus.inbox.held.note_refused(&record) {
             bus.write_held(&mut self.disk, now.instant, out);
@@ -92,7 +166,7 @@ impl<T: Tap> Host<T> {
         let bus = &self.buses[place];
         match &bus.running {
             Some(_) if !bus.has_caught_up() => Err(ForecastError::CatchingUp),
-            Some(Running { controller, .. }) if controller.is_overtaken(record, now.instant) => {
+            Some(Running { controller, .. }) if controller.standpoint(now.instant).has_passed(record) => {
                 Err(ForecastError::Stale {
                     given: record.forecast.session,
                     current: controller.session().number(),
@@ -153,7 +227,7 @@ impl Bus {
         now: Now,
         tap: &mut impl Tap,
     ) -> Result<(), ForecastError> {
-        let first_came = self.first_came(record);
+        let first_came = self.inbox.first_came(record);
         let Running { controller, .. } = self.running.as_mut().expect("only a running bus is given one");
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
         let taken = match arrived {
@@ -165,11 +239,11 @@ impl Bus {
             },
         };
         // The controller has not compared it with anything. It would be confirmed, and take the place of the first copy.
-        let taken = match (taken, self.inbox.held.check(record, record.issued, record.issued)) {
-            (Err(ForecastError::Undated), Err(why @ ForecastError::Conflicting(_))) if arrived.is_none() => {
-                Err(why)
+        let taken = match taken {
+            Err(ForecastError::Undated) if arrived.is_none() => {
+                self.inbox.held.check_number(record, record.issued).and(taken)
             }
-            (taken, _) => taken,
+            _ => taken,
         };
         // An iterate may have waited for this forecast.
         (0..self.config.site.neighbours.len())
@@ -177,53 +251,12 @@ impl Bus {
         tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
         // A held one was never refused, so better clocks may still let it in.
         let taken = taken.map_err(|why| if arrived.is_some() { why.by_lone_clock() } else { why });
-        match taken.inspect_err(|why| self.note_answer(record, arrived.unwrap_or(now.instant), why)) {
+        match taken.inspect_err(|why| self.inbox.note_answer(record, arrived.unwrap_or(now.instant), why)) {
             Ok(()) | Err(ForecastError::Undated) if record.kind == ForecastKind::Real => {
                 self.inbox.held.note_taken(record.session());
                 Ok(())
             }
             other => other,
-        }
-    }
-
-    /// Judges a forecast for a controller that may start later, by a wall clock that `is_compared` with others or not.
-    pub fn check(
-        &mut self,
-        record: &ForecastRecord,
-        is_compared: bool,
-        other_behind: Duration,
-        now: Now,
-    ) -> Result<(), ForecastError> {
-        let came = self.first_came(record).unwrap_or(now.instant);
-        let time = now.wall - (now.instant - came);
-        let newest = self.inbox.held.newest(ForecastKind::Real);
-        let is_from_the_disk = self.inbox.last_kept.0 != newest;
-        let since = if is_from_the_disk { Duration::ZERO } else { came - self.inbox.last_kept.1 };
-        let is_real = record.kind == ForecastKind::Real;
-        if is_compared && is_real && record.disproves(newest, since, is_from_the_disk, time) {
-            self.inbox.held.drop_void(newest, record.session());
-        }
-        let may_be_void = is_from_the_disk && record.gainsays(newest) && record.is_current_at(now.wall);
-        let checked = self.inbox.held.check(record, time - other_behind, time).map_err(|why| match why {
-            ForecastError::Stale { current, .. } if may_be_void => ForecastError::SeemsStale(current),
-            why if is_compared => why,
-            why => why.by_lone_clock(),
-        });
-        checked.inspect_err(|why| self.note_answer(record, came, why))
-    }
-
-    /// When a forecast that awaits the clocks first came.
-    fn first_came(&self, record: &ForecastRecord) -> Option<Instant> {
-        self.inbox.early.iter().find(|(other, _)| other == record).map(|&(_, arrived)| arrived)
-    }
-
-    /// Keeps a forecast that awaits the clocks, and forgets one that is refused.
-    fn note_answer(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
-        let arrived = self.first_came(record).unwrap_or(arrived);
-        self.inbox.early.retain(|(other, _)| other != record);
-        if why.awaits_clocks() {
-            self.inbox.early.push((record.clone(), arrived));
-            self.inbox.early.drain(..self.inbox.early.len().saturating_sub(EARLY_MAX));
         }
     }
 
@@ -244,10 +277,9 @@ impl Bus {
                 *arrived = now.instant;
             }
             // To a clock that has gone ahead, one from the future looks old.
-            let is_issued = record.is_current_at(controller.time(*arrived))
-                || controller.is_surely_issued(record, *arrived);
+            let is_issued = controller.standpoint(*arrived).is_surely_issued(record);
             controller.check_not_early(record, *arrived).is_ok()
-                && ((is_issued && !controller.is_misdated(record, now.instant))
+                && ((is_issued && !controller.standpoint(now.instant).is_misdated(record))
                     || self.inbox.held.iter().any(|held| held == record))
         };
         for (record, arrived) in Vec::from_iter(self.inbox.early.extract_if(.., was_in_time)) {

@@ -32,18 +32,11 @@ impl<P: Payload> Agreement<P> {
             && self.has_earlier_namesake(message.session)
     }
 
-    /// A number that was typed one too high is the next session's right one, so it is free again once it is committed.
-    /// So it is once a lower number has been committed in its place, but not if the client has counted on from it.
     fn has_earlier_namesake(&self, session: SessionId) -> bool {
         let committed = self.outcomes.committed();
-        let has_skipped = |known: SessionId| {
-            let before = self.forecasts.sessions().filter(|&other| other < known).max();
-            before.is_some_and(|before| before.number().0.checked_add(2) == Some(known.number().0))
-        };
-        let is_free = |known: SessionId| {
-            known <= committed && committed.number() <= known.number() && has_skipped(known)
-        };
-        let mut known = self.forecasts.sessions().chain([self.session, committed]);
-        known.any(|known| session.is_namesake_of(known) && !is_free(known))
+        session.is_number_held(
+            &Vec::from_iter(self.forecasts.sessions().chain([self.session, committed])),
+            committed,
+        )
     }
 }

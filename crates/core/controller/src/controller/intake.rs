@@ -1,15 +1,14 @@
 //! How a controller takes in forecasts.
 //!
-//! Sessions are ordered by their times of issue, so one from the future would shut out all others until then.
+//! [`admission`](crate::admission) says which are in time and in order. Beyond that:
 //!
-//! 1. A forecast is refused if it was early *when it came*. That is final, so until the clocks have been compared it only waits.
-//! 2. A neighbour's word of a session waits for as long as that lies beyond the [`HORIZON`].
-//! 3. A controller whose own session lay beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
+//! 1. A neighbour's word of a session waits for as long as that lies beyond the [`HORIZON`].
+//! 2. A controller whose own session lay beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
 //!    starts it anew without its records, which to the agreement is only a lost disk. The successor follows no neighbour
 //!    into that session, and tells them that it is void.
 
 use super::Controller;
-use crate::forecasts::HORIZON;
+use crate::admission::{Compared, HORIZON, Standpoint};
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, Forecasts};
@@ -67,29 +66,29 @@ impl Controller {
         self.forecasts.recall(held);
     }
 
-    fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {
-        if !self.is_misdated(record, now) {
-            return Ok(());
+    /// What it knows of the sessions now, and of the time as that was `at` some instant.
+    pub fn standpoint(&self, at: Instant) -> Standpoint {
+        let (clock, heard_at) = (self.tree_wide.clock(), self.voting.agreement.heard_at());
+        let Clocks { own, agreed, .. } = clock.read(at);
+        let compared = agreed.zip(clock.earliest(at)).map(|(agreed, earliest)| Compared {
+            agreed,
+            earliest,
+            earliest_once_heard: clock.earliest(at.max(heard_at)).unwrap_or(earliest),
+        });
+        Standpoint {
+            newest: self.session(),
+            known_for: at - heard_at,
+            is_from_the_disk: self.session() == self.resumed,
+            own,
+            time: self.time(at),
+            compared,
+            borne_out: clock.borne_out(at),
         }
-        let (given, current) = (record.forecast.session, self.session().number());
-        // Only the neighbours know when a session from the disk has come, and they will tell if it is void.
-        let may_be_void = self.session() == self.resumed && record.is_current_at(self.time(now));
-        Err(if may_be_void {
-            ForecastError::SeemsStale(current)
-        } else {
-            ForecastError::Stale { given, current }
-        })
     }
 
-    /// Whether a forecast's number shows that it is dated too early. The client may yet publish that number with the right
-    /// time, so it must not be taken and reported as failed.
-    pub fn is_misdated(&self, record: &ForecastRecord, now: Instant) -> bool {
-        record.gainsays(self.session()) && !self.is_disproved_by(record, now)
-    }
-
-    /// Whether the tree has gone on to a later session than that of a real forecast.
-    pub fn is_overtaken(&self, record: &ForecastRecord, now: Instant) -> bool {
-        record.session() < self.session() && !self.is_disproved_by(record, now)
+    fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {
+        let standpoint = self.standpoint(now);
+        if standpoint.is_misdated(record) { Err(standpoint.refusal_of_older(record)) } else { Ok(()) }
     }
 
     /// Takes a forecast that `arrived` at the host earlier. One that [awaits the clocks](ForecastError::awaits_clocks) is to be given again.
@@ -127,7 +126,8 @@ impl Controller {
             return Ok(());
         }
         self.check_not_early(&record, arrived)?;
-        if self.is_disproved_by(&record, now) && self.tree_wide.clock().read(now).agreed.is_some() {
+        let standpoint = self.standpoint(now);
+        if standpoint.compared.is_some() && standpoint.is_disproved_by(&record) {
             self.misled_by = Some(self.session());
             return Ok(());
         }
@@ -138,40 +138,12 @@ impl Controller {
     }
 
     /// Whether a real forecast had been issued when it `arrived`, by what is known of the time now.
-    ///
-    /// The host's own clock may be ahead by any amount, so it vouches only for a forecast that it finds current.
     pub fn check_not_early(&self, record: &ForecastRecord, arrived: Instant) -> Result<(), ForecastError> {
         // Refusing it would only leave the provisional rows in its place.
         if self.is_provisional() && record.session() == self.iteration.session() {
             return Ok(());
         }
-        let clock = self.tree_wide.clock();
-        let Clocks { own, agreed, .. } = clock.read(arrived);
-        if agreed.is_none() && record.session() <= self.session() {
-            return if self.is_disproved_by(record, arrived) { Err(ForecastError::Undated) } else { Ok(()) };
-        }
-        if let Some((agreed, earliest)) = agreed.zip(clock.earliest(arrived)) {
-            // A clock that has yet to reach the session which the tree is in has been outvoted already.
-            let when_heard =
-                clock.earliest(arrived.max(self.voting.agreement.heard_at())).unwrap_or(earliest);
-            let is_settled =
-                record.session() <= self.session() || self.session().issued() - when_heard > HORIZON;
-            record.check_not_early(agreed)?;
-            let checked = record.check_between(if is_settled { agreed } else { earliest }, agreed);
-            // Until some other clock has agreed with either of the two, it is one's word against the other's.
-            return checked
-                .map_err(|why| if clock.borne_out(arrived).is_some() { why } else { why.by_lone_clock() });
-        }
-        record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
-        let is_past = self.is_surely_issued(record, arrived);
-        // What is current by a clock has the client's with it.
-        let is_current = record.is_current_at(own) || record.is_current_at(self.time(arrived));
-        if is_past || is_current { Ok(()) } else { Err(ForecastError::Undated) }
-    }
-
-    /// Whether two clocks have agreed that a forecast had been issued when it `arrived`.
-    pub fn is_surely_issued(&self, record: &ForecastRecord, arrived: Instant) -> bool {
-        self.tree_wide.clock().borne_out(arrived).is_some_and(|time| record.check_not_early(time).is_ok())
+        self.standpoint(arrived).check_not_early(record)
     }
 
     /// The tree's time, or the best guess while that is not known.
@@ -187,14 +159,6 @@ impl Controller {
             self.voting.pass_on(port, credible);
             self.iteration.pass_on(port, credible);
         }
-    }
-
-    /// Whether the client's clock agrees with the tree's, or else the host's, that the bus's session is from the future.
-    /// The tree's alone would not do: all of them can be behind after a power cut.
-    fn is_disproved_by(&self, record: &ForecastRecord, arrived: Instant) -> bool {
-        let Clocks { own, agreed, .. } = self.tree_wide.clock().read(arrived);
-        let since = arrived - self.voting.agreement.heard_at();
-        record.disproves(self.session(), since, self.session() == self.resumed, agreed.unwrap_or(own))
     }
 
     /// Whether the iterate from the disk may be of a misdated session, which only this host's clock makes the newest.
@@ -245,8 +209,7 @@ impl Controller {
         let session = record.session();
         let ForecastRecord { forecast, issued, trees, edition, .. } = record;
         let header = SessionHeader::of(session, &forecast, issued, edition);
-        let was_used_before_boot =
-            session > self.session() && self.forecasts.has_superseded_namesake(session, self.session());
+        let was_used_before_boot = self.forecasts.hold_number_of(session, None, self.session());
         if was_used_before_boot || self.voting.agreement.is_number_taken(session) {
             if session.is_namesake_of(self.session()) {
                 self.contested = self.session();
