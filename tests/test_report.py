@@ -388,3 +388,17 @@ def test_a_session_without_a_forecast_counts_and_a_dead_hosts_devices_are_at_the
     expect(page.locator(".tile", has_text="sessions that end out of limits").locator("b")).to_contain_text(f"→ {len(broken)}")
     fallen = set(pd.read_csv(record / "setpoints.csv").query("session != session").device)
     assert {int(row[0]) for row in cells(page, "devices") if row[7] == "at its fallback"} == fallen != set()
+
+
+def test_a_commit_on_an_assumed_point_is_marked(command, visit, tmp_path):
+    case, record, faults = tmp_path / "case", tmp_path / "record", tmp_path / "faults.toml"
+    faults.write_text('[[fault]]\nsession = 1\nwho = { devices = [5] }\ndo = { kind = "unreachable" }\n')
+    command("generate", case, "--buses", "30", "--depth", "5", "--sessions", "2")
+    command("sim", case, "--out", record, "--faults", faults)
+    rows = pd.read_csv(record / "assumed.csv", dtype=str)
+    rows["assumed"] = "true"
+    rows.to_csv(record / "assumed.csv", index=False)
+    command("report", case, record)
+    page = visit(record, 2)
+    expect(page.locator("#story")).to_contain_text("For 1 of them, the limits were proved only at an assumed power.")
+    assert "1 device only assumed" in cells(page, "table")[1][-1]

@@ -18,7 +18,8 @@ function remark(session) {
   if (!session.began) return "no bus received the forecast";
   if (outcomeOf(session) === "failed") return whyFailed(session);
   const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
-  return [session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
+  const assumed = session.assumed && `${count(session.assumed, "device")} only assumed`;
+  return [assumed, session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
 }
 
 /** What the setpoints do under the real forecast, if they were proved for a provisional one. */
@@ -43,8 +44,9 @@ function story(session) {
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
   const proof = costProof(session) + (session.cost_skipped ? ` Its cost could not be checked: ${session.cost_skipped}.` : "");
   const without = session.left_out ? ` It left out ${count(session.left_out, "device")} that could not be reached, each at its fallback.` : "";
+  const assumed = session.assumed ? ` For ${figure(session.assumed)} of them, the limits were proved only at an assumed power.` : "";
   const exceeded = session.exceeded ? ` It exceeds ${count(session.exceeded, "limit")} that could not be kept. At worst, ${session.worst_excess}.` : "";
-  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${exceeded}${without}${exposure(session)}${doubt}`;
+  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${exceeded}${without}${assumed}${exposure(session)}${doubt}`;
 }
 
 function limitsNote(totals) {

@@ -137,6 +137,9 @@ impl Problems {
                 has_lapsed.then(|| "its revert timer has run out".to_owned()),
                 leaving_out
                     .map(|applied| format!("session {} left it out, as out of reach", applied.session)),
+                leaving_out.filter(|applied| applied.assumed.contains(&device)).map(|_| {
+                    "the limits were proved only for what it is assumed to inject, and not for all that it may".to_owned()
+                }),
                 real.and_then(|real| real.delivery_problem.clone()),
                 real.and_then(|real| real.fallback_problem.clone()),
             ];

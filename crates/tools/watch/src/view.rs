@@ -254,6 +254,39 @@ mod tests {
     use super::*;
     use feederwide_controller::Status;
     use feederwide_grid::generate::{Recipe, generate};
+    use feederwide_model::DeviceId;
+    use feederwide_node::devices::{Delivery, DeviceStatus};
+
+    #[test]
+    fn what_is_measured_to_be_wrong_or_only_assumed_to_be_right_is_a_problem() {
+        let case = generate(&Recipe { buses: 2, depth: 1, sessions: 1, ..Recipe::default() }).unwrap();
+        let site = &case.sites()[1];
+        let applied = r#"{"session":1,"age_s":1,"is_provisional":false,"is_unproved":false,"left_out":[7,8],"assumed":[8]}"#;
+        let mut status = Status::without_controller(site, SessionId::from((0, Session(1))));
+        status.applied = serde_json::from_str(applied).unwrap();
+        let mut status = BusStatus::new(site, status, Vec::new());
+        status.devices.push(DeviceStatus {
+            device: DeviceId(9),
+            delivery: Some(Delivery::Unverified),
+            ..Default::default()
+        });
+        status.beyond_limit = Some("1.12 pu".to_owned());
+        let (snapshot, asked) =
+            (Box::new(Snapshot { node: Default::default(), buses: vec![status] }), Instant::now());
+        let fleet = Fleet {
+            network: case.network().clone(),
+            hosts: vec![String::new()],
+            home_of: vec![0; 2],
+            period: None,
+        };
+        let Problems { devices, unverified, buses, .. } =
+            View::of(&fleet, &[Arc::new(Reading::Answer { snapshot, asked })], asked, UnixTime::default(), 0)
+                .problems;
+        assert_eq!(Vec::from_iter(devices.listed.iter().map(|it| it.why.contains("assumed"))), [false, true]);
+        assert!(
+            unverified.listed[0].what.starts_with("device 9 ") && buses.listed[0].why.contains("1.12 pu")
+        );
+    }
 
     #[test]
     fn a_mistyped_number_does_not_stay_the_newest_session() {
