@@ -4,17 +4,15 @@
 //! is therefore refused if it was early *when it came*. That is final, so until the clocks have been compared it only waits.
 //! And a right forecast can show that the newest session was from the future, as after all clocks have been ahead.
 
-use crate::{ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
+use crate::{ForecastError, ForecastKind, ForecastRecord};
+use feederwide_model::timings::{CLOCK_ERROR, HORIZON, LONGEST_LEAD};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{SessionId, UnixTime};
 use std::time::Duration;
 
-/// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
-pub(crate) const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
-
 /// A session from the disk counts as having come this long ago. So it is [disproved](Standpoint::is_disproved_by) if it is still
-/// 3 s ahead. That harms no right one, since no bus votes before the time of issue.
-const SINCE_SAVED: Duration = HORIZON.saturating_sub(Duration::from_secs(3));
+/// ahead by more than a clock's error. That harms no right one, since no bus votes before the time of issue.
+const SINCE_SAVED: Duration = HORIZON.saturating_sub(CLOCK_ERROR);
 
 /// What a bus knows at one moment. A controller has it from its neighbours, and a standby from its host and its disk.
 #[derive(Clone, Copy, Debug)]

@@ -1,9 +1,9 @@
 //! The record in which a forecast reaches a bus, and the one rule for keeping such records.
 
-use crate::admission::HORIZON;
 use crate::store::Records;
 use crate::voting::Record;
 use crate::{Event, EventKind, ForecastError, Slot, forecast};
+use feederwide_model::timings::HORIZON;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceId, Edition, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
 use serde::{Deserialize, Serialize};

@@ -8,17 +8,14 @@
 //!    into that session, and tells them that it is void.
 
 use super::Controller;
-use crate::admission::{Compared, HORIZON, Standpoint};
+use crate::admission::{Compared, Standpoint};
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, Forecasts};
 use feederwide_agreement::{Arrival, Clocks, Intake};
+use feederwide_model::timings::{HORIZON, SURE_LEAP};
 use feederwide_model::{Epoch, Forecast, Instant, Port, Session, SessionId, UnixTime};
 use std::time::Duration;
-
-/// A running controller is polled for every heartbeat, so a wall clock that is set back cannot feign a longer leap of
-/// the monotonic one. A shorter leap brings a report of failure forward only to when the centre has stopped deciding.
-const SURE_LEAP: Duration = Duration::from_secs(9);
 
 /// Whether `session` was published no later than the `void` one. Neighbours keep each other reminded of a void for good,
 /// so it must say nothing of the right sessions that follow it, although their times are earlier.
