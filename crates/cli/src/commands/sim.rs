@@ -18,6 +18,10 @@ pub struct Args {
     /// Share the buses among this many machines, as `provision` would. The record's `machines.csv` says how.
     #[arg(long, value_name = "N")]
     machines: Option<usize>,
+    /// Make each machine one host, with a lease from the hosts next to it. By default each bus has a host without a lease.
+    // For its gain and when to give it, see `Options::witnesses` and journal/simulating-what-ships.md.
+    #[arg(long, conflicts_with = "failover")]
+    witnesses: bool,
     /// Let devices take only multiples of this many W and var, as a real device's registers do.
     // For its gain and when to give it, see `DeviceOptions::resolution` and journal/devices.md.
     #[arg(long, value_name = "WATTS", value_parser = crate::numbers::positive)]
@@ -46,8 +50,13 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
     let (case, shared) = args.scenario.read()?;
-    let mut options =
-        Options { machines: args.machines, weather: args.weather, meters: args.meters, ..shared };
+    let mut options = Options {
+        machines: args.machines,
+        witnesses: args.witnesses,
+        weather: args.weather,
+        meters: args.meters,
+        ..shared
+    };
     options.upgrades = args.upgrades;
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);

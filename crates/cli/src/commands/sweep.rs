@@ -8,7 +8,7 @@ use feederwide_grid::Case;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Policy;
 use feederwide_sim::{
-    Error, Faults, Meters, Options, record, seed_of_this_thread, shrink, small_failover_scenario,
+    Error, Faults, Meters, Options, as_shipped, record, seed_of_this_thread, shrink, small_failover_scenario,
     small_scenario, strained, sweep, trial,
 };
 use indicatif::ProgressBar;
@@ -78,6 +78,11 @@ pub struct Args {
     // 4,000 without. See journal/clocks.md and journal/failover.md.
     #[arg(long)]
     failover: bool,
+    /// Give each bus a host without a lease, unless there are standbys, and make no changes with `change`.
+    // Gains time, and replays the seeds of earlier releases. Off since no real fleet is like that. Turn it on for long
+    // sweeps of the solver or the proof. See journal/simulating-what-ships.md.
+    #[arg(long)]
+    bare: bool,
     /// Share the case's buses among this many machines.
     #[arg(long, value_name = "N", requires = "case")]
     machines: Option<usize>,
@@ -101,6 +106,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     let bar = ProgressBar::new(args.seeds);
     let try_seed = |seed| {
         let (case, mut options) = args.scenario(given.as_ref(), seed);
+        if !args.bare {
+            options = as_shipped(&case, options);
+        }
         if args.meters {
             options.meters = Meters::Erratic;
         }
@@ -151,6 +159,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
         "  kept: feederwide sim {at} --out {at} --faults {at}/faults.toml --links {links} --period-s {period_s} --seed {seed} --meters {meters}{}{}",
         if options.policy == Policy::BestEffort { " --best-effort" } else { "" },
         machine_flags(options.machines, options.failover)
+            + if options.witnesses { " --witnesses" } else { "" }
             + &device_flag(options.devices.request_time.as_millis())
             + if options.upgrades { " --upgrades" } else { "" }
     );
@@ -167,9 +176,10 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));
     let strained = if args.strained { " --strained" } else { "" };
+    let bare = if args.bare { " --bare" } else { "" };
     let machines = machine_flags(args.machines, args.failover) + &device_flag(args.device_request_ms.into());
     format!(
-        "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{machines} --from {seed} --seeds 1 --keep failures",
+        "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{bare}{machines} --from {seed} --seeds 1 --keep failures",
         case.unwrap_or_default()
     )
 }

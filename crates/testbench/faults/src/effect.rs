@@ -59,6 +59,30 @@ pub enum Effect {
     /// The line to the bus's last neighbour is switched out, and in again at the end. Every machine that can run the bus
     /// reloads each time. Forecasts are for the whole network.
     Switch {},
+    /// `change` switches out the section that the bus feeds, with the bus, and switches it in again at the end. Forecasts
+    /// are for the whole network.
+    SwitchOut {
+        /// Each host that is affected installs its new bundle within this time, in any order.
+        #[serde(default)]
+        install_s: f64,
+    },
+    /// `change` moves the bus's first device to another bus, and back at the end. Forecasts have it where it was.
+    MoveDevice {
+        /// That bus.
+        to: BusId,
+        /// As for [`SwitchOut`](Self::SwitchOut).
+        #[serde(default)]
+        install_s: f64,
+    },
+    /// The bus's host is replaced while it runs. The former copy reaches the devices but is cut off and gets no forecasts, until
+    /// it is switched off: at the end, or as it would start a controller anew. It needs witnesses.
+    SecondCopy {
+        /// What the new copy finds on its disk.
+        #[serde(default)]
+        disk: DiskDamage,
+        /// The cut ends after this long, if that is given.
+        heard_after_s: Option<f64>,
+    },
     /// The forecasts of the fault's session, real and provisional, bear a number that is a million too high.
     MistypedNumber {},
     /// The forecast of the fault's session bears a wrong time of issue.
@@ -110,6 +134,24 @@ pub enum Effect {
         /// How.
         delivery: Delivery,
     },
+}
+
+impl Effect {
+    /// For a change of the network that `change` makes, the longest that a host takes to install it.
+    pub fn install_s(self) -> Option<f64> {
+        match self {
+            Self::SwitchOut { install_s } | Self::MoveDevice { install_s, .. } => Some(install_s),
+            _ => None,
+        }
+    }
+
+    /// What a process that it ends leaves on the disk.
+    pub fn disk_damage(self) -> Option<DiskDamage> {
+        match self {
+            Self::Kill { disk } | Self::SecondCopy { disk, .. } => Some(disk),
+            _ => None,
+        }
+    }
 }
 
 /// The state in which a killed controller finds its disk.

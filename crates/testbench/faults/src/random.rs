@@ -7,6 +7,7 @@ use feederwide_model::{Session, Site};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 /// The sessions at the end of a random script that have no faults, in which the network must recover.
@@ -35,8 +36,31 @@ const SWITCHING_SHARE: f64 = 0.2;
 /// With standbys, the share of sessions in which a path between two machines is cut.
 const CUT_PATH_SHARE: f64 = 0.2;
 
+/// With witnesses, the share of scripts in which hosts are replaced while they run.
+const SECOND_COPY_SHARE: f64 = 0.3;
+
+/// The share in which `change` changes the network, if that is asked for.
+const CHANGE_SHARE: f64 = 0.4;
+
+/// A bus that has lost or gained a device may apply nothing for this long.
+const CHANGE_SETTLES_S: f64 = 60.0;
+
 impl Script {
-    /// Draws faults of every kind. They have all ended before the last two sessions begin.
+    /// As [`random`](Self::random), and in some scripts with sections that are switched out and devices that are moved.
+    pub fn random_with_changes(layout: &Layout, seed: u64) -> Self {
+        let Self { mut faults } = Self::random(layout, seed);
+        let mut draw =
+            Draw { layout, random: Pcg64Mcg::seed_from_u64(seed.rotate_left(16) ^ 1), faults: Vec::new() };
+        if draw.random.random_bool(CHANGE_SHARE) {
+            // These imitate changes, with revisions of their own.
+            faults.retain(|fault| !matches!(fault.effect, Effect::OldBundle { .. } | Effect::Switch {}));
+            draw.in_each_session(layout.sessions.saturating_sub(CALM_SESSIONS), 0..=1, Draw::change_network);
+        }
+        faults.append(&mut draw.faults);
+        Self { faults }
+    }
+
+    /// Draws faults of every other kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
         let mut draw = Draw { layout, random: Pcg64Mcg::seed_from_u64(seed), faults: Vec::new() };
         let faulty = layout.sessions.saturating_sub(CALM_SESSIONS);
@@ -69,6 +93,9 @@ impl Script {
             draw.in_each_session(faulty, 0..=2, |draw, session, left_s| {
                 draw.reload(Effect::Switch {}, session, left_s)
             });
+        }
+        if layout.has_witnesses && draw.random.random_bool(SECOND_COPY_SHARE) {
+            draw.in_each_session(faulty, 0..=1, Draw::replace_host);
         }
         Self { faults: draw.faults }
     }
@@ -152,8 +179,20 @@ impl Draw<'_> {
         self.faults.push(once(Session(1), who, effect, after_s, stormy_s - after_s));
     }
 
-    /// How many buses are within two hops of `site`, which is three at least unless its tree is smaller.
+    /// How many buses are within two hops of `site`, which is three at least unless its tree is smaller. With witnesses it
+    /// is hosts that count.
     fn clocks_near(&self, site: &Site) -> usize {
+        let Layout { sites, machines, .. } = *self.layout;
+        if self.layout.has_witnesses {
+            let adjacent = |machine| {
+                machines.iter().position(|&own| own == machine).map(|bus| self.layout.adjacent_machines(bus))
+            };
+            let own =
+                machines[sites.iter().position(|other| other.bus == site.bus).expect("it is of the layout")];
+            let next = adjacent(own).unwrap_or_default();
+            let beyond = next.iter().filter_map(|&machine| adjacent(machine)).flatten();
+            return BTreeSet::from_iter(beyond.chain(next.iter().copied()).chain([own])).len();
+        }
         let adjacent = self.layout.sites.iter().filter(|other| site.neighbours.contains(&other.bus));
         1 + adjacent.map(|other| other.neighbours.len()).sum::<usize>()
     }
@@ -183,7 +222,11 @@ impl Draw<'_> {
             effects.push((Effect::Cut { neighbour: None, direction: Direction::In }, for_s));
         }
         let is_wrong = |fault: &Fault| matches!(fault.effect, Effect::WallClock { .. });
-        if for_s >= LEAST_WALL_ERROR_S && self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
+        let has_other_clock = match self.layout.has_witnesses {
+            true => self.layout.machines.iter().any(|&machine| machine > 0),
+            false => self.layout.sites.len() > 1,
+        };
+        if for_s >= LEAST_WALL_ERROR_S && has_other_clock && !self.faults.iter().any(is_wrong) {
             effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
         }
         for (effect, for_s) in effects {
@@ -199,6 +242,42 @@ impl Draw<'_> {
         let for_s = self.log_uniform(0.01, 500.0).min(left_s - after_s);
         let who = self.who();
         self.faults.push(Fault { on, ..once(session, who, effect, after_s, for_s) });
+    }
+
+    /// Switches a section out or moves a device, and undoes that. Hosts install each change at once, or one after the other.
+    fn change_network(&mut self, session: Session, left_s: f64) {
+        let (sites, left_s) = (self.layout.sites, 0.99 * left_s - CHANGE_SETTLES_S);
+        if left_s <= 0.0 {
+            return;
+        }
+        let after_s = self.random.random_range(0.0..self.layout.period.as_secs_f64().min(left_s / 2.0));
+        let install_s = self.pick(&[0.0_f64, 1.0, 10.0, 100.0]).min(left_s / 4.0);
+        let for_s = self.log_uniform(1.0, 500.0).min(left_s - after_s - install_s);
+        let [from, to] = [(); 2].map(|()| sites.choose(&mut self.random).expect("a case has a bus"));
+        let effect = if to.wiring.is_none() && !from.devices.is_empty() && self.random.random_bool(0.6) {
+            Effect::MoveDevice { to: to.bus, install_s }
+        } else {
+            Effect::SwitchOut { install_s }
+        };
+        self.faults.push(once(session, Who::Buses(vec![from.bus]), effect, after_s, for_s));
+    }
+
+    /// Nothing stops the former copy of a host that has no witness, so that is not drawn.
+    fn replace_host(&mut self, session: Session, left_s: f64) {
+        let (bus, left_s) = (self.random.random_range(0..self.layout.sites.len()), 0.99 * left_s);
+        let after_s = self.log_uniform(0.2, 200.0).min(left_s / 3.0);
+        let for_s = self.log_uniform(5.0, 1000.0).min(left_s - after_s);
+        let heard_after_s = self.random.random_bool(0.6).then(|| self.random.random_range(0.0..for_s));
+        let effect = Effect::SecondCopy { disk: self.damage(), heard_after_s };
+        if !self.layout.adjacent_machines(bus).is_empty() {
+            self.faults.push(once(
+                session,
+                Who::Buses(vec![self.layout.sites[bus].bus]),
+                effect,
+                after_s,
+                for_s,
+            ));
+        }
     }
 
     fn mistype_number(&mut self, session: Session) {
@@ -306,9 +385,16 @@ mod tests {
         for (seed, period_s) in (0..600).zip([20, 90, 300].into_iter().cycle()) {
             let period = Duration::from_secs(period_s);
             let (sites, has_standbys) = (&sites, seed % 2 == 0);
-            let layout =
-                Layout { sites, machines: &[0, 1], has_standbys, centres: &[0], sessions: 5, period };
-            let script = Script::random(&layout, seed);
+            let layout = Layout {
+                sites,
+                machines: &[0, 1],
+                has_standbys,
+                has_witnesses: !has_standbys,
+                centres: &[0],
+                sessions: 5,
+                period,
+            };
+            let script = Script::random_with_changes(&layout, seed);
             assert_eq!(script.to_string().parse::<Script>().unwrap(), script);
             for scheduled in script.scheduled_faults(&layout, seed).unwrap() {
                 let trigger = if scheduled.on == Start { Duration::ZERO } else { DEADLINE };

@@ -19,6 +19,8 @@ pub struct Layout<'a> {
     pub machines: &'a [usize],
     /// Whether machines have standbys. Random faults then hit whole machines more often.
     pub has_standbys: bool,
+    /// Whether, without standbys, each machine is one host with the hosts next to it as its witnesses.
+    pub has_witnesses: bool,
     /// The centre of each tree, as an index into `sites`.
     pub centres: &'a [usize],
     /// The number of sessions.
@@ -29,7 +31,7 @@ pub struct Layout<'a> {
 
 impl Layout<'_> {
     /// The other machines that have a bus next to one on the machine of `bus`.
-    fn adjacent_machines(&self, bus: usize) -> Vec<usize> {
+    pub(crate) fn adjacent_machines(&self, bus: usize) -> Vec<usize> {
         let (own, placed) = (self.machines[bus], || self.sites.iter().zip(self.machines.iter().copied()));
         let adjacent =
             BTreeSet::from_iter(placed().filter(|&(_, on)| on == own).flat_map(|(site, _)| &site.neighbours));
@@ -78,13 +80,15 @@ impl ScheduledFault {
             || matches!(self.effect, Effect::WrongIssueTime { .. })
     }
 
-    /// Whether it hits all that runs on the bus's home machine, in a run with standbys. Otherwise it hits that
+    /// Whether it hits all that runs on the bus's home machine, in a run with standbys or witnesses. Otherwise it hits that
     /// one bus, wherever its controller runs.
     pub fn is_machine_wide(&self) -> bool {
         use Effect::*;
         match self.effect {
             Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
             DiskFull {} | DiskSlow { .. } | WallClock { .. } | OldBundle { .. } | CutPath { .. } => true,
+            SecondCopy { .. } => true,
+            SwitchOut { .. } | MoveDevice { .. } => false,
             Cut { neighbour, .. } | Delay { neighbour, .. } => {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
@@ -173,10 +177,37 @@ impl Fault {
                 return Err(("machine", format!("{machine}, which is not in the run")));
             }
         }
+        match self.effect {
+            Effect::SecondCopy { .. } if !layout.has_witnesses || self.on != Trigger::Start => {
+                return Err(("kind", "second_copy, without witnesses or with `on`".into()));
+            }
+            Effect::SwitchOut { .. } | Effect::MoveDevice { .. } => {
+                return self.changed_buses(layout, random);
+            }
+            _ => {}
+        }
         if self.effect == (Effect::Unreachable {}) {
             return self.devices(layout, random);
         }
         Ok(self.buses(layout, random)?.into_iter().map(|bus| (bus, None)).collect())
+    }
+
+    /// A source cannot be switched out, and a bus without a device has none to move.
+    fn changed_buses(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+        if self.on != Trigger::Start {
+            return Err(("on", "given for a change of the network".into()));
+        }
+        let mut buses = self.buses(layout, random)?;
+        if let Effect::MoveDevice { to, .. } = self.effect {
+            if !layout.sites.iter().any(|site| site.bus == to && site.wiring.is_none()) {
+                return Err(("to", format!("{to}, which is not a balanced bus of the case")));
+            }
+            let can_move = |site: &Site| site.bus != to && site.wiring.is_none() && !site.devices.is_empty();
+            buses.retain(|&bus| can_move(&layout.sites[bus]));
+        } else {
+            buses.retain(|&bus| layout.sites[bus].parent_port().is_some());
+        }
+        Ok(buses.into_iter().map(|bus| (bus, None)).collect())
     }
 
     fn devices(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {

@@ -165,8 +165,12 @@ impl Fault {
         if let Effect::Delay { jitter_s, .. } = self.effect {
             numbers.push(("jitter_s", jitter_s, 0.0, LONGEST_S));
         }
+        numbers.extend(self.effect.install_s().map(|install_s| ("install_s", install_s, 0.0, LONGEST_S)));
         numbers.extend(match self.effect {
             Effect::Delay { by_s, .. } => Some(("by_s", by_s, 0.0, LONGEST_S)),
+            Effect::SecondCopy { heard_after_s: Some(after_s), .. } => {
+                Some(("heard_after_s", after_s, 0.0, LONGEST_S))
+            }
             Effect::Straggle { factor } => Some(("factor", factor, 1.0, 1e6)),
             Effect::ClockSkew { ppm } => Some(("ppm", ppm, -5e5, 5e5)),
             Effect::ClockStep { by_s } => Some(("by_s", by_s, -LONGEST_S, LONGEST_S)),

@@ -78,6 +78,9 @@ pub struct FaultTimes {
     /// With standbys, what each machine runs and relies on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shards: Vec<Shard>,
+    /// When the host of each bus had reason to believe in a second copy of itself, which may have voted.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub rivals: BTreeMap<BusId, Vec<Outage>>,
     /// The real forecasts that came late, wrongly dated, or never.
     pub held_up: BTreeSet<(Session, BusId)>,
     /// Forecasts were posted to real nodes, so a fault of a host can hold one up too.

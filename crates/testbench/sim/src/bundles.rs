@@ -10,6 +10,7 @@ use feederwide_provision::{Division, Fleet, Host, Occasion, Settings};
 use feederwide_sunspec::Target;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use std::collections::BTreeMap;
 
 pub(crate) struct Bundles {
     pub fleet: Fleet,
@@ -38,7 +39,12 @@ impl Bundles {
         let timing = options.devices.timing;
         let [revert_s, write_delay_s] = [timing.revert, timing.write_delay].map(|time| time.as_secs() as u16);
         let fleet = Fleet::new(&division, &settings, Timers { revert_s, write_delay_s });
-        (Self { fleet, timing, has_leases: options.failover }, atlas(&division))
+        (Self { fleet, timing, has_leases: options.shares_hosts() }, atlas(&division))
+    }
+
+    /// Does as `change` does, for a case with the same buses. Returns the hosts whose bundles it has changed.
+    pub fn change(&mut self, case: &Case, occasion: Occasion) -> Vec<HostId> {
+        self.fleet.change(case, &BTreeMap::new(), false, occasion).expect("no host comes or goes")
     }
 
     /// What a node makes of the bundle of `host`.

@@ -66,7 +66,12 @@ impl Deliveries {
     pub fn see(&mut self, entry: &Entry) {
         if let HostEvent::Triggered(fault) = &entry.what {
             let after = entry.at - self.issued(fault.session);
-            self.scheduled_faults[entry.bus].push(ScheduledFault { on: Trigger::Start, after, ..**fault });
+            self.scheduled_faults[entry.bus].push(ScheduledFault {
+                bus: entry.bus,
+                on: Trigger::Start,
+                after,
+                ..**fault
+            });
         }
         if let HostEvent::Refused(session, why) = &entry.what
             && (self.explains(entry.bus, entry.at, why) || self.is_outvoted(entry.bus, entry.at, why))
@@ -140,8 +145,7 @@ impl Deliveries {
             fault.session.0 == session.0 + 1 && matches!(fault.effect, Effect::WrongIssueTime { .. })
         });
         let kills = faults.iter().filter(move |fault| {
-            let is_loss =
-                matches!(fault.effect, Effect::Kill { disk } if !matches!(disk, Intact | PowerLoss));
+            let is_loss = fault.effect.disk_damage().is_some_and(|disk| !matches!(disk, Intact | PowerLoss));
             is_misdated && is_loss && fault.on == Trigger::Start
         });
         let times = kills.map(|kill| self.issued(kill.session) + kill.after);
@@ -161,9 +165,14 @@ impl Deliveries {
             .filter(|fault| self.overlaps(fault, at..at + Duration::from_micros(1)));
         match why {
             ForecastError::FromTheFuture(_) | ForecastError::SeemsEarly(_) => in_force.any(is_of_a_clock),
-            ForecastError::Invalid(_) => {
-                in_force.any(|fault| matches!(fault.effect, Effect::OldBundle { change: Change::Device, .. }))
-            }
+            ForecastError::Invalid(_) => in_force.any(|fault| {
+                matches!(
+                    fault.effect,
+                    Effect::OldBundle { change: Change::Device, .. }
+                        | Effect::MoveDevice { .. }
+                        | Effect::SwitchOut { .. }
+                )
+            }),
             _ => false,
         }
     }
@@ -194,7 +203,12 @@ impl Deliveries {
     /// Whether the bundle of one of these `buses` lacked a line then. All of the smaller tree that it describes may have restarted.
     pub fn has_open_switch(&self, buses: &Range<usize>, issued: Instant) -> bool {
         self.is_hit(buses, issued, |effect| {
-            matches!(effect, Effect::OldBundle { change: Change::Switch, .. } | Effect::Switch {})
+            matches!(
+                effect,
+                Effect::OldBundle { change: Change::Switch, .. }
+                    | Effect::Switch {}
+                    | Effect::SwitchOut { .. }
+            )
         })
     }
 

@@ -8,7 +8,7 @@ use feederwide_failover::Group;
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Session, Site};
+use feederwide_model::{BusId, Instant, Session, Site};
 use feederwide_record::{
     AFTERMATH_S, Breach, EventRow, FaultTimes, Hit, Kind, Outage, Promise, Record, Shard,
 };
@@ -34,7 +34,8 @@ impl Spell {
     /// A wrong forecast counts for the whole of its session, and a fault that waits for an event until the deadline.
     pub fn of(fault: &ScheduledFault, period: Duration) -> Self {
         let issued_s = (period * (fault.session.0 - 1)).as_secs_f64();
-        let from_s = issued_s + fault.after.as_secs_f64();
+        // Virtual time counts whole microseconds.
+        let from_s = (Instant::default() + period * (fault.session.0 - 1) + fault.after).as_secs_f64();
         let lasts_s = fault.lasts.map_or(f64::INFINITY, |lasts| lasts.as_secs_f64());
         let span_s = match (hit_of(fault.effect), fault.on) {
             (Hit::Forecast, _) => issued_s..issued_s + lasts_s.max(DEADLINE_S),
@@ -51,15 +52,48 @@ impl Spell {
         }
     }
 
-    fn bears_on(&self, span_s: &Range<f64>) -> bool {
+    pub(crate) fn is_of_the_client(&self) -> bool {
+        hit_of(self.effect) == Hit::Forecast
+    }
+
+    pub(crate) fn bears_on(&self, span_s: &Range<f64>) -> bool {
         self.span_s.start <= span_s.end && span_s.start < self.span_s.end + AFTERMATH_S
+    }
+
+    /// The buses whose hosts it shows a rival, and for how long. A process that has heard a second copy of itself remembers
+    /// that. Two hosts that both drive a moved device take each other for one until both have the same bundle.
+    fn rivalries(&self, all: &[Self], machine_of: &[usize]) -> Vec<(usize, Outage)> {
+        let outage = |from_s, until_s: Option<f64>| Outage {
+            hit: Hit::Host,
+            from_s,
+            until_s: until_s.filter(|end| end.is_finite()),
+        };
+        match self.effect {
+            Effect::SecondCopy { heard_after_s: Some(after_s), .. } => {
+                let kills =
+                    all.iter().filter(|other| other.bus == self.bus && other.effect.disk_damage().is_some());
+                let forgotten_s = kills
+                    .map(|kill| kill.span_s.start)
+                    .filter(|&at_s| at_s > self.span_s.end)
+                    .reduce(f64::min);
+                vec![(self.bus, outage(self.span_s.start + after_s, forgotten_s))]
+            }
+            Effect::MoveDevice { .. } => {
+                let on_host = (0..machine_of.len()).filter(|&bus| machine_of[bus] == machine_of[self.bus]);
+                on_host.map(|bus| (bus, outage(self.span_s.start, Some(self.span_s.end)))).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Whether the bus may come out of it without its vote, or in another tree.
     fn may_cost_a_vote(&self) -> bool {
-        match self.effect {
-            Effect::Kill { disk } => !matches!(disk, DiskDamage::Intact | DiskDamage::PowerLoss),
-            effect => matches!(effect, Effect::OldBundle { .. } | Effect::Switch {}),
+        match self.effect.disk_damage() {
+            Some(disk) => !matches!(disk, DiskDamage::Intact | DiskDamage::PowerLoss),
+            None => {
+                self.effect.install_s().is_some()
+                    || matches!(self.effect, Effect::OldBundle { .. } | Effect::Switch {})
+            }
         }
     }
 }
@@ -94,6 +128,11 @@ pub fn fault_times(spells: &[Spell], sites: &[Site], machine_of: &[usize], group
         }
         times.held_up.extend(held_up.map(|session| (session, bus)));
     }
+    for spell in spells {
+        for (bus, outage) in spell.rivalries(spells, machine_of) {
+            times.rivals.entry(sites[bus].bus).or_default().push(outage);
+        }
+    }
     times
 }
 
@@ -127,7 +166,10 @@ impl Excuses<'_> {
         let is_excused = |bus, session, until_s: f64| {
             let issued_s = self.issued_s(session);
             let span_s = issued_s..until_s.max(issued_s + DEADLINE_S);
+            let mut rivals = self.summary.fault_times.rivals.get(&bus).into_iter().flatten();
             spells[self.network.tree_of(self.index(bus))].iter().any(|spell| spell.bears_on(&span_s))
+                || rivals
+                    .any(|rival| rival.from_s <= until_s && rival.until_s.is_none_or(|end_s| until_s < end_s))
         };
         let doubts = self.record.events.iter().filter(|row| row.kind == Kind::InDoubt);
         let (bus, session, _) = doubts

@@ -1,4 +1,4 @@
-//! With standbys: which machine's word counts for each bus.
+//! With standbys or a second copy: which machine's word counts for each bus.
 //!
 //! A machine whose clock stood still runs its controllers for a moment after it wakes, although they have a successor.
 //! They are judged by what neighbours and devices take from them, and by any failure that they report. A release that no
@@ -26,11 +26,20 @@ pub(crate) struct Holders {
     holders: Vec<(HostId, Standing)>,
     /// The newest session that any has made way for.
     released: Session,
+    /// Without standbys, the machine in which a process carries on that has been replaced.
+    former_copy: Option<HostId>,
 }
 
 impl Holders {
     /// Returns the standing of the machine that `entry` comes from, unless that entry does not count.
     pub fn see(&mut self, entry: &Entry) -> Option<Standing> {
+        if let (HostEvent::Replaced(former), Some(host)) = (&entry.what, entry.host) {
+            self.holders = vec![(*former, Standing::Succeeded), (host, Standing::Holder)];
+            self.former_copy = Some(*former);
+        }
+        if entry.host.is_some() && entry.host == self.former_copy && !leads_to_orders(&entry.what) {
+            return None;
+        }
         let is_order = match &entry.what {
             HostEvent::Report(event) if event.kind == EventKind::Release => {
                 let is_repeat = event.session <= self.released;
@@ -63,5 +72,14 @@ impl Holders {
             holders[..place].iter_mut().for_each(|(_, former)| *former = Standing::Overruled);
         }
         holders[place].1
+    }
+}
+
+/// A former copy is judged by these alone. Being cut off, it may call a session failed that its successor commits.
+fn leads_to_orders(what: &HostEvent) -> bool {
+    use EventKind::{Apply, Converged, Decide, Release};
+    match what {
+        HostEvent::Report(event) => matches!(event.kind, Converged | Decide | Release | Apply),
+        other => matches!(other, HostEvent::Told(_) | HostEvent::Observation(_)),
     }
 }

@@ -11,6 +11,7 @@
 //! `docs/study/simulation.md` says what is modelled and how to use it.
 
 mod bundles;
+mod changes;
 mod costs;
 mod deliveries;
 mod digest;
@@ -46,7 +47,9 @@ pub use simulation::Simulation;
 pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
 pub use takeovers::Takeover;
-pub use trial::{Finding, Trial, shrink, small_failover_scenario, small_scenario, strained, trial};
+pub use trial::{
+    Finding, Trial, as_shipped, shrink, small_failover_scenario, small_scenario, strained, trial,
+};
 pub use view::{MachineStatus, Viewer};
 
 /// Why a run could not be made.

@@ -53,6 +53,8 @@ pub(crate) enum HostEvent {
         host: HostId,
         epoch: Epoch,
     },
+    /// A new process has taken the place of the one that ran the controller, which carries on in this other machine.
+    Replaced(HostId),
     Observation(Observation),
 }
 
@@ -60,8 +62,8 @@ pub(crate) enum HostEvent {
 #[derive(Debug)]
 pub(crate) enum Observation {
     Booted {
-        /// How many of its neighbours its bundle names.
-        ports: usize,
+        /// Those of its neighbours in the case that its bundle names.
+        ports: Vec<Port>,
         resumed: bool,
     },
     Said(Port, IterateDigest),
@@ -105,6 +107,7 @@ impl Entry {
             HostEvent::Down(Outage::Pause) => What::Pause,
             HostEvent::Up(Outage::Pause) => What::Resume,
             HostEvent::Told(_)
+            | HostEvent::Replaced(_)
             | HostEvent::Shed(..)
             | HostEvent::Refused(..)
             | HostEvent::ClockStopped(_)

@@ -7,7 +7,7 @@ use crate::log::{Entry, HostEvent};
 use crate::outcome::OutcomeCounter;
 use crate::run::{LONGEST_STRETCH, Run};
 use crate::takeovers::TakeoverLog;
-use crate::watch::Watch;
+use crate::watch::{SectionWatch, Watch};
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_failover::Group;
 use feederwide_grid::{Case, Tree};
@@ -30,6 +30,7 @@ pub(crate) struct Observer<'a, S> {
     recorder: Recorder<S>,
     tally: OutcomeCounter<'a>,
     watch: Watch<'a>,
+    sections: SectionWatch,
     takeovers: TakeoverLog,
     deliveries: Deliveries,
     /// By bus.
@@ -43,15 +44,17 @@ pub(crate) struct Observer<'a, S> {
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Result<Self, Error> {
         let (machine_of, groups) = (options.machine_of(case)?, options.groups(case)?);
+        let faults = options.faults_felt(case)?;
         Ok(Self {
             case,
             recorder: Recorder::new(case.network(), sink),
             tally: OutcomeCounter::new(case, options),
             watch: Watch::new(case),
+            sections: SectionWatch::new(&faults, options.period),
             takeovers: TakeoverLog::new(groups.len()),
             deliveries: Deliveries::new(
                 options.period,
-                options.scheduled_faults(case)?,
+                faults,
                 case.network().trees().iter().map(|tree| tree.buses.clone()).collect(),
                 machine_of.clone(),
             ),
@@ -66,7 +69,8 @@ impl<'a, S: Sink> Observer<'a, S> {
     pub fn see(&mut self, entry: Entry) -> io::Result<()> {
         let Some(standing) = self.holders[entry.bus].see(&entry) else { return Ok(()) };
         self.tally.count(&entry);
-        self.watch.see(&entry, standing);
+        self.watch.see(&entry, standing, self.sections.is_switched_out(&entry));
+        self.sections.see(&entry);
         self.takeovers.see(&entry);
         self.deliveries.see(&entry);
         let bus = self.case.sites()[entry.bus].bus;
@@ -115,6 +119,7 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .watch
                 .breaches
                 .into_iter()
+                .chain(self.sections.breach(self.case, &run.releases, &spells))
                 .chain(sessions.iter().filter_map(overdue_commit))
                 .collect(),
             sessions,

@@ -1,6 +1,7 @@
 //! All that decides a run, beside its case.
 
-use crate::{Error, Meters};
+use crate::machine::hits_other_buses;
+use crate::{Error, Meters, changes};
 use feederwide_channel::Profile;
 use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
@@ -42,6 +43,11 @@ pub struct Options {
     /// Whether each machine has standbys.
     // For its gain and when to turn it on, see `provision --failover` and journal/failover.md.
     pub failover: bool,
+    /// Without standbys, whether each machine is one host, with the hosts next to it as its witnesses, as `provision` has it.
+    /// If not, each bus has a host to itself, which needs no lease.
+    // Gains the lease of a fleet without standbys, and faults that hit all the buses of a host. Off since it slows a
+    // run, and a fault can then no longer hit just one bus. Sweeps turn it on. See journal/simulating-what-ships.md.
+    pub witnesses: bool,
     /// The weather of a run with a plant. Without any, the forecasts come true.
     // Gains a measure of what happens between sessions, where nothing is proved: under broken clouds, fixed setpoints
     // left 2,000 buses outside their limits for 10,416 millionths of the time. Off since the promises are for the
@@ -80,6 +86,8 @@ pub enum Faults {
     None,
     /// They are drawn from the seed.
     Random,
+    /// Likewise, with sections that `change` switches out and devices that it moves.
+    RandomWithChanges,
     /// They are these.
     Scripted(Script),
 }
@@ -111,6 +119,7 @@ impl Default for Options {
             faults: Faults::None,
             machines: None,
             failover: false,
+            witnesses: false,
             weather: None,
             bug: None,
         }
@@ -130,10 +139,26 @@ impl Options {
         Ok(by_bus)
     }
 
+    /// The same, with each fault also at the other buses that it hits.
+    pub(crate) fn faults_felt(&self, case: &Case) -> Result<Vec<Vec<ScheduledFault>>, Error> {
+        let (host_of, mut by_bus) = (self.host_of(case)?, vec![Vec::new(); case.sites().len()]);
+        for mut fault in self.draw_faults(case)?.1 {
+            let mut buses = vec![fault.bus];
+            if let Some(install_s) = fault.effect.install_s() {
+                buses = changes::altered_buses(case.network(), &fault);
+                fault.lasts = fault.lasts.map(|lasts| lasts + Duration::from_secs_f64(install_s));
+            } else if self.witnesses && !self.failover && hits_other_buses(&fault) {
+                buses = (0..host_of.len()).filter(|&bus| host_of[bus] == host_of[fault.bus]).collect();
+            }
+            buses.into_iter().for_each(|bus| by_bus[bus].push(ScheduledFault { bus, ..fault }));
+        }
+        Ok(by_bus)
+    }
+
     /// The home machine of each bus, counted from 0.
     pub fn machine_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
         let (buses, least) = (case.sites().len(), if self.failover { Group::LEAST_HOSTS } else { 1 });
-        if self.machines.is_none() && !self.failover {
+        if self.machines.is_none() && !self.shares_hosts() {
             return Ok((0..buses).map(|bus| bus / buses.isqrt()).collect());
         }
         match self.machines.unwrap_or(buses.isqrt().max(least)) {
@@ -142,10 +167,15 @@ impl Options {
         }
     }
 
-    /// The host of each bus. Without standbys each has its own, and a machine in a fault script is a set of those.
+    /// Whether a machine is one host with several buses.
+    pub(crate) fn shares_hosts(&self) -> bool {
+        self.failover || self.witnesses
+    }
+
+    /// The host of each bus. If they share none, each has its own, and a machine in a fault script is a set of those.
     pub(crate) fn host_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
         let machine_of = self.machine_of(case)?;
-        Ok(if self.failover { machine_of } else { (0..machine_of.len()).collect() })
+        Ok(if self.shares_hosts() { machine_of } else { (0..machine_of.len()).collect() })
     }
 
     /// Writes the faults and the machines of a run on `case` into the folder of its record.
@@ -155,7 +185,7 @@ impl Options {
         if self.faults != Faults::None {
             std::fs::write(folder.join("faults.toml"), script.to_string())?;
         }
-        if self.machines.is_some() || self.failover {
+        if self.machines.is_some() || self.shares_hosts() {
             feederwide_record::write_machines(folder, case.network(), &self.machine_of(case)?)?;
         }
         Ok(())
@@ -171,11 +201,19 @@ impl Options {
         let (sites, sessions, machines) =
             (case.sites(), case.sessions().len() as u32, &self.machine_of(case)?);
         let centres = &Vec::from_iter(case.network().trees().iter().map(|tree| tree.centre));
-        let layout =
-            Layout { sites, machines, has_standbys: self.failover, centres, sessions, period: self.period };
+        let layout = Layout {
+            sites,
+            machines,
+            has_standbys: self.failover,
+            has_witnesses: self.witnesses && !self.failover,
+            centres,
+            sessions,
+            period: self.period,
+        };
         let script = match &self.faults {
             Faults::None => Script::default(),
             Faults::Random => Script::random(&layout, self.seed),
+            Faults::RandomWithChanges => Script::random_with_changes(&layout, self.seed),
             Faults::Scripted(script) => script.clone(),
         };
         let scheduled_faults = script.scheduled_faults(&layout, self.seed)?;

@@ -4,11 +4,12 @@ use crate::bundles::Bundles;
 use crate::engine::Engine;
 use crate::machine::{Atlas, Bus, Equipment, HANDLING, Machine, SavedIterates, World};
 use crate::{Error, Faults, Options};
-use feederwide_faults::{ScheduledFault, Trigger};
+use feederwide_faults::{Effect, ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_model::HostId;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Small enough to balance the load and to stay in a core's cache, and large enough to be worth a task.
@@ -24,12 +25,16 @@ struct Placement<'a> {
     saved_iterates: Vec<SavedIterates>,
 }
 
-/// The engine of a run, with all its machines and their faults.
-pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
+/// The engine of a run, with all its machines and their faults, and the bundles that they start from.
+pub(crate) fn engine(case: &Case, options: &Options) -> Result<(Engine, Bundles), Error> {
     let placement = Placement::new(case, options)?;
     // Without a least delay, regions could only creep. One region jumps from each event to the next.
     let min_delay = options.links.min_delay();
-    let buses_per_region = if min_delay.is_zero() { usize::MAX } else { BUSES_PER_REGION };
+    // Nor do regions know of the ways to a moved device, or to a second copy.
+    let mut faults = placement.scheduled_faults.iter().flatten();
+    let has_other_ways =
+        faults.any(|fault| matches!(fault.effect, Effect::MoveDevice { .. } | Effect::SecondCopy { .. }));
+    let buses_per_region = if min_delay.is_zero() || has_other_ways { usize::MAX } else { BUSES_PER_REGION };
     let (mut regions, mut held) = (Vec::<Vec<Machine>>::new(), usize::MAX);
     for (host, entry) in (0..).map(HostId).zip(&placement.bundles.fleet.hosts) {
         if held >= buses_per_region {
@@ -39,14 +44,22 @@ pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
         regions.last_mut().expect("one was just made").push(placement.machine(host));
         held += entry.buses.len();
     }
-    Ok(Engine::new(regions, min_delay + HANDLING))
+    let spares = placement.atlas.spares.keys().map(|&host| placement.machine(host).into_spare());
+    regions.last_mut().expect("a case has a bus").extend(spares);
+    Ok((Engine::new(regions, min_delay + HANDLING), placement.bundles))
 }
 
 impl<'a> Placement<'a> {
     fn new(case: &'a Case, options: &'a Options) -> Result<Self, Error> {
-        let (bundles, atlas) = Bundles::new(case, &options.host_of(case)?, options);
+        let (bundles, mut atlas) = Bundles::new(case, &options.host_of(case)?, options);
         let saved_iterates = case.sites().iter().map(|_| SavedIterates::default()).collect();
         let scheduled_faults = options.scheduled_faults(case)?;
+        let copies = scheduled_faults
+            .iter()
+            .flatten()
+            .filter(|fault| matches!(fault.effect, Effect::SecondCopy { .. }));
+        let replaced = BTreeSet::from_iter(copies.map(|fault| atlas.home_of(case.sites()[fault.bus].bus)));
+        atlas.spares = replaced.into_iter().zip((bundles.fleet.hosts.len() as u32..).map(HostId)).collect();
         Ok(Self { case, options, bundles, atlas: Arc::new(atlas), scheduled_faults, saved_iterates })
     }
 
@@ -63,13 +76,14 @@ impl<'a> Placement<'a> {
             let equipment =
                 self.is_home(host, bus).then(|| Equipment::new(self.case, bus, options.devices, tree));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
-            Bus::new(self.case.sites()[bus].bus, bus, equipment, saved_iterates)
+            Bus::new(&self.case.sites()[bus], bus, equipment, saved_iterates)
         };
         let world = World {
             links: options.links,
             seed: options.seed,
             has_upgrades: options.upgrades,
             has_standbys: options.failover,
+            ends_former_copies: true,
             request_time: options.devices.request_time,
             resolution: options.devices.resolution,
             bug: options.bug,

@@ -1,8 +1,9 @@
 //! The hosts of one run, a stretch of time at a time: from the first boot until the last outcome has reached every live bus.
 
-use crate::engine::Engine;
+use crate::changes::{Changes, DueRelease};
+use crate::engine::{Engine, Input};
 use crate::log::{Entry, HostEvent};
-use crate::machine::{Link, Machine};
+use crate::machine::Link;
 use crate::meters::Erratic;
 use crate::view::{self, Viewer};
 use crate::{Error, Options, Traffic, Work, placement};
@@ -34,6 +35,8 @@ pub(crate) struct Run<'a> {
     pub posed: Cow<'a, Case>,
     /// What each session that has ended cost the links and the hosts.
     pub costs: Vec<(Traffic, Work)>,
+    /// Those that switching calls for.
+    pub releases: Vec<DueRelease>,
     period: Duration,
     engine: Engine,
     /// The engine's time at the first forecast.
@@ -51,17 +54,29 @@ pub(crate) struct Run<'a> {
 impl<'a> Run<'a> {
     /// Boots the hosts, and lets them find their centres.
     pub fn boot(case: &'a Case, options: &Options, viewer: &mut Option<Viewer>) -> Result<Self, Error> {
-        let mut engine = placement::engine(case, options)?;
-        engine.visit(Machine::boot);
+        let (mut engine, bundles) = placement::engine(case, options)?;
+        engine.visit(|machine, queue| {
+            if !machine.is_spare {
+                machine.boot(queue);
+            }
+        });
         while !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT {
             let until = engine.now() + LONGEST_STRETCH;
             view::run_until(&mut engine, until, viewer);
         }
         // Finding the centres is no session's work.
         engine.take_work();
+        let Changes { installs, releases } = Changes::plan(case, options, bundles, engine.now())?;
+        engine.visit(|_, queue| {
+            let machine = queue.host;
+            for (at, bundle) in installs.get(&machine).into_iter().flatten() {
+                queue.schedule(*at, Input::Install(Box::new(bundle.clone())));
+            }
+        });
         Ok(Self {
             posed: Cow::Borrowed(case),
             costs: Vec::new(),
+            releases,
             period: options.period,
             origin: engine.now(),
             engine,
@@ -189,13 +204,16 @@ impl<'a> Run<'a> {
 /// Whether every controller has caught up, and could confirm a release at once.
 fn is_ready(engine: &mut Engine, case: &Case) -> bool {
     let now = engine.now();
-    engine.machines().all(|machine| machine.status(now).is_some_and(|status| status.is_ready))
+    engine
+        .machines()
+        .all(|machine| machine.is_spare || machine.status(now).is_some_and(|status| status.is_ready))
         && count_buses(engine, |phase| phase != Phase::Joining) == case.sites().len()
 }
 
 /// How many running controllers are in such a phase.
 fn count_buses(engine: &mut Engine, is_such: impl Fn(Phase) -> bool) -> usize {
     let now = engine.now();
-    let statuses = engine.machines().flat_map(|machine| machine.controllers(now));
+    let statuses =
+        engine.machines().filter(|machine| !machine.is_spare).flat_map(|machine| machine.controllers(now));
     statuses.filter(|status| is_such(status.phase)).count()
 }

@@ -118,6 +118,15 @@ pub fn small_failover_scenario(seed: u64) -> (Case, Options) {
     (case, Options { seed, machines, failover: true, ..options })
 }
 
+/// A scenario on the fleet that `provision` makes, with changes of its network. Without standbys, its buses share a number of
+/// hosts that is drawn, unless the options name one.
+pub fn as_shipped(case: &Case, options: Options) -> Options {
+    let (mut random, buses) = (Pcg64Mcg::seed_from_u64(!options.seed.rotate_left(8)), case.sites().len());
+    let drawn = if random.random_bool(0.25) { buses } else { random.random_range(buses.min(2)..=buses) };
+    let machines = options.machines.or(Some(drawn));
+    Options { machines, witnesses: !options.failover, faults: Faults::RandomWithChanges, ..options }
+}
+
 /// A scenario with [strained](Case::strained) limits, and for three seeds in four with best effort.
 pub fn strained(case: Case, options: Options) -> (Case, Options) {
     let policy = if options.seed.is_multiple_of(4) { Policy::Strict } else { Policy::BestEffort };

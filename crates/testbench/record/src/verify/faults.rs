@@ -78,6 +78,16 @@ impl<'a> Faults<'a> {
         })
     }
 
+    /// Whether the host of `bus` is known to have had reason then to believe in a second copy of itself.
+    pub fn showed_rival(&self, bus: usize, at_s: f64) -> bool {
+        let rivals = self
+            .allowances
+            .fault_times
+            .iter()
+            .filter_map(|times| times.rivals.get(&self.history.bus_id(bus)));
+        rivals.flatten().any(|outage| self.bears(outage, &(at_s..at_s)))
+    }
+
     /// Whether a fault kept the real forecast of `session` from `bus`.
     pub fn held_up(&self, session: Session, bus: usize) -> bool {
         let (id, span_s) = (self.history.bus_id(bus), self.since_issue(session, DEADLINE.as_secs_f64()));

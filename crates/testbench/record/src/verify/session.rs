@@ -363,7 +363,9 @@ impl SessionCheck<'_> {
         let may_be_unknown = self.allowances.faults && decided_s == NEVER;
         let voted = self.first(Kind::Converged);
         let doubted = self.first_where(|event| {
-            event.kind == Kind::InDoubt && !(may_be_unknown && self.was_out_of_touch(event))
+            event.kind == Kind::InDoubt
+                && !(may_be_unknown && self.was_out_of_touch(event))
+                && !self.faults.showed_rival(event.bus, event.time_s)
         });
         let has_namesake = may_be_unknown && self.in_tree.namesakes.contains(&self.session);
         let issued_s = self.faults.since_issue(self.session, 0.0).start;

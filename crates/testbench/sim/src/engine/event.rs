@@ -1,14 +1,12 @@
 //! Things that are due to happen at a machine, and the one order in which they do.
 
-use crate::machine::Link;
-use crate::machine::{Question, Reply};
+use crate::machine::{FormerCopy, Link, Question, Reply};
 use feederwide_controller::ForecastRecord;
-use feederwide_host::Asker;
+use feederwide_host::{Asker, Config};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
 use std::cmp::Ordering;
 
 /// One input to one machine. Machines are the *actors* of the engine, and are known by their numbers.
-#[derive(Debug)]
 pub(crate) struct Event {
     pub at: Instant,
     /// The actor it is for.
@@ -19,7 +17,6 @@ pub(crate) struct Event {
     pub input: Input,
 }
 
-#[derive(Debug)]
 pub(crate) enum Input {
     /// It arrives over this link.
     Datagram { link: Link, bytes: Vec<u8> },
@@ -33,6 +30,12 @@ pub(crate) enum Input {
     Revert(usize),
     /// The disk has finished a sync that this incarnation of the process began.
     Synced { incarnation: u32 },
+    /// This bundle is installed, and a running host is told to reload.
+    Install(Box<Config>),
+    /// This spare machine carries on the process of a host that has been replaced, or switches that off.
+    FormerCopy(Option<Box<FormerCopy>>),
+    /// The cut around this incarnation, which is a former copy, ends.
+    Reconnect { incarnation: u32 },
     /// The bundle has changed.
     Reload,
     /// A supervisor in this incarnation of that machine's process asks something of a device.

@@ -12,6 +12,8 @@ pub(crate) struct Atlas {
     pub devices: BTreeMap<DeviceId, (BusId, usize)>,
     /// What a driver is told of each but the steppers.
     pub targets: BTreeMap<DeviceId, Target>,
+    /// For each host that can have a second copy, the machine for that. Both get what is sent to the host.
+    pub spares: BTreeMap<HostId, HostId>,
 }
 
 impl Atlas {

@@ -43,7 +43,7 @@ impl Clock {
 }
 
 /// What a wall clock that is `error_s` ahead shows. A simulation begins at the start of 1970.
-pub(super) fn unix_time(now: Instant, error_s: f64) -> UnixTime {
+pub(crate) fn unix_time(now: Instant, error_s: f64) -> UnixTime {
     UnixTime::from_micros(now.as_micros().cast_signed() + (error_s * 1e6) as i64)
 }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 type Contents = BTreeMap<Slot, Record>;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Disk {
     durable: Contents,
     waiting: VecDeque<(Slot, Record)>,
@@ -18,7 +18,7 @@ pub(super) struct Disk {
 }
 
 /// Copies that could be restored: one from a few writes ago, and one from any time at all.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Backups {
     copies: [Contents; 2],
     syncs: u32,

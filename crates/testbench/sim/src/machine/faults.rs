@@ -9,7 +9,7 @@ use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 
-use feederwide_faults::{Change, Delivery, Direction, Effect, ScheduledFault, Trigger};
+use feederwide_faults::{Change, Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_host::{BusConfig, Config};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant, Session};
@@ -30,11 +30,18 @@ pub(super) fn meant(Session(number): Session) -> Session {
     Session(number % TYPO)
 }
 
+/// Whether a fault at one bus is felt at all the others of its host. An old bundle differs only at that bus.
+pub(crate) fn hits_other_buses(fault: &ScheduledFault) -> bool {
+    fault.is_machine_wide() && !matches!(fault.effect, Effect::OldBundle { .. })
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Faults {
     pub now: Conditions,
     /// Until when a straggler is busy with its last poll.
     pub busy_until: Instant,
+    /// Whether the machine runs a former copy, and that is cut off.
+    pub is_isolated: bool,
     all: Vec<(ScheduledFault, Stage)>,
     /// Datagrams to be replayed, each with where it went.
     recording: Vec<(End, Vec<u8>)>,
@@ -138,6 +145,9 @@ impl Faults {
                 _ => {}
             }
         }
+        if self.is_isolated && !wire.is_internal {
+            (impairment.is_deaf, loss) = (true, 1.0);
+        }
         wire.impairment = impairment;
         wire.channel.set_loss(loss);
     }
@@ -190,6 +200,9 @@ impl Faults {
                 | Effect::Duplicate {}
                 | Effect::OldBundle { .. }
                 | Effect::Switch {}
+                | Effect::SwitchOut { .. }
+                | Effect::MoveDevice { .. }
+                | Effect::SecondCopy { .. }
                 | Effect::MistypedNumber {}
                 | Effect::WrongIssueTime { .. }
                 | Effect::Cut { .. }
@@ -231,16 +244,14 @@ impl Machine {
     pub(super) fn begin_fault(&mut self, index: usize, queue: &mut EventQueue) {
         let (scheduled, _) = self.faults.all[index];
         if scheduled.on != Trigger::Start {
-            queue.log(scheduled.bus, HostEvent::Triggered(Box::new(scheduled)));
+            let hits_all = !self.world.has_standbys && hits_other_buses(&scheduled);
+            for bus in self.buses.iter().filter(|bus| hits_all || bus.index == scheduled.bus) {
+                queue.log(bus.index, HostEvent::Triggered(Box::new(scheduled)));
+            }
         }
         match scheduled.effect {
-            Effect::Kill { disk } => {
-                (self.process, self.incarnation) = (None, self.incarnation + 1);
-                for bus in &mut self.buses {
-                    bus.disk.crash(disk, &mut self.random);
-                    bus.client.on_crash(disk);
-                }
-            }
+            Effect::Kill { disk } => self.crash(disk),
+            Effect::SecondCopy { disk, heard_after_s } => self.replace(disk, heard_after_s, queue),
             Effect::ClockStep { by_s } => {
                 self.clock.step(by_s, queue.now);
                 let now = queue.now;
@@ -260,8 +271,19 @@ impl Machine {
         self.enter(index, Stage::Active, queue);
     }
 
+    pub(super) fn crash(&mut self, disk: DiskDamage) {
+        (self.process, self.incarnation) = (None, self.incarnation + 1);
+        for bus in &mut self.buses {
+            bus.disk.crash(disk, &mut self.random);
+            bus.client.on_crash(disk);
+        }
+    }
+
     pub(super) fn end_fault(&mut self, index: usize, queue: &mut EventQueue) {
         self.enter(index, Stage::Dormant, queue);
+        if matches!(self.faults.all[index].0.effect, Effect::SecondCopy { .. }) {
+            queue.post(queue.now, self.atlas.spares[&self.number], Input::FormerCopy(None));
+        }
         // Once a recording has ended, all of it is delivered again.
         if !self.faults.now.recording {
             let earliest = queue.now + self.world.links.min_delay() + HANDLING;

@@ -3,6 +3,7 @@
 mod atlas;
 mod client;
 mod clock;
+mod copies;
 mod devices;
 mod disk;
 mod driver;
@@ -15,8 +16,11 @@ mod tap;
 mod wire;
 
 pub(crate) use atlas::Atlas;
+pub(crate) use clock::unix_time;
+pub(crate) use copies::FormerCopy;
 pub(crate) use devices::Equipment;
 pub(crate) use driver::{Question, Reply};
+pub(crate) use faults::hits_other_buses;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use wire::Link;
 
@@ -24,7 +28,7 @@ use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Observation, Outage};
 use crate::{Bug, Digests};
 use client::Client;
-use clock::{Clock, unix_time};
+use clock::Clock;
 use disk::Disk;
 use faults::{EARLIER_CHANGE, Faults, meant};
 use feederwide_channel::Profile;
@@ -32,7 +36,7 @@ use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now, Record};
-use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session};
+use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session, Site};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -53,6 +57,10 @@ const SOCKET_DATAGRAMS: usize = 256;
 pub(crate) struct Machine {
     /// Its place in the list of hosts.
     number: HostId,
+    /// Whether it is there for a second copy of the host with that number.
+    pub is_spare: bool,
+    /// The incarnation that has moved to the spare machine, if one has.
+    former: Option<u32>,
     /// The bundle that is installed. Its buses are in the order of their numbers.
     config: Config,
     /// All that any of its bundles has, in that order too. A bus's *place* is its index here.
@@ -75,6 +83,8 @@ pub(crate) struct Machine {
 /// All that is lost when a machine dies.
 struct Process {
     host: Host<Probe>,
+    /// Those of the bundle that it has last read.
+    buses: Vec<BusId>,
     /// Inputs that came while it was paused or busy.
     backlog: Vec<Input>,
     /// The buses whose shard has started and whose controller has yet to, each with the shard and its epoch.
@@ -94,6 +104,8 @@ pub(crate) struct World {
     pub seed: u64,
     pub has_upgrades: bool,
     pub has_standbys: bool,
+    /// A record follows one copy of each host, so in a run the other must not win its buses back.
+    pub ends_former_copies: bool,
     pub request_time: Duration,
     pub resolution: feederwide_model::Resolution,
     pub bug: Option<Bug>,
@@ -103,6 +115,8 @@ pub(crate) struct World {
 #[derive(Default)]
 pub(crate) struct Bus {
     id: BusId,
+    /// As the case has them.
+    neighbours: Vec<BusId>,
     /// Its index in the case.
     index: usize,
     /// Only its home has its devices.
@@ -119,12 +133,19 @@ pub(crate) struct Bus {
 
 impl Bus {
     pub fn new(
-        id: BusId,
+        site: &Site,
         index: usize,
         equipment: Option<Equipment>,
         saved_iterates: Option<SavedIterates>,
     ) -> Self {
-        Self { id, index, equipment, saved_iterates, ..Self::default() }
+        Self {
+            id: site.bus,
+            neighbours: site.neighbours.clone(),
+            index,
+            equipment,
+            saved_iterates,
+            ..Self::default()
+        }
     }
 
     /// What a host that starts finds on the disk, which must hold the forecasts that were confirmed.
@@ -154,7 +175,7 @@ impl Machine {
         random: Pcg64Mcg,
     ) -> Self {
         let may_roll_back =
-            scheduled_faults.iter().any(|fault| fault.effect == Effect::Kill { disk: DiskDamage::Old });
+            scheduled_faults.iter().any(|fault| fault.effect.disk_damage() == Some(DiskDamage::Old));
         for bus in &mut buses {
             if may_roll_back {
                 bus.disk.keep_backups();
@@ -169,6 +190,8 @@ impl Machine {
         }
         Self {
             number,
+            is_spare: false,
+            former: None,
             config,
             buses,
             wires: BTreeMap::new(),
@@ -238,9 +261,12 @@ impl Machine {
             config.settings.speaks = feederwide_controller::WireVersions::REHEARSAL;
         }
         let host = Host::boot(config, saved, self.random.random(), probe, reading, &mut queue.outputs);
+        let buses = self.config.buses.iter().map(|bus| bus.site.bus).collect();
         let (backlog, starting, unsynced, drivers) = Default::default();
-        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, drivers });
+        self.process =
+            Some(Process { host, buses, backlog, starting, unsynced, syncing: 0, synced: 0, drivers });
         self.carry_out_all(queue);
+        self.record_absences(queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
         self.set_alarm(now + Duration::from_micros(offset), queue);
@@ -297,6 +323,16 @@ impl Machine {
             Input::Wake => self.alarm = self.alarm.filter(|&alarm| alarm > queue.now),
             Input::FaultBegins(scheduled) => self.begin_fault(scheduled, queue),
             Input::FaultEnds(scheduled) => self.end_fault(scheduled, queue),
+            Input::Install(bundle) => {
+                self.config = *bundle;
+                self.fit_wires();
+                self.offer(Input::Reload, queue);
+            }
+            Input::FormerCopy(copy) => self.carry_on(copy.map(|copy| *copy), queue),
+            Input::Reconnect { incarnation } => {
+                self.faults.is_isolated &= incarnation != self.incarnation;
+                self.fit_wires();
+            }
             Input::Revert(place) => self.note_device_changes(place, queue),
             Input::Request { from, incarnation, call } => self.serve(from, incarnation, *call, queue),
             Input::CutOff { bus, position, begins } => self.device(bus, position).cut_off(begins),
@@ -316,8 +352,14 @@ impl Machine {
             }
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
-            Input::Synced { incarnation } | Input::Answer { incarnation, .. }
-                if incarnation != self.incarnation => {}
+            Input::Synced { incarnation }
+            | Input::Answer { incarnation, .. }
+                if incarnation != self.incarnation =>
+            {
+                if self.former == Some(incarnation) {
+                    queue.post(queue.now, self.atlas.spares[&self.number], input);
+                }
+            }
             _ => self.offer(input, queue),
         }
     }
@@ -379,6 +421,12 @@ impl Machine {
                 let taken = process.host.on_forecast(reading, bus, *record.clone(), &mut queue.outputs);
                 self.carry_out_all(queue);
                 let place = self.place_of(bus);
+                if let (Err(why), None) = (&taken, self.shard_of(bus)) {
+                    queue.log(
+                        self.buses[place].index,
+                        HostEvent::Refused(meant(record.forecast.session), why.clone()),
+                    );
+                }
                 if let Some(process) = self.process.as_ref().filter(|_| taken.is_ok()) {
                     let client = &mut self.buses[place].client;
                     client.on_taken(*record, process.synced + process.unsynced.len() as u64);
@@ -403,11 +451,18 @@ impl Machine {
                 if process.host.is_newer_than(&bundle) && !self.faults.forces_old_bundle() {
                     return;
                 }
+                for (place, bus) in self.buses.iter_mut().enumerate() {
+                    if process.buses.binary_search(&bus.id).is_err() {
+                        process.host.tap.abandon_disk(place);
+                        bus.client.on_crash(DiskDamage::Empty);
+                    }
+                }
+                process.buses = bundle.buses.iter().map(|bus| bus.site.bus).collect();
                 process.host.reload(bundle, reading, &mut queue.outputs);
                 self.carry_out_all(queue);
                 self.record_stops(queue);
             }
-            other => unreachable!("{other:?} is for the machine"),
+            _ => unreachable!("that input is for the machine"),
         }
     }
 

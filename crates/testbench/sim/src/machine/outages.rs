@@ -33,6 +33,15 @@ impl Machine {
         }
     }
 
+    /// A process has started, and will run none of the buses that its bundle lacks.
+    pub(super) fn record_absences(&mut self, queue: &mut EventQueue) {
+        for place in 0..self.buses.len() {
+            if self.buses[place].outage.is_none() && self.shard_of(self.buses[place].id).is_none() {
+                self.record(place, Some(Outage::Lease), queue);
+            }
+        }
+    }
+
     pub(super) fn record_boot(&mut self, place: usize, queue: &mut EventQueue) {
         let host = queue.host;
         let started = self.process.as_mut().and_then(|process| process.starting.remove(&place));
@@ -50,7 +59,7 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.host.is_running(bus, self.clock.read(now)))
     }
 
-    fn record(&mut self, place: usize, outage: Option<Outage>, queue: &mut EventQueue) {
+    pub(super) fn record(&mut self, place: usize, outage: Option<Outage>, queue: &mut EventQueue) {
         let before = std::mem::replace(&mut self.buses[place].outage, outage);
         if before != outage {
             let changes = [before.map(HostEvent::Up), outage.map(HostEvent::Down)];

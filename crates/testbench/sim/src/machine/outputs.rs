@@ -15,6 +15,10 @@ impl Machine {
     pub(super) fn carry_out_all(&mut self, queue: &mut EventQueue) {
         let Some(process) = &mut self.process else { return };
         let (seen, booted) = (take(&mut process.host.tap.seen), take(&mut process.host.tap.booted));
+        if self.world.ends_former_copies && self.is_spare && !booted.is_empty() {
+            queue.outputs.clear();
+            return self.carry_on(None, queue);
+        }
         queue.work.solves += take(&mut process.host.tap.solves);
         let mut outputs = take(&mut queue.outputs);
         for output in outputs.drain(..) {

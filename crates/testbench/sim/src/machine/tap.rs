@@ -4,7 +4,7 @@ use super::faults::meant;
 use super::inspector::Inspector;
 use super::{Bus, Disk};
 use crate::Bug;
-use crate::log::HostEvent;
+use crate::log::{HostEvent, Observation};
 use feederwide_controller::{Action, Controller, ForecastError, ForecastKind, Slot};
 use feederwide_host::Tap;
 use feederwide_model::{BusId, Port, Session, Site};
@@ -23,6 +23,8 @@ pub(super) struct Probe {
 
 struct Watched {
     bus: BusId,
+    /// As the case has them, by which the checks count ports.
+    neighbours: Vec<BusId>,
     inspector: Option<Box<Inspector>>,
     solves: u64,
     /// The newest session in which the solver ran faster than usual, and its fastest time scale in it.
@@ -35,7 +37,13 @@ impl Probe {
         for (place, own) in buses.iter().enumerate() {
             let inspector = own.saved_iterates.clone().map(|saved| Box::new(Inspector::new(saved)));
             probe.is_inspecting |= inspector.is_some();
-            probe.buses.push(Watched { bus: own.id, inspector, solves: 0, sped_up: (Session(0), 1) });
+            probe.buses.push(Watched {
+                bus: own.id,
+                neighbours: own.neighbours.clone(),
+                inspector,
+                solves: 0,
+                sped_up: (Session(0), 1),
+            });
             probe.look_at_disk(place, &own.disk);
         }
         probe
@@ -47,13 +55,30 @@ impl Probe {
         }
     }
 
+    /// The bundle lacks this bus.
+    pub fn abandon_disk(&mut self, place: usize) {
+        if let Some(inspector) = &mut self.buses[place].inspector {
+            inspector.abandoned.clone_from(&inspector.on_disk);
+        }
+    }
+
     /// Returns the bus's place.
     fn inspect(&mut self, site: &Site, look: impl FnOnce(&mut Inspector)) -> usize {
         let place = self.buses.binary_search_by_key(&site.bus, |own| own.bus).expect("every bus is watched");
-        if let Some(inspector) = &mut self.buses[place].inspector {
+        if let Watched { inspector: Some(inspector), neighbours, .. } = &mut self.buses[place] {
             look(inspector);
-            self.seen
-                .extend(inspector.observations.drain(..).map(|seen| (place, HostEvent::Observation(seen))));
+            let renumber = |port: &mut Port| {
+                let found = neighbours.iter().position(|&other| other == site.neighbours[*port]);
+                *port = found.expect("no fault adds a line");
+            };
+            for mut seen in inspector.observations.drain(..) {
+                match &mut seen {
+                    Observation::Booted { ports, .. } => ports.iter_mut().for_each(renumber),
+                    Observation::Said(port, _) | Observation::Heard(port, _) => renumber(port),
+                    Observation::Wrong(..) => {}
+                }
+                self.seen.push((place, HostEvent::Observation(seen)));
+            }
         }
         place
     }

@@ -110,7 +110,8 @@ impl Machine {
     /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
     fn send(&mut self, link: Link, to: End, bytes: Vec<u8>, train: Train, queue: &mut EventQueue) {
         self.wire(link).sent_bytes += train.wire_bytes();
-        let Wire { channel, impairment, .. } = self.wires.get_mut(&link).expect("it has been laid");
+        let Wire { channel, impairment, is_internal, .. } =
+            self.wires.get_mut(&link).expect("it has been laid");
         let handling = self.faults.slowed(HANDLING) + impairment.draw_delay(&mut self.random);
         if self.faults.is_cut_from(to.machine) {
             return;
@@ -119,7 +120,13 @@ impl Machine {
             self.faults.overhear(to, &bytes);
         }
         let now = queue.now;
-        let mut post = |at, bytes| queue.post(at, to.machine, Input::Datagram { link: to.link, bytes });
+        let spare = self.atlas.spares.get(&to.machine).filter(|_| !*is_internal);
+        let mut post = |at, bytes: Vec<u8>| {
+            if let Some(&spare) = spare {
+                queue.post(at, spare, Input::Datagram { link: to.link, bytes: bytes.clone() });
+            }
+            queue.post(at, to.machine, Input::Datagram { link: to.link, bytes });
+        };
         if impairment.is_duplicating {
             channel.send_each(now, train, |at| {
                 for delay in [handling, handling + Duration::from_millis(self.random.random_range(0..3000))] {

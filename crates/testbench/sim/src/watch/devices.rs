@@ -90,9 +90,15 @@ impl<'a> Devices<'a> {
         ))
     }
 
+    /// The bus applies nothing from now on.
+    pub fn let_go(&mut self, bus: usize) {
+        self.buses[bus] = Bus { last_applied: self.buses[bus].last_applied, ..Bus::default() };
+    }
+
     fn release(&mut self, tree: usize, bus: usize) -> Result<(), Violation> {
-        let released = Bus { last_applied: self.buses[bus].last_applied, ..Bus::default() };
-        match std::mem::replace(&mut self.buses[bus], released) {
+        let before = self.buses[bus];
+        self.let_go(bus);
+        match before {
             Bus { applying: Some(session), has_died: false, .. }
                 if self.certified[tree].last() <= Some(&session) =>
             {

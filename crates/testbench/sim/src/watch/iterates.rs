@@ -38,7 +38,7 @@ impl<'a> Iterates<'a> {
     pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Violation> {
         let violation = |session: Session, what: &str| Err((Promise::Recovery, session, what.to_owned()));
         match *observation {
-            Observation::Booted { ports, resumed } => self.boot(bus, ports, resumed),
+            Observation::Booted { ref ports, resumed } => self.boot(bus, ports, resumed),
             Observation::Said(port, iterate) => {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
@@ -76,13 +76,13 @@ impl<'a> Iterates<'a> {
         }
     }
 
-    fn boot(&mut self, bus: usize, ports: usize, resumed: bool) {
+    fn boot(&mut self, bus: usize, ports: &[Port], resumed: bool) {
         self.buses[bus].said_since_boot.fill(Some(0));
         let mut owed = Vec::new();
         for (port, &(peer, peer_port)) in self.network.links(bus).iter().enumerate() {
             let peer = &mut self.buses[peer];
             if !resumed {
-                owed.extend((peer.is_warm && port < ports).then_some(port));
+                owed.extend((peer.is_warm && ports.contains(&port)).then_some(port));
                 peer.owed.retain(|&other| other != peer_port);
             }
         }
@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_wiped_bus_must_listen_before_it_speaks() {
-        let wiped = || Booted { ports: 2, resumed: false };
+        let wiped = || Booted { ports: vec![0, 1], resumed: false };
         assert_eq!(first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Said(1, NEW))]), Some(2));
         let patient = [(0, Said(0, OLD)), (1, wiped()), (1, Heard(0, OLD)), (1, Said(1, NEW))];
         assert_eq!(first_violation(&patient), None);

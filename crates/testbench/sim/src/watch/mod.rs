@@ -2,10 +2,14 @@
 
 mod devices;
 mod iterates;
+mod sections;
+
+pub(crate) use sections::SectionWatch;
 
 use crate::holders::Standing;
 use crate::log::{Entry, HostEvent, Observation};
 use devices::Devices;
+use feederwide_controller::Order;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_record::{Breach, Promise};
@@ -30,7 +34,7 @@ impl<'a> Watch<'a> {
         Self { case, devices: Devices::new(network), iterates: Iterates::new(network), breaches: Vec::new() }
     }
 
-    pub fn see(&mut self, entry: &Entry, standing: Standing) {
+    pub fn see(&mut self, entry: &Entry, standing: Standing, is_switched_out: bool) {
         let is_succeeded = standing != Standing::Holder;
         let checked = match &entry.what {
             &HostEvent::Observation(Observation::Said(port, said)) if is_succeeded => {
@@ -39,6 +43,10 @@ impl<'a> Watch<'a> {
             }
             HostEvent::Observation(_) if is_succeeded => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
+            HostEvent::Told(Order::Release) if is_switched_out => {
+                self.devices.let_go(entry.bus);
+                Ok(())
+            }
             other => self.devices.see(entry.bus, other, is_succeeded),
         };
         if let Err((promise, session, what)) = checked

@@ -52,33 +52,13 @@ impl Case {
     /// Reads all but the sessions and their forecasts.
     pub fn read_without_sessions(folder: &Path) -> Result<Self, InputError> {
         let _still = hold_still(folder).map_err(|error| InputError::in_file(folder, error))?;
-        let (mut network, charges) = read_network(folder)?;
+        let (network, charges) = read_network(folder)?;
         let switches = read_switches(&folder.join(SWITCHES.0), &network)?;
         let unsupplied = unsupplied(&network, &switches);
-        let cut_off = network.sites().iter().filter(|site| unsupplied.contains(&site.bus));
-        let unsupplied_devices = cut_off
-            .clone()
-            .flat_map(|site| site.devices.iter().map(|device| (device.id, site.bus)))
-            .collect();
-        let unsupplied_parents =
-            cut_off.filter_map(|site| Some((site.bus, site.neighbours[site.parent_port()?]))).collect();
-        if !unsupplied.is_empty() {
-            let supplied = network.specs().into_iter().filter(|spec| !unsupplied.contains(&spec.bus));
-            network = Network::new(supplied.collect()).expect("a bus with supply has a parent with supply");
-        }
-        let charges = charges
-            .into_iter()
-            .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
-            .collect();
-        let case = Self {
-            switches,
-            unsupplied,
-            unsupplied_devices,
-            unsupplied_parents,
-            charges,
-            differs_in: super::differences::read(folder)?,
-            ..Self::new(network, Vec::new())
-        };
+        let case = Self { switches, ..Self::new(network, Vec::new()) }.without_supply_at(unsupplied);
+        let placed =
+            charges.into_iter().filter_map(|(id, charge)| Some((case.network.device_index(id)?, charge)));
+        let case = Self { charges: placed.collect(), differs_in: super::differences::read(folder)?, ..case };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 

@@ -57,6 +57,37 @@ impl Case {
         &self.unsupplied_parents
     }
 
+    /// Its network and its switches, once these `buses` have no supply either. The sessions are left out.
+    ///
+    /// # Panics
+    /// If one of them feeds a bus that is not among them.
+    pub fn without_supply_at(self, buses: BTreeSet<BusId>) -> Self {
+        let Self {
+            mut network,
+            switches,
+            mut unsupplied,
+            mut unsupplied_devices,
+            mut unsupplied_parents,
+            ..
+        } = self;
+        for site in network.sites().iter().filter(|site| buses.contains(&site.bus)) {
+            unsupplied_devices.extend(site.devices.iter().map(|device| (device.id, site.bus)));
+            unsupplied_parents.extend(site.parent_port().map(|port| (site.bus, site.neighbours[port])));
+        }
+        if !buses.is_empty() {
+            let supplied = network.specs().into_iter().filter(|spec| !buses.contains(&spec.bus));
+            network = Network::new(supplied.collect()).expect("a bus with supply has a parent with supply");
+        }
+        unsupplied.extend(buses);
+        Self {
+            switches,
+            unsupplied,
+            unsupplied_devices,
+            unsupplied_parents,
+            ..Self::new(network, Vec::new())
+        }
+    }
+
     pub(super) fn write_switches(&self, folder: &Path) -> io::Result<()> {
         let has_supply = |switch: &&Switch| !switch.ends.iter().any(|end| self.unsupplied.contains(end));
         let rows = self.switches.iter().filter(has_supply).map(|switch| {
