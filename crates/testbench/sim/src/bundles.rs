@@ -24,9 +24,8 @@ impl Bundles {
         let mut hosts = Host::on_loopback(host_of.iter().max().map_or(0, |last| last + 1), 0, 1);
         (0..).map(HostId).zip(&mut hosts).for_each(|(number, host)| host.name = number.to_string());
         case.sites().iter().zip(host_of).for_each(|(site, &host)| hosts[host].buses.push(site.bus));
-        let occasion =
-            Occasion { now: UnixTime::default(), seed: Pcg64Mcg::seed_from_u64(options.seed).random() };
-        let mut division = Division::new(case, hosts).expect("each bus has a host").at(occasion);
+        let mut division =
+            Division::new(case, hosts).expect("each bus has a host").at(Self::first_occasion(options));
         if options.failover {
             division = division.with_standbys().expect("the options have enough machines");
         }
@@ -40,6 +39,11 @@ impl Bundles {
         let [revert_s, write_delay_s] = [timing.revert, timing.write_delay].map(|time| time.as_secs() as u16);
         let fleet = Fleet::new(&division, &settings, Timers { revert_s, write_delay_s });
         (Self { fleet, timing, has_leases: options.shares_hosts() }, atlas(&division))
+    }
+
+    /// When a fleet is provisioned, which is as the wall clocks begin.
+    pub fn first_occasion(options: &Options) -> Occasion {
+        Occasion { now: UnixTime::default(), seed: Pcg64Mcg::seed_from_u64(options.seed).random() }
     }
 
     /// Does as `change` does, for a case with the same buses. Returns the hosts whose bundles it has changed.

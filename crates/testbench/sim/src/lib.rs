@@ -7,6 +7,7 @@
 //! ```
 //!
 //! [`run()`] makes one run, and [`record`] one that fills a folder. A [`Simulation`] is stepped by its caller.
+//! A [`Rig`] lets a test steer each machine by hand.
 //! [`trial()`] puts a run with faults through every check, and [`sweep()`] makes many trials.
 //! `docs/study/simulation.md` says what is modelled and how to use it.
 
@@ -26,6 +27,7 @@ mod options;
 mod outcome;
 mod placement;
 mod recording;
+mod rig;
 mod run;
 mod simulation;
 mod summary;
@@ -38,11 +40,13 @@ mod watch;
 pub use costs::{Traffic, Work};
 pub use digest::Digests;
 pub use excuses::{Spell, fault_times};
+pub use machine::{BusStatus, DiskContents};
 pub use meters::Meters;
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};
 pub use outcome::{Outcome, Verdict};
 pub use recording::{record, record_in_view};
+pub use rig::{Happening, Plight, Rig};
 pub use simulation::Simulation;
 pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};

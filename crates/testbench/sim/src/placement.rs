@@ -78,18 +78,16 @@ impl<'a> Placement<'a> {
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
             Bus::new(&self.case.sites()[bus], bus, equipment, saved_iterates)
         };
-        let world = World {
-            links: options.links,
-            seed: options.seed,
-            has_upgrades: options.upgrades,
-            has_standbys: options.failover,
-            ends_former_copies: true,
-            request_time: options.devices.request_time,
-            resolution: options.devices.resolution,
-            bug: options.bug,
-        };
         let (buses, faults) = (indices.iter().map(bus).collect(), self.faults_at(host, &indices));
-        Machine::new(host, config, buses, self.atlas.clone(), world, &faults, self.random(host))
+        Machine::new(
+            host,
+            config,
+            buses,
+            self.atlas.clone(),
+            World::of(options),
+            &faults,
+            random(options.seed, host),
+        )
     }
 
     /// A fault of a whole machine hits a bus's home, and only once if the clock sets it off. Any other follows its bus.
@@ -107,9 +105,10 @@ impl<'a> Placement<'a> {
         }
         kept
     }
+}
 
-    fn random(&self, machine: HostId) -> Pcg64Mcg {
-        let seed = Pcg64Mcg::seed_from_u64(self.options.seed).random::<u128>();
-        Pcg64Mcg::seed_from_u64(Pcg64Mcg::new(seed).random::<u64>() ^ u64::from(machine.0))
-    }
+/// The random numbers of one machine.
+pub(crate) fn random(seed: u64, machine: HostId) -> Pcg64Mcg {
+    let seed = Pcg64Mcg::seed_from_u64(seed).random::<u128>();
+    Pcg64Mcg::seed_from_u64(Pcg64Mcg::new(seed).random::<u64>() ^ u64::from(machine.0))
 }

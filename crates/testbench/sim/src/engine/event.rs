@@ -40,9 +40,10 @@ pub(crate) enum Input {
     Reload,
     /// A supervisor in this incarnation of that machine's process asks something of a device.
     Request { from: HostId, incarnation: u32, call: Box<(Asker, DeviceId, Question)> },
-
     /// The answer, or the driver's timeout.
     Answer { incarnation: u32, reply: Box<(Asker, Reply)> },
+    /// A reading ends that a machine in a rig is slow to take.
+    SlowReading { incarnation: u32, call: Box<(Asker, DeviceId)> },
     /// A fault of the device at this position begins or ends.
     CutOff { bus: BusId, position: usize, begins: bool },
     /// One of the machine's scheduled faults begins.

@@ -96,6 +96,24 @@ impl Engine {
         self.cells.iter().for_each(|cell| self.post(&mut cell.region.lock().queue));
     }
 
+    /// Acts on one actor, between two runs.
+    pub fn act_on<T>(&mut self, actor: usize, act: impl FnOnce(&mut Machine, &mut EventQueue) -> T) -> T {
+        let mut region = self.cells[self.region_of[actor]].region.lock();
+        let (machine, queue) = region.turn_of(actor as u32, self.now);
+        let result = act(machine, queue);
+        self.post(queue);
+        result
+    }
+
+    pub fn look_at<T>(&self, actor: usize, look: impl FnOnce(&Machine) -> T) -> T {
+        look(self.cells[self.region_of[actor]].region.lock().turn_of(actor as u32, self.now).0)
+    }
+
+    /// Those that are on their way to an actor, from within its region.
+    pub fn datagrams_for(&self, actor: usize) -> Vec<Vec<u8>> {
+        self.cells[self.region_of[actor]].region.lock().queue.datagrams_for(actor as u32)
+    }
+
     /// Handles every event before `end`, and returns what happened in order of time.
     pub fn run_until(&mut self, end: Instant) -> Vec<Entry> {
         if let [only] = &mut self.cells[..] {

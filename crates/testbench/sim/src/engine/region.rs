@@ -76,6 +76,15 @@ impl EventQueue {
         self.log.push(Entry { at: self.now, bus, host: None, what });
     }
 
+    pub(super) fn datagrams_for(&self, actor: u32) -> Vec<Vec<u8>> {
+        let mut events = Vec::from_iter(self.due.iter().flatten().filter(|event| event.actor == actor));
+        events.sort_by(|one, other| other.cmp(one));
+        let bytes = |event: &Event| {
+            if let Input::Datagram { bytes, .. } = &event.input { Some(bytes.clone()) } else { None }
+        };
+        events.into_iter().filter_map(bytes).collect()
+    }
+
     pub(super) fn insert(&mut self, event: Event) {
         if self.own.contains(&event.actor) {
             self.due[self.rings[(event.actor - self.own.start) as usize]].push(event)
@@ -95,10 +104,15 @@ impl Region {
 
     /// Gives each machine a turn.
     pub fn visit(&mut self, now: Instant, act: impl Fn(&mut Machine, &mut EventQueue)) {
-        for (actor, machine) in self.queue.own.clone().zip(&mut self.actors) {
-            (self.queue.now, self.queue.host) = (now, HostId(actor));
-            act(machine, &mut self.queue);
+        for actor in self.queue.own.clone() {
+            let (machine, queue) = self.turn_of(actor, now);
+            act(machine, queue);
         }
+    }
+
+    pub fn turn_of(&mut self, actor: u32, now: Instant) -> (&mut Machine, &mut EventQueue) {
+        (self.queue.now, self.queue.host) = (now, HostId(actor));
+        (&mut self.actors[(actor - self.queue.own.start) as usize], &mut self.queue)
     }
 
     /// Handles the border's events before `horizon`, and all that those may rest on. It handles none from `end` on, and

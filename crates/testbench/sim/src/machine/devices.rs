@@ -70,7 +70,13 @@ impl Equipment {
     }
 
     /// Like the SunSpec driver, this writes only to a device that is still as the same machine last read it.
-    fn drive(&mut self, from: HostId, position: usize, request: Request, now: Instant) -> Option<Answer> {
+    pub(super) fn drive(
+        &mut self,
+        from: HostId,
+        position: usize,
+        request: Request,
+        now: Instant,
+    ) -> Option<Answer> {
         let device = &mut self.devices[position];
         if matches!(request, Request::Write { .. })
             && let Some(Ok(found)) = device.serve(now, Request::Read)
@@ -191,7 +197,7 @@ impl Machine {
         &mut self.equipment(bus).devices[position]
     }
 
-    fn equipment(&mut self, bus: BusId) -> &mut Equipment {
+    pub(super) fn equipment(&mut self, bus: BusId) -> &mut Equipment {
         let place = self.place_of(bus);
         let equipment = &mut self.buses[place].equipment;
         equipment.as_mut().expect("devices are reached at their home")

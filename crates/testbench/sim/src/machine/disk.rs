@@ -36,6 +36,10 @@ impl Disk {
         &self.durable
     }
 
+    pub fn restore(&mut self, contents: Contents) {
+        *self = Self { durable: contents, ..Self::default() };
+    }
+
     pub fn write(&mut self, slot: Slot, record: Record) {
         self.waiting.push_back((slot, record));
     }

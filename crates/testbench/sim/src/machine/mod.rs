@@ -1,6 +1,7 @@
 //! A simulated machine around the shipped [`Host`]: its clocks, disk, links and devices.
 
 mod atlas;
+mod by_hand;
 mod client;
 mod clock;
 mod copies;
@@ -16,6 +17,7 @@ mod tap;
 mod wire;
 
 pub(crate) use atlas::Atlas;
+pub use by_hand::{BusStatus, DiskContents};
 pub(crate) use clock::unix_time;
 pub(crate) use copies::FormerCopy;
 pub(crate) use devices::Equipment;
@@ -26,7 +28,7 @@ pub(crate) use wire::Link;
 
 use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Observation, Outage};
-use crate::{Bug, Digests};
+use crate::{Bug, Digests, Options, Plight};
 use client::Client;
 use clock::Clock;
 use disk::Disk;
@@ -77,6 +79,8 @@ pub(crate) struct Machine {
     /// The earliest [`Input::Wake`] in the event queue. A timer that moves later needs no new one.
     alarm: Option<Instant>,
     faults: Faults,
+    /// In a rig, what takes the place of those.
+    plight: Plight,
     random: Pcg64Mcg,
 }
 
@@ -101,6 +105,8 @@ struct Process {
 #[derive(Clone, Copy)]
 pub(crate) struct World {
     pub links: Profile,
+    /// What is added to the delay of each link.
+    pub delay: Duration,
     pub seed: u64,
     pub has_upgrades: bool,
     pub has_standbys: bool,
@@ -109,6 +115,22 @@ pub(crate) struct World {
     pub request_time: Duration,
     pub resolution: feederwide_model::Resolution,
     pub bug: Option<Bug>,
+}
+
+impl World {
+    pub fn of(options: &Options) -> Self {
+        Self {
+            links: options.links,
+            delay: Duration::ZERO,
+            seed: options.seed,
+            has_upgrades: options.upgrades,
+            has_standbys: options.failover,
+            ends_former_copies: true,
+            request_time: options.devices.request_time,
+            resolution: options.devices.resolution,
+            bug: options.bug,
+        }
+    }
 }
 
 /// One bus that a machine can run.
@@ -202,6 +224,7 @@ impl Machine {
             incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
             alarm: None,
+            plight: Plight::default(),
             faults: Faults::new(scheduled_faults),
             random,
         }
@@ -353,6 +376,7 @@ impl Machine {
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
             Input::Synced { incarnation }
+            | Input::SlowReading { incarnation, .. }
             | Input::Answer { incarnation, .. }
                 if incarnation != self.incarnation =>
             {
@@ -435,7 +459,7 @@ impl Machine {
             }
             Input::Measurement(bus, read) => process.host.on_measurement(reading.instant, bus, *read),
             Input::Answer { reply, .. } => self.take_reply(reply.0, reply.1, queue),
-
+            Input::SlowReading { call, .. } => self.end_reading(call.0, call.1, queue),
             Input::Synced { .. } => {
                 process.synced += process.syncing as u64;
                 for place in process.unsynced.drain(..std::mem::take(&mut process.syncing)) {

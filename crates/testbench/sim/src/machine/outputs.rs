@@ -54,6 +54,7 @@ impl Machine {
                 process.unsynced.push_back(place);
                 self.buses[place].disk.write(slot, record);
             }
+            Output::Request { asker, device, request } if self.intercepts(asker, device, request, queue) => {}
             Output::Request { asker, device, request } => self.request(asker, device, request, queue),
             Output::Ordered(bus, mut order) => {
                 if let Order::Apply { session, .. } = &mut order {

@@ -11,7 +11,7 @@ use feederwide_model::{BusId, Port, Session, Site};
 
 /// Buses are known by their places among the machine's.
 #[derive(Default)]
-pub(super) struct Probe {
+pub(crate) struct Probe {
     buses: Vec<Watched>,
     is_inspecting: bool,
     bug: Option<Bug>,
@@ -49,7 +49,7 @@ impl Probe {
         probe
     }
 
-    pub fn look_at_disk(&mut self, place: usize, disk: &Disk) {
+    pub(super) fn look_at_disk(&mut self, place: usize, disk: &Disk) {
         if let Some(inspector) = &mut self.buses[place].inspector {
             inspector.on_disk = disk.contents().get(&Slot::Iterate).cloned();
         }

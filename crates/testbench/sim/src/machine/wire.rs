@@ -112,7 +112,8 @@ impl Machine {
         self.wire(link).sent_bytes += train.wire_bytes();
         let Wire { channel, impairment, is_internal, .. } =
             self.wires.get_mut(&link).expect("it has been laid");
-        let handling = self.faults.slowed(HANDLING) + impairment.draw_delay(&mut self.random);
+        let handling =
+            self.faults.slowed(HANDLING) + self.world.delay + impairment.draw_delay(&mut self.random);
         if self.faults.is_cut_from(to.machine) {
             return;
         }

@@ -1,241 +1,174 @@
-//! A few bare hosts on a fast network. Unlike the simulator's, they can have witnesses, and each a bundle of its own.
+//! A few hosts in the simulator's rig, with the words in which the scenarios speak of them.
 
-use feederwide_controller::{
-    ClockId, Event, ForecastError, ForecastKind, ForecastRecord, Key, Method, Slot, Status,
-};
-use feederwide_failover::{Group, Lease};
+use feederwide_controller::{Event, ForecastError, ForecastKind, ForecastRecord, Key, Status};
 use feederwide_grid::Case;
-use feederwide_host::{BusConfig, Config, Host, Now, Output, Record, Settings};
-use feederwide_model::{
-    BusId, DeviceId, DeviceTiming, Epoch, Fingerprint, Forecast, HostId, Instant, Policy, Resolution,
-    Session, UnixTime,
-};
-use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::{Cause, Change, Claim, Failure, Reading, Request, Writes};
+use feederwide_host::Config;
+use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Instant, Session, UnixTime};
+use feederwide_sim::{Happening, Options, Plight, Rig};
+use feederwide_supervisor::{Change, Claim, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-const STEP: Duration = Duration::from_millis(20);
-
+/// How one machine stands. A change counts from the fleet's next action, and one of the bundle from its next start.
+#[derive(Clone)]
 pub struct Machine {
     pub config: Config,
-    pub host: Option<Host>,
-    pub disk: BTreeMap<BusId, BTreeMap<Slot, Record>>,
     /// Whether it neither hears nor is heard.
     pub is_cut: bool,
+    /// Whether it is frozen, with its monotonic clock.
+    pub is_paused: bool,
     /// The machines whose buses' devices it cannot reach.
     pub out_of_reach: BTreeSet<usize>,
     /// Whether its marks get lost on their way to the devices.
     pub loses_marks: bool,
-    /// For how long its monotonic clock has stood still.
-    pub lost: Duration,
     /// How far its wall clock is behind.
     pub wall_lag_s: f64,
-    /// If it waits as the daemon's driver does without standbys: the setpoints in hand, with when they were asked for.
-    pub in_hand: Option<Vec<(Instant, Output)>>,
-    /// How long its driver takes to read a device, and the reads that it has begun.
+    /// What it takes to read a device.
     pub reading_time: Duration,
-    reads: Vec<(Instant, Output)>,
-    is_paused: bool,
-    writes: u64,
 }
 
-impl Machine {
-    fn new(config: Config, disk: BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Self {
-        let (host, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes) = Default::default();
-        let (in_hand, reading_time, reads, loses_marks) = Default::default();
-        Self {
-            config,
-            host,
-            disk,
-            is_cut,
-            out_of_reach,
-            loses_marks,
-            lost,
-            wall_lag_s,
-            in_hand,
-            reading_time,
-            reads,
-            is_paused,
-            writes,
-        }
-    }
-
-    /// Returns what is to be carried out now. A read is carried out as it ends.
-    fn delay_reads(&mut self, mut outputs: Vec<Output>, now: Instant) -> Vec<Output> {
-        if !self.reading_time.is_zero() && self.host.is_some() {
-            let is_read =
-                |output: &mut Output| matches!(output, Output::Request { request: Request::Read, .. });
-            self.reads.extend(outputs.extract_if(.., is_read).map(|read| (now + self.reading_time, read)));
-            outputs.extend(self.reads.extract_if(.., |(due, _)| *due <= now).map(|(_, read)| read));
-        }
-        outputs
-    }
-
-    /// Returns what is to be carried out now. A setpoint waits until the lease is confirmed, or for one second.
-    fn delay_setpoints(&mut self, outputs: Vec<Output>, now: Instant) -> Vec<Output> {
-        let (now, mut due) = (self.clock(now), Vec::new());
-        let Some(in_hand) = self.in_hand.as_mut().filter(|_| self.host.is_some()) else { return outputs };
-        for output in outputs {
-            match output {
-                Output::Request { request: Request::Write { change: Change::Hold(..), .. }, .. } => {
-                    in_hand.push((now, output))
-                }
-                Output::Extend { device: extended, until: new, .. } => {
-                    for (_, held) in in_hand.iter_mut() {
-                        if let Output::Request { device, request: Request::Write { until, .. }, .. } = held
-                            && *device == extended
-                        {
-                            *until = new;
-                        }
-                    }
-                }
-                other => due.push(other),
-            }
-        }
-        let is_due = |(since, held): &mut (Instant, Output)| {
-            let Output::Request { request: Request::Write { until, .. }, .. } = held else { return true };
-            Lease { epoch: Epoch(0), expires: *until }.confirmed_at() > *since
-                || now >= *since + Duration::from_secs(1)
-        };
-        due.extend(in_hand.extract_if(.., is_due).map(|(_, held)| held));
-        due
-    }
-
-    pub fn clock(&self, now: Instant) -> Instant {
-        Instant::from_micros(now.as_micros() - self.lost.as_micros() as u64)
-    }
-}
-
+/// Whenever time passes, it checks the second promise.
 pub struct Fleet {
+    pub rig: Rig,
     pub case: Case,
     /// As `change` notes it in the bundles.
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
     /// By bus index.
     pub homes: Vec<usize>,
+    /// Those of the hosts, and then a spare for each.
     pub machines: Vec<Machine>,
     /// With their buses' indices, and the sessions whose setpoints they hold.
-    devices: BTreeMap<DeviceId, (usize, Registers, Option<Session>)>,
-    pub in_flight: Vec<(HostId, Vec<u8>)>,
+    devices: BTreeMap<DeviceId, (usize, Option<Session>)>,
     pub reports: Vec<(BusId, Event)>,
-    pub now: Instant,
     /// What the wall clocks showed at the start.
     pub began_unix_s: f64,
+}
+
+fn options(has_standbys: bool) -> Options {
+    Options { failover: has_standbys, witnesses: !has_standbys, ..Options::default() }
 }
 
 impl Fleet {
     /// Starts them, and waits for their leases. `homes` has the machine of each bus.
     pub fn new(case: Case, homes: &[usize], has_standbys: bool) -> Self {
-        let mut devices = BTreeMap::new();
-        for (bus, device) in case.network().devices() {
-            devices.insert(device.id, (*bus, Registers::new(device, Resolution::default()), None));
-        }
-        let (machines, in_flight, reports, now) = Default::default();
+        Self::with_request_time(case, homes, has_standbys, Duration::ZERO)
+    }
+
+    /// The same, with a driver that takes this long for each request.
+    pub fn with_request_time(
+        case: Case,
+        homes: &[usize],
+        has_standbys: bool,
+        request_time: Duration,
+    ) -> Self {
+        let mut options = options(has_standbys);
+        options.devices.request_time = request_time;
         let mut fleet = Self {
+            rig: Rig::new(&case, homes, &options),
+            devices: case.network().devices().iter().map(|(bus, device)| (device.id, (*bus, None))).collect(),
             case,
             shrunk_at: BTreeMap::new(),
             homes: homes.to_vec(),
-            machines,
-            devices,
-            in_flight,
-            reports,
-            now,
+            machines: Vec::new(),
+            reports: Vec::new(),
             began_unix_s: 1.8e9,
         };
-        for machine in 0..=*homes.iter().max().unwrap() {
-            fleet.machines.push(Machine::new(fleet.config(machine, has_standbys), BTreeMap::new()));
-            fleet.start(machine);
+        let hosts = 0..fleet.rig.spare_of(0);
+        for host in hosts.clone().chain(hosts.clone()) {
+            let (is_cut, is_paused, out_of_reach, loses_marks, wall_lag_s, reading_time) = Default::default();
+            let config = fleet.config(host, has_standbys);
+            fleet.machines.push(Machine {
+                config,
+                is_cut,
+                is_paused,
+                out_of_reach,
+                loses_marks,
+                wall_lag_s,
+                reading_time,
+            });
         }
+        hosts.for_each(|host| fleet.start(host));
         fleet.run_for(25);
         fleet
     }
 
+    /// What `provision` gives a machine for the case and the homes as they are now.
     pub fn config(&self, machine: usize, has_standbys: bool) -> Config {
-        let (host, sites, key) = (HostId(machine as u32), self.case.sites(), Key([7; 32]).into());
-        let home = |bus: usize| HostId(self.homes[bus] as u32);
-        let own = || (0..sites.len()).filter(|&bus| home(bus) == host);
-        let next = own().flat_map(|bus| self.case.network().links(bus)).map(|&(other, _)| other);
-        let next = next.filter(|&other| !has_standbys && home(other) != host);
-        let adjacent = BTreeMap::from_iter(next.map(|other| (sites[other].bus, home(other))));
-        let mut groups = Group::plan(&Vec::from_iter(BTreeSet::from_iter((0..sites.len()).map(home))));
-        if !has_standbys {
-            let witnesses = Vec::from_iter(BTreeSet::from_iter(adjacent.values().copied()));
-            let group =
-                |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0, refill: None };
-            groups = witnesses.iter().map(|&home| group(home, vec![host])).collect();
-            groups.push(group(host, witnesses));
+        self.changed_config(&[], machine, has_standbys)
+    }
+
+    /// The same after `change` has been run on each of these cases. All keys are alike, so that any two bundles can talk.
+    pub fn changed_config(&self, changes: &[Case], machine: usize, has_standbys: bool) -> Config {
+        let mut config = Rig::bundle(&self.case, &self.homes, &options(has_standbys), changes, machine);
+        let key = Key([7; 32]).into();
+        config.failover.keys.values_mut().for_each(|own| *own = key);
+        config.former_links.iter_mut().for_each(|link| link.keys = key);
+        for bus in &mut config.buses {
+            bus.keys.fill(key);
+            bus.shrunk_at = self.shrunk_at.get(&bus.site.bus).copied().or(bus.shrunk_at);
         }
-        let can_run =
-            |&bus: &usize| groups.iter().any(|it| it.home == home(bus) && it.rank_of(host).is_some());
-        let buses = (0..sites.len()).filter(can_run).map(|bus| BusConfig {
-            site: sites[bus].clone(),
-            revision: 0,
-            keys: vec![key; sites[bus].neighbours.len()],
-            home: home(bus),
-            shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
-            moved_in: BTreeMap::new(),
-            earlier_timing: DeviceTiming::NONE,
-            serials: Default::default(),
-        });
-        let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
-        let settings = Settings {
-            method: Method::default(),
-            policy: Policy::default(),
-            link_rate_bit_s: None,
-            speaks: Default::default(),
-            clock: ClockId::of_host(&host.to_string()),
-            devices: Some(DeviceTiming::default()),
-        };
-        let (buses, keys) = (buses.collect(), peers.map(|peer| (peer, key)).collect());
-        let revisions = groups.iter().map(|group| (group.home, 1)).collect();
-        let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s: None };
-        let (unsupplied, former_sites, former_links) = Default::default();
-        Config { settings, buses, adjacent, unsupplied, former_sites, former_links, failover }
+        config
+    }
+
+    pub fn now(&self) -> Instant {
+        self.rig.now()
     }
 
     pub fn wall(&self) -> UnixTime {
-        UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64())
+        UnixTime::from_secs_f64(self.began_unix_s + self.now().as_secs_f64())
     }
 
-    pub fn clocks(&self, machine: usize) -> Now {
-        let own = &self.machines[machine];
-        let wall = UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64() - own.wall_lag_s);
-        Now { instant: own.clock(self.now), wall }
+    /// The rig, with each machine as it stands now.
+    fn rig(&mut self) -> &mut Rig {
+        for (index, own) in self.machines.iter().enumerate() {
+            let lost =
+                self.devices.iter().filter(|(_, (bus, _))| own.out_of_reach.contains(&self.homes[*bus]));
+            let plight = Plight {
+                is_cut: own.is_cut,
+                is_paused: own.is_paused,
+                out_of_reach: lost.map(|(&device, _)| device).collect(),
+                loses_claims: own.loses_marks,
+                wall_clock_error_s: self.began_unix_s - own.wall_lag_s,
+                reading_time: own.reading_time,
+            };
+            self.rig.set_plight(index, plight);
+        }
+        &mut self.rig
     }
 
     pub fn start(&mut self, machine: usize) {
-        let (now, own, mut out) = (self.clocks(machine), &mut self.machines[machine], Vec::new());
-        let Key(seed) = Key([1; 32]).derive(&(machine, now.instant));
-        (own.host, own.writes) =
-            (Some(Host::boot(own.config.clone(), own.disk.clone(), seed, (), now, &mut out)), 0);
-        self.carry_out(machine, out);
+        let config = self.machines[machine].config.clone();
+        self.rig().start(machine, config);
     }
 
     /// Starts a second copy of a machine, from the same disk. Returns its index.
     pub fn copy(&mut self, machine: usize) -> usize {
-        let Machine { config, disk, .. } = &self.machines[machine];
-        self.machines.push(Machine::new(config.clone(), disk.clone()));
-        self.start(self.machines.len() - 1);
-        self.machines.len() - 1
+        let spare = self.rig.spare_of(machine);
+        self.machines[spare].config = self.machines[machine].config.clone();
+        self.rig.replace_disk(spare, self.rig.disk(machine));
+        self.start(spare);
+        spare
     }
 
     pub fn kill(&mut self, machine: usize) {
-        self.machines[machine].host = None;
+        self.rig.kill(machine);
     }
 
-    /// Pauses a machine that is cut off, with its monotonic clock.
+    /// Kills a machine, and empties its disk.
+    pub fn wipe(&mut self, machine: usize) {
+        self.rig.replace_disk(machine, BTreeMap::new());
+    }
+
+    /// Pauses a machine, with its monotonic clock.
     pub fn pause(&mut self, machine: usize, seconds: u64) {
         self.machines[machine].is_paused = true;
         self.run_for(seconds);
-        let own = &mut self.machines[machine];
-        (own.is_paused, own.lost) = (false, own.lost + Duration::from_secs(seconds));
+        self.machines[machine].is_paused = false;
     }
 
     pub fn reload(&mut self, machine: usize, config: Config) {
-        let (now, own, mut out) = (self.clocks(machine), &mut self.machines[machine], Vec::new());
-        own.config = config.clone();
-        own.host.as_mut().unwrap().reload(config, now, &mut out);
-        self.carry_out(machine, out);
+        self.machines[machine].config = config.clone();
+        self.rig().install(machine, config);
     }
 
     /// From now on a device counts as that of this bus, and only the machines that reach the bus's devices reach it.
@@ -243,18 +176,21 @@ impl Fleet {
         self.devices.get_mut(&device).unwrap().0 = bus;
     }
 
+    fn ask_device(&mut self, bus: usize, request: Request) -> Claim {
+        let (&device, _) = self.devices.iter().find(|(_, (at, _))| *at == bus).unwrap();
+        self.rig.ask_device(device, request).unwrap().unwrap().contents.holder
+    }
+
     /// The length of the timer in the device of a bus.
     pub fn mark(&mut self, bus: usize) -> u32 {
-        let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
-        registers.serve(self.now, Request::Read).unwrap().unwrap().contents.holder.0
+        self.ask_device(bus, Request::Read).0
     }
 
     /// Restarts the device of a bus. It comes back without a setpoint, and with its timer one second shorter.
     pub fn restart_device(&mut self, bus: usize) {
-        let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
-        let holder = registers.serve(self.now, Request::Read).unwrap().unwrap().contents.holder;
+        let holder = self.ask_device(bus, Request::Read);
         for change in [Change::Release, Change::Claim(Claim(holder.0 - 1))] {
-            registers.serve(self.now, Request::Write { change, holder, until: Instant::NEVER });
+            self.ask_device(bus, Request::Write { change, holder, until: Instant::NEVER });
         }
     }
 
@@ -264,86 +200,72 @@ impl Fleet {
         self.run_for(62);
     }
 
-    pub fn publish(&mut self, session: u32, issued: UnixTime) {
+    fn record(&self, bus: usize, kind: ForecastKind, issued: UnixTime, forecast: Forecast) -> ForecastRecord {
         let trees = Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus]);
-        for machine in 0..self.machines.len() {
-            let now = self.clocks(machine);
-            let (Machine { config, host: Some(host), wall_lag_s, .. }, mut out) =
-                (&mut self.machines[machine], Vec::new())
-            else {
-                continue;
-            };
-            for BusConfig { site, .. } in &config.buses {
+        ForecastRecord::new(&self.case.sites()[bus], kind, issued, Vec::from_iter(trees[bus]), forecast)
+    }
+
+    pub fn publish(&mut self, session: u32, issued: UnixTime) {
+        self.rig();
+        for (machine, own) in self.machines.iter().enumerate().filter(|(_, own)| !own.is_paused) {
+            for site in own.config.buses.iter().map(|bus| &bus.site) {
                 let bus = self.case.network().bus_index(site.bus).unwrap();
-                let (trees, forecast) =
-                    (Vec::from_iter(trees[bus]), self.case.forecast_at(Session(session), bus));
-                let record = ForecastRecord::new(site, ForecastKind::Real, issued, trees, forecast);
-                let taken = host.on_forecast(now, site.bus, record, &mut out);
-                assert!(taken.is_ok() || *wall_lag_s > 0.0, "{taken:?}");
+                let trees = Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus]);
+                let forecast = self.case.forecast_at(Session(session), bus);
+                let record = ForecastRecord::new(
+                    site,
+                    ForecastKind::Real,
+                    issued,
+                    Vec::from_iter(trees[bus]),
+                    forecast,
+                );
+                let taken = self.rig.offer(machine, site.bus, record).unwrap_or(Ok(()));
+                assert!(taken.is_ok() || own.wall_lag_s > 0.0, "{taken:?}");
             }
-            self.carry_out(machine, out);
         }
     }
 
     /// Gives a forecast to the home of one bus alone. If it `is_refused`, that is only told so.
     pub fn give(&mut self, bus: usize, kind: ForecastKind, session: u32, issued: UnixTime, is_refused: bool) {
-        let (machine, site) = (self.homes[bus], &self.case.sites()[bus]);
-        let trees =
-            Vec::from_iter(Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus])[bus]);
-        let record =
-            ForecastRecord::new(site, kind, issued, trees, self.case.forecast_at(Session(session), bus));
-        let (now, mut out) = (self.clocks(machine), Vec::new());
-        let host = self.machines[machine].host.as_mut().unwrap();
+        let (machine, id) = (self.homes[bus], self.case.sites()[bus].bus);
+        let record = self.record(bus, kind, issued, self.case.forecast_at(Session(session), bus));
         if is_refused {
-            host.on_refused_forecast(now.instant, site.bus, &record, &mut out);
+            self.rig().refuse(machine, id, &record);
         } else {
-            host.on_forecast(now, site.bus, record, &mut out).unwrap();
+            self.rig().offer(machine, id, record).unwrap().unwrap();
         }
-        self.carry_out(machine, out);
     }
 
     /// Gives the home of one bus these rows as a real forecast, and returns its answer.
     pub fn offer(&mut self, bus: usize, issued: UnixTime, forecast: Forecast) -> Result<(), ForecastError> {
-        let (machine, site) = (self.homes[bus], &self.case.sites()[bus]);
-        let trees =
-            Vec::from_iter(Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus])[bus]);
-        let record = ForecastRecord::new(site, ForecastKind::Real, issued, trees, forecast);
-        let (now, mut out) = (self.clocks(machine), Vec::new());
-        let answer =
-            self.machines[machine].host.as_mut().unwrap().on_forecast(now, site.bus, record, &mut out);
-        self.carry_out(machine, out);
-        answer
+        let (machine, id) = (self.homes[bus], self.case.sites()[bus].bus);
+        let record = self.record(bus, ForecastKind::Real, issued, forecast);
+        self.rig().offer(machine, id, record).unwrap()
     }
 
     pub fn run_for(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
-        while self.now < end {
-            self.step();
+        self.advance(Duration::from_secs(seconds));
+    }
+
+    /// Lets each datagram that is on its way arrive.
+    pub fn step(&mut self) {
+        self.advance(Rig::DELAY);
+    }
+
+    fn advance(&mut self, span: Duration) {
+        self.check_neighbours();
+        for happening in self.rig().run_for(span) {
+            match happening {
+                Happening::Report(bus, event) => self.reports.push((bus, *event)),
+                Happening::Holds(device, session) => {
+                    self.devices.get_mut(&device).unwrap().1 = session;
+                    self.check_neighbours();
+                }
+            }
         }
     }
 
-    /// It checks the second promise.
-    pub fn step(&mut self) {
-        self.now = self.now + STEP;
-        for (to, datagram) in std::mem::take(&mut self.in_flight) {
-            for own in self.machines.iter_mut().filter(|own| own.config.failover.host == to && !own.is_cut) {
-                let now = own.clock(self.now);
-                let _ = own.host.as_mut().map(|host| host.on_datagram(now, &datagram));
-            }
-        }
-        for machine in 0..self.machines.len() {
-            let (now, mut out) = (self.clocks(machine), Vec::new());
-            if let Machine { host: Some(host), is_paused: false, .. } = &mut self.machines[machine] {
-                host.wake(now.instant);
-                while host.step(now, &mut out) {}
-            }
-            self.carry_out(machine, out);
-        }
-        for (_, registers, held) in self.devices.values_mut() {
-            for mode in registers.take_changes(self.now) {
-                *held = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
-            }
-        }
+    fn check_neighbours(&self) {
         for bus in 1..self.homes.len() {
             for &(other, _) in self.case.network().links(bus) {
                 let sessions = self.held([bus, other]).into_iter().flatten();
@@ -352,58 +274,16 @@ impl Fleet {
         }
     }
 
-    fn carry_out(&mut self, machine: usize, outputs: Vec<Output>) {
-        let (count, own) = (self.machines.len() as u32, &mut self.machines[machine]);
-        let outputs = own.delay_reads(outputs, self.now);
-        for output in own.delay_setpoints(outputs, self.now) {
-            let (now, host) = (own.clock(self.now), own.host.as_mut().unwrap());
-            match output {
-                Output::ToBus { host: to, datagram, .. } if !own.is_cut => {
-                    let hosts = (0..count).map(HostId).filter(|&host| to.is_none_or(|to| to == host));
-                    self.in_flight.extend(hosts.map(|host| (host, datagram.clone())));
-                }
-                Output::ToHost { host, datagram, .. } if !own.is_cut => self.in_flight.push((host, datagram)),
-                Output::Write { bus, slot, record } => {
-                    own.disk.entry(bus).or_default().insert(slot, record);
-                    own.writes += 1;
-                    host.on_synced(now, own.writes);
-                }
-                Output::Request { asker, device, mut request } => {
-                    if let Request::Write { until, .. } = &mut request {
-                        *until = *until + own.lost;
-                    }
-                    let (bus, registers, _) = self.devices.get_mut(&device).unwrap();
-                    let is_in_reach = !own.out_of_reach.contains(&self.homes[*bus]);
-                    let answer = match request {
-                        Request::Write { until, .. } if own.in_hand.is_some() && until <= self.now => {
-                            Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }))
-                        }
-                        Request::Write { change: Change::Claim(_), .. } if own.loses_marks => None,
-                        _ => is_in_reach.then(|| registers.serve(self.now, request)).flatten(),
-                    };
-                    let answer = answer.unwrap_or(Err(Failure::silence(request)));
-                    host.on_answer(
-                        asker,
-                        answer.map(|found| Reading { reading_time: own.reading_time, ..found }),
-                    );
-                }
-                Output::Report(bus, event) => self.reports.push((bus, event)),
-                _ => {}
-            }
-        }
-    }
-
     /// The sessions whose setpoints the devices of these buses hold.
     pub fn held(&self, buses: impl IntoIterator<Item = usize>) -> Vec<Option<u32>> {
         let buses = Vec::from_iter(buses);
-        let devices = self.devices.values().filter(|(bus, ..)| buses.contains(bus));
-        let sessions = devices.map(|(.., held)| held.map(|Session(session)| session));
+        let devices = self.devices.values().filter(|(bus, _)| buses.contains(bus));
+        let sessions = devices.map(|(_, held)| held.map(|Session(session)| session));
         Vec::from_iter(BTreeSet::from_iter(sessions))
     }
 
     /// What one machine shows of its buses.
     pub fn statuses(&self, machine: usize) -> Vec<Status> {
-        let (host, now) = (self.machines[machine].host.iter(), self.clocks(machine).instant);
-        host.flat_map(|host| host.bus_statuses(None, now)).map(|status| status.controller).collect()
+        self.rig.bus_statuses(machine).into_iter().map(|(controller, _)| controller).collect()
     }
 }

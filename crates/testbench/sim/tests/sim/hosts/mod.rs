@@ -2,10 +2,10 @@
 
 mod fleet;
 
-use feederwide_controller::{Address, Cause, ForecastError, ForecastKind, Key, Phase, Records, Slot};
+use feederwide_controller::{Cause, EventKind, ForecastError, ForecastKind, Key, Phase, Records, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
-use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
+use feederwide_host::Config;
 use feederwide_model::{
     BusId, ControlMode, DeviceId, DeviceKind, DeviceRange, DeviceTiming, Epoch, Forecast, HostId, Session,
     UnixTime,
@@ -215,7 +215,7 @@ fn known_issue_a_release_that_waits_for_a_new_lease_lets_the_timers_run_out() {
         let mut fleet = Fleet::new(chains(&[7]), &[0, 0, 0, 0, 1, 1, 2], false);
         let old = &mut fleet.machines[1].config;
         old.adjacent.remove(&BusId(6));
-        old.failover.groups.last_mut().unwrap().witnesses = vec![HostId(0)];
+        old.failover.groups[0].witnesses = vec![HostId(0)];
         fleet.start(1);
         fleet.run_for(30);
         fleet.run_session(1);
@@ -247,7 +247,7 @@ fn a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease() {
     fleet.machines[1].config = old;
     fleet.start(1);
     fleet.run_for(30);
-    let is_ready = |fleet: &Fleet| fleet.machines[1].host.as_ref().unwrap().status(fleet.now).is_ready;
+    let is_ready = |fleet: &Fleet| fleet.rig.status(1).unwrap().is_ready;
     assert!(is_ready(&fleet));
     fleet.reload(1, new);
     fleet.run_for(20);
@@ -279,6 +279,11 @@ fn with_standbys() -> Fleet {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
     fleet.run_session(1);
     fleet
+}
+
+fn first_standby(fleet: &Fleet, home: usize) -> usize {
+    let mut groups = fleet.machines[home].config.failover.groups.iter();
+    groups.find(|group| group.home == HostId(home as u32)).unwrap().standbys[0].0 as usize
 }
 
 fn cut_all(fleet: &mut Fleet, is_cut: bool) {
@@ -481,12 +486,12 @@ fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
     for (revert_s, pause_s, run_s) in [(30, 5, 24), (4, 1, 2)] {
         let mut fleet = with_a_lonely_site(revert_s);
         fleet.machines[2].is_cut = true;
-        let (began, mut held_s, mut published_s) = (fleet.now, 0, 0);
+        let (began, mut held_s, mut published_s) = (fleet.now(), 0, 0);
         while fleet.held([0, 1, 3, 4]) != [Some(3)] {
             fleet.pause(2, pause_s);
             fleet.machines[2].wall_lag_s += if stops_wall_clock { pause_s as f64 } else { 0.0 };
             fleet.run_for(run_s);
-            let past_s = (fleet.now - began).as_secs();
+            let past_s = (fleet.now() - began).as_secs();
             assert!(past_s < 600, "{revert_s}");
             held_s = if fleet.held([2]) == [Some(2)] { past_s } else { held_s };
             if past_s >= 460 && std::mem::replace(&mut published_s, past_s) == 0 {
@@ -563,16 +568,13 @@ fn known_issue_a_long_revert_timer_can_end_a_holdover_early() {
 /// The grants are in the machine's queue as it is paused, and they are the last that it gets.
 fn read_a_renewal_after_a_pause(pause_s: u64) -> Fleet {
     let mut fleet = with_a_lonely_site(120);
-    while !fleet.in_flight.iter().any(|(to, _)| *to == HostId(2)) {
+    while fleet.rig.in_flight(2).is_empty() {
         fleet.step();
     }
+    fleet.machines[2].is_paused = true;
+    fleet.step();
     fleet.machines[2].is_cut = true;
-    let queued = Vec::from_iter(fleet.in_flight.iter().filter(|(to, _)| *to == HostId(2)).cloned());
     fleet.pause(2, pause_s);
-    let now = fleet.machines[2].clock(fleet.now);
-    for (_, datagram) in queued {
-        fleet.machines[2].host.as_mut().unwrap().on_datagram(now, &datagram).unwrap();
-    }
     fleet
 }
 
@@ -666,7 +668,8 @@ fn lose_a_mark_beside_a_standby_with(revert_s: u64, lowered_at: usize) {
     cut_all(&mut fleet, true);
     fleet.run_for(20);
     fleet.machines[2].loses_marks = true;
-    [0, 1, 2].into_iter().for_each(|machine| fleet.machines[machine].is_cut = false);
+    let home_and_witnesses = [2, 0, 4];
+    home_and_witnesses.into_iter().for_each(|machine| fleet.machines[machine].is_cut = false);
     await_middle_bus(&mut fleet);
     fleet.run_for(2);
     assert_eq!(fleet.mark(2), 30, "its new mark is lost");
@@ -703,7 +706,7 @@ fn a_bus_that_has_lost_its_vote_lacks_setpoints_until_the_next_commit() {
     let lacking = |fleet: &Fleet| [3, 4].map(|machine| fleet.statuses(machine)[0].lacks_setpoints);
     fleet.run_session(1);
     assert_eq!(lacking(&fleet), [false; 2]);
-    fleet.machines[4].disk.clear();
+    fleet.wipe(4);
     fleet.start(4);
     fleet.run_for(20);
     fleet.kill(0);
@@ -750,6 +753,23 @@ fn even_if_the_standby_restarts() {
     commit_after_a_home_with_a_long_timer_dies(Fleet::start);
 }
 
+/// The bundle of a fleet of four, whose hosts have kept their numbers.
+fn without_machine_2(fleet: &mut Fleet, machine: usize) -> Config {
+    let homes = std::mem::replace(&mut fleet.homes, vec![0, 1, 2, 2, 3]);
+    let mut config = fleet.config(machine - usize::from(machine > 2), true);
+    fleet.homes = homes;
+    let kept = |host: HostId| HostId(host.0 + u32::from(host.0 >= 2));
+    let failover = &mut config.failover;
+    for Group { home, standbys, witnesses, .. } in &mut failover.groups {
+        standbys.iter_mut().chain(witnesses).chain([home]).for_each(|host| *host = kept(*host));
+    }
+    failover.host = kept(failover.host);
+    failover.keys = failover.keys.iter().map(|(&host, &key)| (kept(host), key)).collect();
+    failover.revisions = failover.revisions.iter().map(|(&host, &revision)| (kept(host), revision)).collect();
+    config.buses.iter_mut().for_each(|bus| bus.home = kept(bus.home));
+    config
+}
+
 /// Its bus goes to its first standby, whose own device is then out of reach too.
 #[test]
 fn and_that_of_a_home_that_has_been_retired() {
@@ -760,7 +780,8 @@ fn and_that_of_a_home_that_has_been_retired() {
         fleet.homes[2] = 3;
         for machine in [0, 1, 3, 4] {
             fleet.machines[machine].out_of_reach.insert(3);
-            fleet.reload(machine, fleet.config(machine, true));
+            let config = without_machine_2(&mut fleet, machine);
+            fleet.reload(machine, config);
         }
         fleet.run_for(1);
         [0, 1, 3, 4].into_iter().filter(|_| restarts).for_each(|machine| fleet.start(machine));
@@ -775,16 +796,16 @@ fn and_that_of_a_home_that_has_been_retired() {
 #[should_panic(expected = "hold different sessions")]
 fn known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_home() {
     commit_after_a_home_with_a_long_timer_dies(|fleet, machine| {
-        fleet.machines[machine].disk.clear();
+        fleet.wipe(machine);
         fleet.start(machine);
     });
 }
 
 /// Runs until some machine has started the controller of the middle bus.
 fn await_middle_bus(fleet: &mut Fleet) {
-    let end = fleet.now + Duration::from_secs(30);
+    let end = fleet.now() + Duration::from_secs(30);
     while (0..5).flat_map(|machine| fleet.statuses(machine)).all(|status| status.bus != BusId(2)) {
-        assert!(fleet.now < end, "nobody runs the bus");
+        assert!(fleet.now() < end, "nobody runs the bus");
         fleet.step();
     }
 }
@@ -925,9 +946,9 @@ fn hand_back(mut fleet: Fleet, reading_time: Duration) -> Fleet {
     let standby = (0..5).find(|&machine| runs_it(&fleet, machine)).unwrap();
     fleet.machines[2].reading_time = reading_time;
     fleet.start(2);
-    let end = fleet.now + Duration::from_secs(60);
+    let end = fleet.now() + Duration::from_secs(60);
     while runs_it(&fleet, standby) {
-        assert!(fleet.now < end, "the shard is not handed back");
+        assert!(fleet.now() < end, "the shard is not handed back");
         fleet.step();
     }
     fleet
@@ -1042,7 +1063,8 @@ fn a_home_that_missed_a_change_has_the_new_buss_records_although_their_holder_ha
     for wait_s in [1, 9] {
         let mut fleet = Fleet::new(chains(&[6]), &[0, 0, 1, 1, 2, 2], true);
         let new = fleet.machines[2].config.clone();
-        (fleet.machines[2].config, fleet.machines[2].disk) = (without_last_bus(&new), Default::default());
+        fleet.machines[2].config = without_last_bus(&new);
+        fleet.wipe(2);
         fleet.start(2);
         fleet.run_for(30);
         fleet.run_session(1);
@@ -1050,7 +1072,8 @@ fn a_home_that_missed_a_change_has_the_new_buss_records_although_their_holder_ha
         fleet.kill(holder);
         fleet.run_for(wait_s);
         fleet.reload(2, new);
-        assert!(fleet.machines[2].disk.contains_key(&BusId(5)), "{wait_s}");
+        fleet.step();
+        assert!(fleet.rig.disk(2).contains_key(&BusId(5)), "{wait_s}");
         fleet.run_for(40);
         assert_eq!(fleet.held(0..6), [Some(1)], "{wait_s}");
     }
@@ -1060,35 +1083,39 @@ fn a_home_that_missed_a_change_has_the_new_buss_records_although_their_holder_ha
 fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
     let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], true);
     fleet.kill(0);
-    let (home, mut liar) = (HostId(0), Failover::boot(HostId(0), [9; 32], Epoch(1), fleet.now));
-    liar.configure(&fleet.machines[0].config.failover, fleet.now);
+    let (home, mut liar) = (HostId(0), Failover::boot(HostId(0), [9; 32], Epoch(1), fleet.now()));
+    liar.configure(&fleet.machines[0].config.failover, fleet.now());
     let lies = [(5, 10_000), (0, 100_000), (256, 100_000), (257, 100), (258, 100), (7, 100)];
     let mut has_lied = false;
     for _ in 0..3000 {
-        for (_, datagram) in fleet.in_flight.iter().filter(|(to, _)| *to == home) {
-            liar.on_datagram(datagram, |_, _, _| false, fleet.now);
+        for datagram in fleet.rig.in_flight(0) {
+            liar.on_datagram(&datagram, |_, _, _| false, fleet.now());
         }
         fleet.step();
         let mut actions = Vec::new();
-        liar.poll(fleet.now, &mut actions);
-        if liar.lease(home, fleet.now).is_some() && !std::mem::replace(&mut has_lied, true) {
+        liar.poll(fleet.now(), &mut actions);
+        if liar.lease(home, fleet.now()).is_some() && !std::mem::replace(&mut has_lied, true) {
             for (slot, bytes) in lies.into_iter().rev() {
-                liar.copy(home, (BusId(0), slot), &vec![0xAB; bytes], true, fleet.now);
+                liar.copy(home, (BusId(0), slot), &vec![0xAB; bytes], true, fleet.now());
             }
         }
         for action in actions {
             let Action::Transmit { to, datagram, .. } = action else { continue };
-            fleet.in_flight.push((to, datagram));
+            fleet.rig.inject(to.0 as usize, home, datagram);
         }
     }
-    let saved = fleet.machines[1].disk[&BusId(0)].iter().filter(|(_, record)| record.starts_with(&[0xAB; 9]));
+    let disk = fleet.rig.disk(first_standby(&fleet, 0));
+    let saved = disk[&BusId(0)].iter().filter(|(_, record)| record.starts_with(&[0xAB; 9]));
     assert_eq!(Vec::from_iter(saved.map(|(&slot, _)| slot)), [Slot::Vote(7)]);
 }
 
 #[test]
 fn a_record_of_any_length_on_the_disk_does_not_stop_its_host() {
     let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], true);
-    fleet.machines[0].disk.entry(BusId(0)).or_default().insert(Slot::Vote(5), vec![0; 51 << 20].into());
+    fleet.kill(0);
+    let mut disk = fleet.rig.disk(0);
+    disk.entry(BusId(0)).or_default().insert(Slot::Vote(5), vec![0; 51 << 20].into());
+    fleet.rig.replace_disk(0, disk);
     fleet.start(0);
     fleet.run_for(40);
     fleet.run_session(1);
@@ -1155,7 +1182,7 @@ fn a_removed_device_is_forgotten_once_a_session_has_been_applied_without_it() {
 #[test]
 fn a_removed_device_is_waited_out_by_a_host_that_has_lost_its_disk() {
     let mut fleet = remove_a_battery(false);
-    fleet.machines[1].disk.clear();
+    fleet.wipe(1);
     fleet.start(1);
     fleet.run_for(1);
     fleet.run_session(2);
@@ -1182,7 +1209,7 @@ fn a_removal_that_was_dated_by_a_wrong_clock_is_waited_out_and_then_forgotten() 
         let mut fleet = remove_a_battery(true);
         fleet.shrunk_at.insert(BusId(2), UnixTime::from_secs_f64(fleet.began_unix_s + ahead_s));
         (0..3).for_each(|machine| fleet.reload(machine, fleet.config(machine, true)));
-        fleet.machines[1].disk.clear();
+        fleet.wipe(1);
         fleet.start(1);
         fleet.run_for(1);
         fleet.run_session(2);
@@ -1297,7 +1324,8 @@ fn provision_anew(moved_in: &[(DeviceId, u64)]) -> Fleet {
             bus.keys.fill(key);
             bus.moved_in.extend(moved_in.iter().copied());
         }
-        (fleet.machines[machine].config, fleet.machines[machine].disk) = (config, Default::default());
+        fleet.machines[machine].config = config;
+        fleet.wipe(machine);
         fleet.start(machine);
         fleet.run_for(seconds);
     }
@@ -1383,10 +1411,10 @@ fn known_issue_a_standby_that_only_advises_and_loses_its_disk_commits_for_a_home
     let case = chains(&[3]).with_each_bus(|spec| spec.devices.retain(|device| device.id == DeviceId(1)));
     let case = crate::changed(case, 1..=4, |all| all.ranges.truncate(1));
     let mut fleet = stand_by_without_a_driver(case, &[0, 2]);
-    let first = Group::plan(&[0, 1, 2].map(HostId))[1].standbys[0].0 as usize;
+    let first = first_standby(&fleet, 1);
     fleet.kill(1);
     fleet.run_for(30);
-    fleet.machines[first].disk.clear();
+    fleet.wipe(first);
     fleet.start(first);
     fleet.run_for(120);
     fleet.run_session(2);
@@ -1397,8 +1425,7 @@ fn known_issue_a_standby_that_only_advises_and_loses_its_disk_commits_for_a_home
 /// The home dies at each step of a session, up to its release. Every step of the fleet checks the second promise.
 #[test]
 fn a_standby_that_only_advises_confirms_no_release_that_it_has_not_made() {
-    let is_standby = |machine| Group::plan(&[0, 1, 2].map(HostId))[1].standbys[0] == HostId(machine);
-    let adviser = if is_standby(0) { 0 } else { 2 };
+    let adviser = first_standby(&Fleet::new(chains(&[3]), &[0, 1, 2], true), 1);
     let start = || {
         let mut fleet = stand_by_without_a_driver(chains_without(&[3], Some(adviser)), &[adviser]);
         fleet.publish(2, fleet.wall());
@@ -1485,32 +1512,42 @@ fn remove_a_battery(has_standbys: bool) -> Fleet {
     fleet
 }
 
+fn in_session_2_with_a_driver() -> Fleet {
+    let mut fleet = Fleet::with_request_time(chains(&[3]), &[0, 1, 1], false, Duration::from_millis(1));
+    fleet.run_session(1);
+    fleet.publish(2, fleet.wall());
+    fleet
+}
+
+/// Whether a bus has given its devices the setpoints of session 2.
+fn has_ordered(fleet: &Fleet, bus: u64) -> bool {
+    let mut own = fleet.reports.iter().filter(|(at, _)| *at == BusId(bus));
+    own.any(|(_, event)| (event.kind, event.session) == (EventKind::Apply, Session(2)))
+}
+
 /// Without standbys. Machine 1 is paused just before it writes session 2, and a second copy that cannot reach its device
 /// helps to commit session 3. Every step of the fleet checks the second promise.
 fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool, is_cut: bool) {
-    let in_session_2 = || {
-        let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 1], false);
-        fleet.run_session(1);
-        fleet.publish(2, fleet.wall());
-        fleet
-    };
-    let (mut ahead, mut fleet) = (in_session_2(), in_session_2());
+    let (mut ahead, mut fleet) = (in_session_2_with_a_driver(), in_session_2_with_a_driver());
     ahead.step();
-    while !ahead.held([1]).contains(&Some(2)) {
+    while !has_ordered(&ahead, 1) {
         ahead.step();
         fleet.step();
     }
-    let (paused, queued, since) = (fleet.machines[1].host.take(), fleet.in_flight.clone(), fleet.now);
+    // What is on its way to it waits in its socket, and all that comes later is lost.
+    let since = fleet.now();
+    fleet.machines[1].is_paused = true;
+    fleet.step();
+    fleet.machines[1].is_cut = true;
     let copy = fleet.copy(1);
     fleet.machines[copy].out_of_reach.insert(1);
     fleet.run_for(60);
     fleet.run_session(3);
     assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(3)], vec![None]));
+    let lost_s = (fleet.now() - since).as_secs_f64();
     let woken = &mut fleet.machines[1];
-    (woken.host, woken.lost) = (paused, fleet.now - since);
-    (woken.is_cut, woken.in_hand) = (is_cut, stops_wall_clock.then(Vec::new));
-    woken.wall_lag_s = if stops_wall_clock { woken.lost.as_secs_f64() } else { 0.0 };
-    fleet.in_flight = queued;
+    (woken.is_paused, woken.is_cut) = (false, is_cut);
+    woken.wall_lag_s = if stops_wall_clock { lost_s } else { 0.0 };
     fleet.run_for(20);
 }
 
@@ -1527,13 +1564,11 @@ fn so_does_a_neighbour_that_has_heard_the_second_copy_if_no_clock_shows_the_paus
 /// Machine 1 waits for a confirmation that never comes.
 #[test]
 fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_from_its_device() {
-    let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 1], false);
-    fleet.run_session(1);
-    fleet.machines[1].in_hand = Some(Vec::new());
-    fleet.publish(2, fleet.wall());
-    while fleet.machines[1].in_hand.as_ref().unwrap().len() < 2 {
+    let mut fleet = in_session_2_with_a_driver();
+    while !has_ordered(&fleet, 2) {
         fleet.step();
     }
+    assert_eq!(fleet.held([2]), [None], "the setpoint is still in hand");
     fleet.kill(0);
     fleet.run_for(2);
     assert_eq!(fleet.held([1, 2]), [Some(2)]);
@@ -1603,8 +1638,8 @@ fn a_bus_lets_its_setpoints_lapse_while_it_waits_for_a_new_neighbour() {
         fleet.reload(1, config);
         fleet.run_for(32);
         assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(1)], vec![held]));
-        let shown = fleet.machines[1].host.as_ref().unwrap().bus_statuses(None, fleet.now);
-        let states = Vec::from_iter(shown.flat_map(|bus| bus.devices).map(|device| device.state));
+        let shown = fleet.rig.bus_statuses(1).into_iter();
+        let states = Vec::from_iter(shown.flat_map(|(_, devices)| devices).map(|device| device.state));
         assert_eq!(states == [feederwide_supervisor::DeviceState::Released], held.is_none());
     }
 }
@@ -1616,7 +1651,7 @@ fn but_not_if_it_had_only_found_them() {
         let mut fleet = Fleet::new(chains(&[2, 2]), &[0, 1, 2, 2], false);
         fleet.run_session(1);
         (usize::from(!is_alone)..3).for_each(|machine| fleet.kill(machine));
-        fleet.machines[1].disk.clear();
+        fleet.wipe(1);
         fleet.start(1);
         fleet.run_for(5);
         fleet.case = chains(&[2, 2]).with_each_bus(|spec| {
@@ -1657,16 +1692,14 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
     for (serial, unsure) in [("", vec![DeviceId(1)]), ("3006120417", vec![])] {
         let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
         fleet.run_session(1);
-        let (own, serials) = (&mut fleet.machines[1], [(DeviceId(1), serial.into())].into());
-        let (saved, form) = (
-            own.disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap(),
-            Records::of_bus(BusId(1)),
-        );
+        let (mut disk, form) = (fleet.rig.disk(1), Records::of_bus(BusId(1)));
+        let saved = disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap();
         let mut records: std::collections::BTreeMap<DeviceId, feederwide_supervisor::DeviceRecord> =
             form.open(Slot::Devices, saved).unwrap();
         records.get_mut(&DeviceId(1)).unwrap().serial = Some(serial.into());
         *saved = form.seal(Slot::Devices, &records).into();
-        own.config.buses[0].serials = serials;
+        fleet.rig.replace_disk(1, disk);
+        fleet.machines[1].config.buses[0].serials = [(DeviceId(1), serial.into())].into();
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }
 }
@@ -1681,7 +1714,7 @@ fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
     fleet.reload(1, config);
     fleet.run_for(30);
     fleet.run_session(2);
-    fleet.machines[1].disk = Default::default();
+    fleet.wipe(1);
     fleet.start(1);
     fleet.run_for(60);
     assert_eq!(fleet.held(0..4), [Some(2)]);
@@ -1689,26 +1722,8 @@ fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
 
 /// The bundle of a machine once the buses of a chain from `first` on have been switched out.
 fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -> Config {
-    let mut config = fleet.config(machine, has_standbys);
-    config.unsupplied = (first..fleet.homes.len() as u64).map(BusId).collect();
-    for BusConfig { site, keys, home, .. } in config.buses.iter().filter(|bus| bus.site.bus.0 + 1 >= first) {
-        let child = site.bus.0 + 1;
-        if fleet.homes.get(child as usize).is_some_and(|&other| other != home.0 as usize) {
-            let address = Address { to: BusId(child), from: site.bus };
-            config.former_links.push(FormerLink { address, keys: keys[0], home: *home, has_standbys });
-        }
-    }
-    for BusConfig { site, home, .. } in config.buses.extract_if(.., |bus| bus.site.bus.0 >= first) {
-        config.former_sites.push(FormerSite { site, home: has_standbys.then_some(home) });
-    }
-    config.adjacent.retain(|bus, _| bus.0 < first);
-    for bus in config.buses.iter_mut().filter(|bus| bus.site.bus.0 == first - 1) {
-        (bus.revision, ..) = (1, bus.site.neighbours.pop(), bus.keys.pop());
-    }
-    if !has_standbys {
-        config.failover.groups.clear();
-    }
-    config
+    let section = (first..fleet.homes.len() as u64).map(BusId).collect();
+    fleet.changed_config(&[fleet.case.clone().without_supply_at(section)], machine, has_standbys)
 }
 
 /// With the former sites in its bundle, it has a second way to release them, which must not hide the first.
@@ -1776,7 +1791,7 @@ fn a_host_that_restarts_releases_its_own_switched_out_devices() {
 #[test]
 fn whoever_gains_the_lease_releases_the_switched_out_devices() {
     let mut fleet = with_standbys();
-    for machine in 0..fleet.machines.len() {
+    for machine in 0..5 {
         fleet.machines[machine].config = switched_out(&fleet, machine, 2, true);
         fleet.start(machine);
     }
@@ -1836,6 +1851,7 @@ fn a_standby_says_farewell_only_once_it_runs_the_former_parent() {
         config.former_links.retain(|link| link.home == HostId(0));
         config.unsupplied.clear();
         config.former_sites.clear();
+        config.failover = old.failover;
         fleet.reload(machine, config);
     }
     fleet.run_for(20);
