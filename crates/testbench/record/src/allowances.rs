@@ -4,6 +4,7 @@ use feederwide_grid::InputError;
 use feederwide_model::{BusId, HostId, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
@@ -81,6 +82,9 @@ pub struct FaultTimes {
     /// When the host of each bus had reason to believe in a second copy of itself, which may have voted.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub rivals: BTreeMap<BusId, Vec<Outage>>,
+    /// The faults out of which each bus may come without its vote, or in another tree. Only sweeps need them.
+    #[serde(skip)]
+    pub lost_votes: BTreeMap<BusId, Vec<Outage>>,
     /// The real forecasts that came late, wrongly dated, or never.
     pub held_up: BTreeSet<(Session, BusId)>,
     /// Forecasts were posted to real nodes, so a fault of a host can hold one up too.
@@ -109,6 +113,13 @@ pub struct Outage {
     pub from_s: f64,
     /// When it ended, if it did.
     pub until_s: Option<f64>,
+}
+
+impl Outage {
+    /// Whether it is in force during this time, or has ended less than [`AFTERMATH_S`] before.
+    pub fn bears_on(&self, span_s: &Range<f64>) -> bool {
+        self.from_s <= span_s.end && self.until_s.is_none_or(|ended_s| span_s.start < ended_s + AFTERMATH_S)
+    }
 }
 
 /// What a fault hit.

@@ -28,5 +28,6 @@ pub use rows::{
     RecordedRange, Row, SetpointRow, Sink,
 };
 pub use verify::{
-    Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_with_progress,
+    Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_recovery,
+    verify_with_progress,
 };

@@ -1,8 +1,8 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::Spell;
-use crate::excuses::hit_of;
 use crate::log::{Entry, HostEvent, Outage};
+use crate::spells::hit_of;
 use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD, OUT_OF_TOUCH};
 use feederwide_faults::DiskDamage::{Intact, PowerLoss};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};

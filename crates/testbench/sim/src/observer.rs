@@ -1,11 +1,11 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
 use crate::deliveries::Deliveries;
-use crate::excuses::buses_near;
 use crate::holders::Holders;
 use crate::log::{Entry, HostEvent};
 use crate::outcome::OutcomeCounter;
 use crate::run::{LONGEST_STRETCH, Run};
+use crate::spells::buses_near;
 use crate::takeovers::TakeoverLog;
 use crate::watch::{SectionWatch, Watch};
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};

@@ -1,6 +1,5 @@
 //! One run with faults, put through every check.
 
-use crate::excuses::Excuses;
 use crate::recording::record_in_memory;
 use crate::{Error, Faults, Options, Outcome, Summary, Verdict, run};
 use feederwide_channel::Profile;
@@ -8,7 +7,7 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{BusId, Policy};
-use feederwide_record::{Breach, Record, SessionRow, verify};
+use feederwide_record::{Breach, Record, SessionRow, verify, verify_recovery};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -63,8 +62,7 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let breaches = summary.breaches.iter().cloned().chain(verdict.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(unjudged.into_iter().filter_map(SessionRow::skipped).map(Finding::Unjudged));
-    let excuses = Excuses { network: case.network(), options, summary: &summary, record: &record };
-    findings.extend(excuses.breaches().map(Finding::Broken));
+    findings.extend(verify_recovery(case, &record, &allowances)?.into_iter().map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
     let is_applied = |session: &Outcome| session.outcome == Verdict::Applied;
     if allowances.faults && !summary.sessions[last.clone()].iter().all(is_applied) {

@@ -44,6 +44,40 @@ impl<'a> Faults<'a> {
         self.hit(0..self.history.tree.buses.len(), span_s, |_| true)
     }
 
+    /// Whether any fault in the tree does, or of any machine that its leases rest on.
+    pub fn hit_groups(&self, span_s: Range<f64>) -> bool {
+        self.in_groups().any(|outage| self.bears(outage, &span_s))
+    }
+
+    /// The first time from `from_s` on at which no such fault bears.
+    pub fn calm_at_s(&self, from_s: f64) -> f64 {
+        let pending = self.in_groups().filter(|outage| self.bears(outage, &(from_s..from_s)));
+        let over_s = |outage: &Outage| self.first_issue_s + outage.until_s.unwrap_or(NEVER) + AFTERMATH_S;
+        match pending.map(over_s).reduce(f64::max) {
+            Some(until_s) if until_s > from_s => self.calm_at_s(until_s),
+            _ => from_s,
+        }
+    }
+
+    fn in_groups(&self) -> impl Iterator<Item = &Outage> {
+        let buses = (0..self.shards.len()).map(|bus| self.history.bus_id(bus));
+        let own = buses.filter_map(|bus| self.allowances.fault_times.as_ref()?.by_bus.get(&bus));
+        let members = self.shards.iter().flatten().flat_map(|shard| &shard.group);
+        own.chain(members.filter_map(|host| self.by_machine.get(host))).flatten()
+    }
+
+    /// Whether `bus` may have lost its vote in this time. With standbys, any start may be from copies that lack it.
+    pub fn may_have_lost_vote(&self, bus: usize, span_s: &Range<f64>) -> bool {
+        let id = self.history.bus_id(bus);
+        let mut losses =
+            self.allowances.fault_times.iter().filter_map(|times| times.lost_votes.get(&id)).flatten();
+        let is_takeover = |&(time_s, at, change): &(f64, usize, Change)| {
+            at == bus && change.is_start() && span_s.contains(&time_s)
+        };
+        losses.any(|outage| self.bears(outage, span_s))
+            || (self.shards[bus].is_some() && self.history.changes.iter().any(is_takeover))
+    }
+
     /// Whether a fault that is not the client's does, at one of these `buses`.
     pub fn hit_near(&self, buses: impl Iterator<Item = usize> + Clone, span_s: Range<f64>) -> bool {
         self.hit(buses, span_s, |hit| hit != Hit::Forecast)
@@ -133,8 +167,7 @@ impl<'a> Faults<'a> {
     }
 
     fn bears(&self, outage: &Outage, span_s: &Range<f64>) -> bool {
-        let (from_s, until_s) = (span_s.start - self.first_issue_s, span_s.end - self.first_issue_s);
-        outage.from_s <= until_s && outage.until_s.is_none_or(|ended_s| from_s < ended_s + AFTERMATH_S)
+        outage.bears_on(&(span_s.start - self.first_issue_s..span_s.end - self.first_issue_s))
     }
 
     /// Of a run that is only known to have had faults, anything may be true.

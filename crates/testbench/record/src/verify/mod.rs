@@ -8,6 +8,7 @@ mod applied;
 mod faults;
 mod left_out;
 mod ranges;
+mod recovery;
 mod session;
 mod steps;
 mod switching;
@@ -58,6 +59,20 @@ pub fn verify(case: &Case, record: &Record, allowances: &Allowances) -> Result<V
         .try_for_each(|&row| timeline.add_excursion(row))
         .map_err(VerifyError::Foreign)?;
     judge(&timeline.finish(), allowances, UNWATCHED)
+}
+
+/// Checks what sweeps demand of small trees beyond that: no doubt without a fault, and a commit applied once the faults are over.
+pub fn verify_recovery(
+    case: &Case,
+    record: &Record,
+    allowances: &Allowances,
+) -> Result<Vec<Breach>, VerifyError> {
+    let mut timeline = Timeline::new(case);
+    record.rows().try_for_each(|row| timeline.add(row)).map_err(VerifyError::Foreign)?;
+    let histories = timeline.finish();
+    let end_s = histories.iter().map(|history| history.end_s).fold(f64::NEG_INFINITY, f64::max);
+    let check = |history| recovery::check(history, &Faults::new(history, allowances), end_s);
+    Ok(histories.iter().flat_map(check).collect())
 }
 
 /// Checks the record in a folder.
