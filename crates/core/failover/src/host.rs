@@ -314,11 +314,28 @@ impl Failover {
     ///    └──────► standby ──────────────┘
     /// ```
     pub fn forward(&self, shard: HostId, forward: Forward, now: Instant) -> Vec<(HostId, Vec<u8>)> {
-        let usable =
-            self.other_candidates(shard).filter(|peer| peer.is_heard(now) && Some(peer.host) != forward.host);
+        let is_usable = |peer: &&Peer| peer.is_heard(now) && Some(peer.host) != forward.host;
+        // A witness may stand by for the other end.
+        let has_standby = self.other_candidates(shard).any(|peer| is_usable(&peer));
+        let is_asked = |peer: &&Peer| {
+            let seat = self.seat(shard).filter(|seat| seat.member.group().has_standbys());
+            seat.is_some_and(|seat| {
+                if has_standby {
+                    seat.has_candidate(peer.host)
+                } else {
+                    seat.member.group().includes(peer.host)
+                }
+            })
+        };
+        let usable = self.peers.iter().filter(is_usable).filter(is_asked);
         let wrapped = usable.filter_map(|peer| Some((peer.host, peer.wrap(forward.clone())?)));
         // Links leave room for this, unless all their counters are near their ends.
         wrapped.filter(|(_, bytes)| bytes.len() <= MAX_PAYLOAD_BYTES).collect()
+    }
+
+    /// Whether `host` is another member of one of its groups.
+    pub fn has_peer(&self, host: HostId) -> bool {
+        self.peers.iter().any(|peer| peer.host == host)
     }
 
     /// Copies a record that a shard's controller has asked to save.

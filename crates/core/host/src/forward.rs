@@ -1,4 +1,4 @@
-//! While the path to a neighbour may be cut, a link's datagrams also go through the shard's standbys.
+//! While the path to a neighbour may be cut, a link's datagrams also go through the shard's standbys, or else its witnesses.
 
 use crate::{Host, Output, Tap};
 use feederwide_controller::addressee;
@@ -24,12 +24,19 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Passes a datagram on only over a link that leads out of a shard which this host can run.
+    /// Passes a datagram on only over a link that leads out of a shard which this host can run, or else into one.
     pub(crate) fn onward(&self, Forward { host, datagram }: Forward) -> Option<Output> {
-        let address = addressee(&datagram)?;
-        let bus = &self.buses[self.place_of(address.from)?];
-        let leads_out =
-            bus.config.site.neighbours.contains(&address.to) && !self.is_in_shard(address.to, bus.shard);
-        leads_out.then(|| Output::ToBus { address, host, train: Train::single(datagram.len()), datagram })
+        let (address, train) = (addressee(&datagram)?, Train::single(datagram.len()));
+        let end = |own: BusId, other: BusId| {
+            let bus = &self.buses[self.place_of(own)?];
+            (bus.config.site.neighbours.contains(&other) && !self.is_in_shard(other, bus.shard))
+                .then_some(bus)
+        };
+        if end(address.from, address.to).is_some() {
+            return Some(Output::ToBus { address, host, train, datagram });
+        }
+        let home = end(address.to, address.from)?.config.home;
+        let host = host.unwrap_or(home);
+        self.failover.has_peer(host).then_some(Output::ToHost { host, train, datagram })
     }
 }

@@ -97,19 +97,9 @@ fn a_home_and_two_of_its_standbys_may_die_together() {
 
 #[test]
 fn a_cut_between_two_live_machines_costs_no_session_and_no_takeover() {
-    cut_between_two_of([5, MACHINES]);
-}
-
-/// Each shard has one standby, and that of one side is the far end of the cut.
-#[test]
-#[should_panic(expected = "3 machines, both")]
-fn known_issue_among_three_hosts_a_cut_between_two_costs_every_session() {
-    cut_between_two_of([3]);
-}
-
-fn cut_between_two_of(counts: impl IntoIterator<Item = usize>) {
     let case = sunny(100, 20, 7);
-    for machines in counts {
+    // Among three or four, the only standby of one side may be the far end of the cut.
+    for machines in [3, 4, MACHINES] {
         for way in ["both", "in", "out"] {
             let script = fault(1, "session = 2; after_s = 0.5", &format!("'cut_path', direction = '{way}'"));
             let (_, summary) = unchecked(&case, &on_machines(machines, &script));
