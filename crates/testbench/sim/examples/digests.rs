@@ -8,7 +8,9 @@
 
 use feederwide_grid::Case;
 use feederwide_record::Record;
-use feederwide_sim::{Digests, Meters, Options, run, small_failover_scenario, small_scenario, strained};
+use feederwide_sim::{
+    Digests, Meters, Options, as_shipped, run, small_failover_scenario, small_scenario, strained,
+};
 use rayon::prelude::*;
 use std::fmt::Write;
 use std::time::Duration;
@@ -18,9 +20,11 @@ type Scenario = fn(u64) -> (Case, Options);
 const SEEDS_PER_LINE: u64 = 10;
 
 /// Each with its number of lines.
-const SCENARIOS: [(&str, u64, Scenario); 7] = [
-    ("plain", 12, small_scenario),
-    ("standbys", 6, small_failover_scenario),
+const SCENARIOS: [(&str, u64, Scenario); 9] = [
+    ("bare", 6, small_scenario),
+    ("standbys", 3, small_failover_scenario),
+    ("shipped", 6, |seed| shipped(small_scenario(seed))),
+    ("shipped-standbys", 3, |seed| shipped(small_failover_scenario(seed))),
     ("curves-caps-meters", 4, with_curves_caps_and_meters),
     ("slow-devices", 3, |seed| with_slow_devices(small_scenario(seed))),
     ("slow-devices-standbys", 2, |seed| with_slow_devices(small_failover_scenario(seed))),
@@ -38,6 +42,11 @@ fn with_curves_caps_and_meters(seed: u64) -> (Case, Options) {
     let (case, options) = small_scenario(seed);
     let case = case.with_curves().with_solar_fallback(0.001 * (seed % 5) as f64);
     (case, Options { meters: Meters::Erratic, ..options })
+}
+
+fn shipped((case, options): (Case, Options)) -> (Case, Options) {
+    let options = as_shipped(&case, options);
+    (case, options)
 }
 
 fn with_slow_devices((case, mut options): (Case, Options)) -> (Case, Options) {

@@ -101,6 +101,8 @@ pub enum Bug {
     LostForecasts,
     /// Changes each forecast that it is given.
     Forecast(fn(&mut Forecast)),
+    /// Changes each bundle that its host reads.
+    Bundle(fn(&mut feederwide_host::Config)),
     /// Changes what it asks for.
     Actions(fn(&Site, &mut Vec<Action>)),
 }

@@ -5,6 +5,7 @@
 
 use super::wire::{End, Impairment};
 use super::{Bus, HANDLING, Machine, Wire};
+use crate::Bug;
 use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
@@ -338,6 +339,9 @@ impl Machine {
                 Effect::Switch {} => undo(Change::Switch, bus),
                 _ => {}
             }
+        }
+        if let Some(Bug::Bundle(tamper)) = self.world.bug {
+            tamper(&mut config);
         }
         config
     }

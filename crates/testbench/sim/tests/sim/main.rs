@@ -22,6 +22,7 @@ mod restarts;
 mod scenarios;
 mod scripted;
 mod seeds;
+mod shipped;
 mod steppers;
 mod three_bus;
 mod time_scale;
