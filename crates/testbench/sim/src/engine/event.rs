@@ -28,8 +28,8 @@ pub(crate) enum Input {
     Wake,
     /// The revert timer of a device may have run out, at the bus with this place.
     Revert(usize),
-    /// The disk has finished a sync that this incarnation of the process began.
-    Synced { incarnation: u32 },
+    /// The disk has finished a sync that was begun after so many deaths of the process.
+    Synced { deaths: u32 },
     /// This bundle is installed, and a running host is told to reload.
     Install(Box<Config>),
     /// This spare machine carries on the process of a host that has been replaced, or switches that off.

@@ -64,10 +64,6 @@ impl Machine {
         self.answer(asker, answer.map(|found| Reading { reading_time, ..found }));
     }
 
-    fn answer(&mut self, asker: Asker, answer: Answer) {
-        self.process.as_mut().expect("only a live process asks").host.on_answer(asker, answer);
-    }
-
     pub fn kill(&mut self) {
         self.crash(DiskDamage::Intact);
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 pub(crate) struct FormerCopy {
     process: Process,
     incarnation: u32,
+    deaths: u32,
     config: Config,
     /// By place.
     disks: Vec<Disk>,
@@ -34,6 +35,7 @@ impl Machine {
         let copy = FormerCopy {
             process,
             incarnation: self.incarnation,
+            deaths: self.deaths,
             config: self.config.clone(),
             disks: self.buses.iter().map(|bus| bus.disk.clone()).collect(),
             clock: self.clock,
@@ -41,7 +43,7 @@ impl Machine {
             heard_after_s,
         };
         queue.post(queue.now, spare, Input::FormerCopy(Some(Box::new(copy))));
-        self.former = Some(self.incarnation);
+        self.former = Some((self.incarnation, self.deaths));
         self.crash(disk);
         for place in 0..self.buses.len() {
             self.record(place, Some(Outage::Kill), queue);
@@ -56,7 +58,7 @@ impl Machine {
         self.process = None;
         let Some(copy) = copy else { return };
         self.buses.iter_mut().zip(copy.disks).for_each(|(bus, disk)| bus.disk = disk);
-        (self.process, self.incarnation) = (Some(copy.process), copy.incarnation);
+        (self.process, self.incarnation, self.deaths) = (Some(copy.process), copy.incarnation, copy.deaths);
         (self.config, self.clock) = (copy.config, copy.clock);
         self.faults.now.wall_clock_error_s = copy.wall_clock_error_s;
         self.faults.is_isolated = true;

@@ -244,7 +244,7 @@ impl Machine {
     pub(super) fn take_reply(&mut self, asker: Asker, reply: Reply, queue: &mut EventQueue) {
         let Some(process) = &mut self.process else { return };
         match reply {
-            Reply::Whole(answer) => process.host.on_answer(asker, answer),
+            Reply::Whole(answer) => self.answer(asker, answer),
             Reply::Modbus(number, outcome) => {
                 if process.drivers.job(asker).is_some_and(|job| job.number == number) {
                     self.go_on(asker, Some(outcome), queue);
@@ -266,9 +266,8 @@ impl Machine {
         {
             process.drivers.by_place.insert((asker.bus, asker.position), Driver::Idle(visits));
             let resolution = |reading: &Reading| coarsened(reading.resolution, self.world.resolution);
-            return process
-                .host
-                .on_answer(asker, answer.map(|it| Reading { resolution: resolution(&it), ..it }));
+            let answer = answer.map(|it| Reading { resolution: resolution(&it), ..it });
+ return self.answer(asker, answer);
         }
         let (number, device, request, wish) =
             (job.number, job.device, job.request, job.port.0.lock().wish.take());

@@ -273,7 +273,7 @@ impl Machine {
     }
 
     pub(super) fn crash(&mut self, disk: DiskDamage) {
-        (self.process, self.incarnation) = (None, self.incarnation + 1);
+        (self.process, self.incarnation, self.deaths) = (None, self.incarnation + 1, self.deaths + 1);
         for bus in &mut self.buses {
             bus.disk.crash(disk, &mut self.random);
             bus.client.on_crash(disk);

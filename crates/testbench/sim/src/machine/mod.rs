@@ -37,8 +37,9 @@ use feederwide_channel::Profile;
 use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
-use feederwide_host::{Config, Host, Now, Record};
+use feederwide_host::{Asker, Config, Host, Now, Record};
 use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session, Site};
+use feederwide_supervisor::{Answer, Failure, Request};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -61,8 +62,8 @@ pub(crate) struct Machine {
     number: HostId,
     /// Whether it is there for a second copy of the host with that number.
     pub is_spare: bool,
-    /// The incarnation that has moved to the spare machine, if one has.
-    former: Option<u32>,
+    /// The next two counts of the process that has moved to the spare machine, if one has.
+    former: Option<(u32, u32)>,
     /// The bundle that is installed. Its buses are in the order of their numbers.
     config: Config,
     /// All that any of its bundles has, in that order too. A bus's *place* is its index here.
@@ -73,8 +74,9 @@ pub(crate) struct Machine {
     pub digests: Digests,
     /// `None` while it is dead.
     process: Option<Process>,
-    /// Counts its deaths.
+    /// Counts the times that its drivers have ended, with the process or at a reload.
     incarnation: u32,
+    deaths: u32,
     clock: Clock,
     /// The earliest [`Input::Wake`] in the event queue. A timer that moves later needs no new one.
     alarm: Option<Instant>,
@@ -98,6 +100,8 @@ struct Process {
     /// How many of those the sync under way covers.
     syncing: usize,
     synced: u64,
+    /// The requests that have yet to be answered.
+    open: Vec<(Asker, Request)>,
     drivers: driver::Drivers,
 }
 
@@ -222,6 +226,7 @@ impl Machine {
             digests: Digests::default(),
             process: None,
             incarnation: 0,
+            deaths: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
             alarm: None,
             plight: Plight::default(),
@@ -286,8 +291,17 @@ impl Machine {
         let host = Host::boot(config, saved, self.random.random(), probe, reading, &mut queue.outputs);
         let buses = self.config.buses.iter().map(|bus| bus.site.bus).collect();
         let (backlog, starting, unsynced, drivers) = Default::default();
-        self.process =
-            Some(Process { host, buses, backlog, starting, unsynced, syncing: 0, synced: 0, drivers });
+        self.process = Some(Process {
+            host,
+            buses,
+            backlog,
+            starting,
+            unsynced,
+            syncing: 0,
+            synced: 0,
+            open: Vec::new(),
+            drivers,
+        });
         self.carry_out_all(queue);
         self.record_absences(queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
@@ -375,12 +389,16 @@ impl Machine {
             }
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
-            Input::Synced { incarnation }
-            | Input::SlowReading { incarnation, .. }
+            Input::Synced { deaths } if deaths != self.deaths => {
+                if self.former.is_some_and(|(_, former)| former == deaths) {
+                    queue.post(queue.now, self.atlas.spares[&self.number], input);
+                }
+            }
+            Input::SlowReading { incarnation, .. }
             | Input::Answer { incarnation, .. }
                 if incarnation != self.incarnation =>
             {
-                if self.former == Some(incarnation) {
+                if self.former.is_some_and(|(former, _)| former == incarnation) {
                     queue.post(queue.now, self.atlas.spares[&self.number], input);
                 }
             }
@@ -458,6 +476,9 @@ impl Machine {
                 }
             }
             Input::Measurement(bus, read) => process.host.on_measurement(reading.instant, bus, *read),
+            // It has waited behind a reload.
+            Input::Answer { incarnation, .. } | Input::SlowReading { incarnation, .. }
+                if incarnation != self.incarnation => {}
             Input::Answer { reply, .. } => self.take_reply(reply.0, reply.1, queue),
             Input::SlowReading { call, .. } => self.end_reading(call.0, call.1, queue),
             Input::Synced { .. } => {
@@ -485,8 +506,26 @@ impl Machine {
                 process.host.reload(bundle, reading, &mut queue.outputs);
                 self.carry_out_all(queue);
                 self.record_stops(queue);
+                self.restart_drivers();
             }
             _ => unreachable!("that input is for the machine"),
+        }
+    }
+
+    /// Gives the host a device's answer.
+    fn answer(&mut self, asker: Asker, answer: Answer) {
+        let process = self.process.as_mut().expect("only a live process gets answers");
+        process.open.retain(|&(other, _)| other != asker);
+        process.host.on_answer(asker, answer);
+    }
+
+    /// As in a node, a reload interrupts every request, and no answer to one comes later.
+    fn restart_drivers(&mut self) {
+        let Some(process) = &mut self.process else { return };
+        self.incarnation += 1;
+        process.drivers.leave(|_| true);
+        for (asker, request) in std::mem::take(&mut process.open) {
+            process.host.on_answer(asker, Err(Failure::interruption(request)));
         }
     }
 
@@ -497,7 +536,7 @@ impl Machine {
             process.syncing = process.unsynced.len();
             let healthy = Duration::from_micros(self.random.random_range(SYNC_MICROS));
             let takes = self.faults.slowed(healthy).max(self.faults.now.sync);
-            queue.schedule(queue.now + takes, Input::Synced { incarnation: self.incarnation });
+            queue.schedule(queue.now + takes, Input::Synced { deaths: self.deaths });
         }
     }
 

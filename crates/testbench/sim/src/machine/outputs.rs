@@ -54,8 +54,15 @@ impl Machine {
                 process.unsynced.push_back(place);
                 self.buses[place].disk.write(slot, record);
             }
-            Output::Request { asker, device, request } if self.intercepts(asker, device, request, queue) => {}
-            Output::Request { asker, device, request } => self.request(asker, device, request, queue),
+            Output::Request { asker, device, request } => {
+                let open = &mut self.process.as_mut().expect("only a live process asks").open;
+                // A former supervisor's request is forgotten.
+                open.retain(|(other, _)| (other.bus, other.position) != (asker.bus, asker.position));
+                open.push((asker, request));
+                if !self.intercepts(asker, device, request, queue) {
+                    self.request(asker, device, request, queue);
+                }
+            }
             Output::Ordered(bus, mut order) => {
                 if let Order::Apply { session, .. } = &mut order {
                     *session = meant(*session);
@@ -82,11 +89,11 @@ impl Machine {
                 let is_stopped = |bus| self.shard_of(bus) == Some(home);
                 let stopped =
                     BTreeSet::from_iter(self.buses.iter().map(|bus| bus.id).filter(|&bus| is_stopped(bus)));
-                self.process
-                    .iter_mut()
-                    .for_each(|process| process.drivers.leave(|bus| stopped.contains(&bus)));
+                if let Some(process) = &mut self.process {
+                    process.drivers.leave(|bus| stopped.contains(&bus));
+                    process.open.retain(|(asker, _)| !stopped.contains(&asker.bus));
+                }
             }
-            // No script switches a section out.
             Output::LeftUnsupplied | Output::LeasedUnsupplied(_) => {}
             Output::Extend { asker, until, .. } => self.extend(asker, until),
             Output::DeviceProblem(..) => {}
