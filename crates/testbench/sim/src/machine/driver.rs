@@ -267,7 +267,7 @@ impl Machine {
             process.drivers.by_place.insert((asker.bus, asker.position), Driver::Idle(visits));
             let resolution = |reading: &Reading| coarsened(reading.resolution, self.world.resolution);
             let answer = answer.map(|it| Reading { resolution: resolution(&it), ..it });
- return self.answer(asker, answer);
+            return self.answer(asker, answer);
         }
         let (number, device, request, wish) =
             (job.number, job.device, job.request, job.port.0.lock().wish.take());

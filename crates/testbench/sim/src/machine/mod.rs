@@ -394,8 +394,7 @@ impl Machine {
                     queue.post(queue.now, self.atlas.spares[&self.number], input);
                 }
             }
-            Input::SlowReading { incarnation, .. }
-            | Input::Answer { incarnation, .. }
+            Input::SlowReading { incarnation, .. } | Input::Answer { incarnation, .. }
                 if incarnation != self.incarnation =>
             {
                 if self.former.is_some_and(|(former, _)| former == incarnation) {

@@ -30,10 +30,10 @@ fn a_short_sweep_finds_nothing() {
 
 #[test]
 fn a_kill_hits_every_bus_of_its_host() {
-    let options = with_witnesses(&at_bus(5, "session = 1; after_s = 100; for_s = 5", "'kill'"));
+    let options = with_witnesses(&at_bus(0, "session = 1; after_s = 100; for_s = 5", "'kill'"));
     let (case, record) = (chains(&[6]), passed(&chains(&[6]), &options).record);
     let machine_of = options.machine_of(&case).unwrap();
-    let on_host = Vec::from_iter((0..6).filter(|&bus| machine_of[bus] == machine_of[5]));
+    let on_host = Vec::from_iter((0..6).filter(|&bus| machine_of[bus] == machine_of[0]));
     assert!(on_host.len() > 1);
     assert_eq!(Vec::from_iter(events(&record, Kind::Crash).map(|row| row.bus.0 as usize)), on_host);
 }
