@@ -285,7 +285,7 @@ impl Machine {
         let saved = self.buses.iter().map(|bus| (bus.id, bus.read_disk(self.world.bug, queue))).collect();
         let (probe, reading) = (Probe::new(&self.buses, self.world.bug), self.read(now));
         let mut config = self.bundle();
-        if self.world.has_upgrades && !(self.world.seed ^ u64::from(self.incarnation)).is_multiple_of(2) {
+        if self.world.has_upgrades && !(self.world.seed ^ u64::from(self.deaths)).is_multiple_of(2) {
             config.settings.speaks = feederwide_controller::WireVersions::REHEARSAL;
         }
         let host = Host::boot(config, saved, self.random.random(), probe, reading, &mut queue.outputs);

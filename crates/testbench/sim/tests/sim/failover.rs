@@ -313,8 +313,8 @@ fn a_wrong_wall_clock_costs_nothing_although_its_host_has_taken_over_the_whole_t
     for ahead_s in [-500, 500] {
         let script = fault(0, "session = 1\nafter_s = 100", "'disk_full'")
             + &fault(1, "session = 1\nafter_s = 200", &format!("'wall_clock', ahead_s = {ahead_s}"));
-        let (case, options) = (crate::hosts::chains(&[5, 3]), on_machines(3, &script));
-        assert!(options.machine_of(&case).unwrap()[..5].iter().all(|&machine| machine < 2));
+        let (case, options) = (crate::hosts::chains(&[4, 4]), on_machines(3, &script));
+        assert!(options.machine_of(&case).unwrap()[..4].iter().all(|&machine| machine < 2));
         let summary = passed(&case, &options).summary;
         assert_eq!((verdicts(&summary.sessions), takeovers(&summary)), (vec![Applied; 8], vec![(0, 1)]));
     }
