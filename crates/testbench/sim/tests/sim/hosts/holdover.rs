@@ -1,0 +1,193 @@
+//! A host with standbys that has lost its lease, and keeps its setpoints up for a while.
+
+use super::*;
+
+#[test]
+fn in_a_split_network_every_bus_keeps_its_setpoints_and_reports_the_session() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(295);
+    fleet.publish(2, fleet.wall());
+    fleet.run_for(60);
+    let shown = (0..5).flat_map(|machine| fleet.statuses(machine)).map(|it| (it.session, it.phase, it.cause));
+    assert_eq!(Vec::from_iter(shown), [(Session(2), Phase::InDoubt, Some(Cause::NoLease)); 5]);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+    cut_all(&mut fleet, false);
+    fleet.run_for(40);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..5), [Some(3)]);
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_split_of_over_six_minutes_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(420);
+    assert_eq!(fleet.held(0..5), [Some(1)], "the setpoints are kept");
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(20);
+    fleet.start(2);
+    fleet.run_for(60);
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
+#[test]
+#[should_panic(expected = "the changeover is finished after 20 s")]
+fn known_issue_a_split_in_a_changeover_leaves_it_unfinished() {
+    for seconds in [3, 20] {
+        let mut fleet = with_standbys();
+        fleet.run_for(240);
+        fleet.publish(2, fleet.wall());
+        while !fleet.held(0..5).contains(&None) {
+            fleet.step();
+        }
+        cut_all(&mut fleet, true);
+        fleet.run_for(seconds);
+        cut_all(&mut fleet, false);
+        fleet.run_for(70);
+        for status in (0..5).flat_map(|machine| fleet.statuses(machine)) {
+            let is_held = fleet.held([status.bus.0 as usize]) != [None];
+            assert!(is_held || status.lacks_setpoints, "a bus without setpoints voids the proof");
+        }
+        assert_eq!(fleet.held(0..5), [Some(2)], "the changeover is finished after {seconds} s");
+    }
+}
+
+/// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
+#[test]
+fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back() {
+    for is_alive in [true, false] {
+        let mut fleet = with_standbys();
+        [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+        if is_alive {
+            fleet.machines[2].is_cut = true
+        } else {
+            fleet.kill(2)
+        }
+        fleet.run_for(60);
+        fleet.run_session(2);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(1)], vec![is_alive.then_some(1)]));
+        assert_eq!(fleet.statuses(0)[0].phase, Phase::Failed);
+        fleet.run_for(380);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}
+
+/// Each renewal is put off by a pause that is just too short for the device to revert, and a session is always waiting.
+/// Every step of the fleet checks the second promise.
+fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
+    for (revert_s, pause_s, run_s) in [(30, 5, 24), (4, 1, 2)] {
+        let mut fleet = with_a_lonely_site(revert_s);
+        fleet.machines[2].is_cut = true;
+        let (began, mut held_s, mut published_s) = (fleet.now(), 0, 0);
+        while fleet.held([0, 1, 3, 4]) != [Some(3)] {
+            fleet.pause(2, pause_s);
+            fleet.machines[2].wall_lag_s += if stops_wall_clock { pause_s as f64 } else { 0.0 };
+            fleet.run_for(run_s);
+            let past_s = (fleet.now() - began).as_secs();
+            assert!(past_s < 600, "{revert_s}");
+            held_s = if fleet.held([2]) == [Some(2)] { past_s } else { held_s };
+            if past_s >= 460 && std::mem::replace(&mut published_s, past_s) == 0 {
+                fleet.publish(3, fleet.wall());
+            }
+        }
+        assert!(held_s > 340 && fleet.held([2]) == [None], "{revert_s}: {held_s}");
+    }
+}
+
+#[test]
+fn pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait() {
+    pause_a_lost_site_now_and_then(false);
+}
+
+#[test]
+fn nor_do_pauses_that_no_clock_shows() {
+    pause_a_lost_site_now_and_then(true);
+}
+
+/// Long pauses, of which any may let the device revert. Twenty of them outlast the successor's wait.
+#[test]
+fn nor_do_a_few_long_ones() {
+    for (phase_s, pauses) in [(0, 6), (1, 6), (2, 6), (0, 20)] {
+        let mut fleet = with_a_lonely_site(30);
+        fleet.run_for(4 * phase_s);
+        fleet.machines[2].is_cut = true;
+        for _ in 0..pauses {
+            fleet.pause(2, 12);
+            fleet.machines[2].wall_lag_s += 12.0;
+            fleet.run_for(12);
+        }
+        fleet.run_for(500 - 24 * pauses);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_pause_of_less_than_the_revert_time_drops_the_setpoints_of_a_holdover() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    for _ in 0..6 {
+        fleet.pause(2, 12);
+        fleet.run_for(12);
+    }
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept with a timer of 4 s")]
+fn known_issue_a_short_revert_timer_ends_a_holdover_early() {
+    for revert_s in [30, 4] {
+        let mut fleet = with_a_lonely_site(revert_s);
+        cut_all(&mut fleet, true);
+        fleet.run_for(355);
+        assert_eq!(fleet.held(0..5), [Some(2)], "the setpoints are kept with a timer of {revert_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_long_revert_timer_can_end_a_holdover_early() {
+    for seconds in (0..60).step_by(4) {
+        let mut fleet = with_a_lonely_site(240);
+        fleet.run_for(seconds);
+        cut_all(&mut fleet, true);
+        fleet.run_for(355);
+        assert_eq!(fleet.held(0..5), [Some(2)], "the setpoints are kept");
+    }
+}
+
+/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
+fn read_a_renewal_after_a_pause(pause_s: u64) -> Fleet {
+    let mut fleet = with_a_lonely_site(120);
+    while fleet.rig.in_flight(2).is_empty() {
+        fleet.step();
+    }
+    fleet.machines[2].is_paused = true;
+    fleet.step();
+    fleet.machines[2].is_cut = true;
+    fleet.pause(2, pause_s);
+    fleet
+}
+
+/// The longer pause can let the device revert.
+#[test]
+fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+    for pause_s in [20, 70] {
+        let mut fleet = read_a_renewal_after_a_pause(pause_s);
+        fleet.run_for(370 - pause_s);
+        assert!(fleet.held([2]) == [Some(2)] || pause_s == 70);
+        fleet.run_for(250);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}

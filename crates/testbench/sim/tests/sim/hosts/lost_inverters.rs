@@ -1,0 +1,83 @@
+//! What an inverter that is out of reach is proved at, across reloads and restarts.
+
+use super::*;
+
+/// The inverter of bus 1 is lost, and a reload changes its price and scales its rating. Returns the uncapped devices.
+fn lose_an_inverter_in_a_reload(growth: f64) -> Vec<DeviceId> {
+    let with_inverters = |price, growth| {
+        let case = chains(&[2]).with_each_bus(|spec| {
+            spec.devices.iter_mut().for_each(|device| device.kind = DeviceKind::Solar);
+            spec.devices.iter_mut().for_each(|device| device.cost_p = price);
+            spec.devices.iter_mut().for_each(|device| device.s_max_mva *= growth);
+        });
+        let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
+        crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny)).with_solar_fallback(0.01)
+    };
+    let mut fleet = Fleet::new(with_inverters(10.0, 1.0), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].out_of_reach.insert(1);
+    fleet.case = with_inverters(20.0, growth);
+    for machine in 0..2 {
+        fleet.reload(machine, fleet.config(machine, false));
+    }
+    fleet.run_for(60);
+    fleet.run_session(2);
+    let applied = fleet.statuses(1).remove(0).applied.unwrap();
+    assert_eq!((applied.session, fleet.held([1])), (Session(2), vec![None]));
+    proved_uncapped(&fleet)
+}
+
+/// The inverter of bus 1, if session 2 has left it out and has not counted on a cap of 10 kW.
+fn proved_uncapped(fleet: &Fleet) -> Vec<DeviceId> {
+    let left_out = fleet.reports.iter().rev().find_map(|(_, event)| event.left_out.first());
+    left_out.filter(|one| one.range.p_mw[1] > 0.011).map(|_| DeviceId(1)).into_iter().collect()
+}
+
+#[test]
+fn a_lost_inverter_is_still_proved_at_its_cap_after_a_reload_has_changed_its_bus() {
+    assert_eq!(lose_an_inverter_in_a_reload(1.0), []);
+}
+
+#[test]
+fn an_inverter_of_another_rating_is_not_proved_at_the_cap_of_the_one_that_it_replaced() {
+    assert_eq!(lose_an_inverter_in_a_reload(2.0), [DeviceId(1)]);
+}
+
+/// A chain of two with inverters that have 40 kW of sun, this cap and this upper limit of the voltage.
+fn with_inverters(cap_mw: Option<f64>, v_max_pu: f64, control: ControlMode) -> Case {
+    let case = chains(&[2]).with_each_bus(|spec| {
+        spec.v_max_pu = if spec.feed.is_some() { v_max_pu } else { spec.v_max_pu };
+        for device in &mut spec.devices {
+            (device.kind, device.fallback_mw, device.control) = (DeviceKind::Solar, cap_mw, control);
+        }
+    });
+    let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
+    crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny))
+}
+
+/// Restarts machine 1 without its inverter, and returns the uncapped devices of the next session, if that is applied.
+fn unsure_caps_after_a_restart(fleet: &mut Fleet) -> Option<Vec<DeviceId>> {
+    fleet.machines[1].out_of_reach.insert(1);
+    fleet.start(1);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    let applied = fleet.statuses(1).remove(0).applied;
+    applied.filter(|applied| applied.session == Session(2)).map(|_| proved_uncapped(fleet))
+}
+
+#[test]
+fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
+    for (serial, unsure) in [("", vec![DeviceId(1)]), ("3006120417", vec![])] {
+        let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
+        fleet.run_session(1);
+        let (mut disk, form) = (fleet.rig.disk(1), Records::of_bus(BusId(1)));
+        let saved = disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap();
+        let mut records: std::collections::BTreeMap<DeviceId, feederwide_supervisor::DeviceRecord> =
+            form.open(Slot::Devices, saved).unwrap();
+        records.get_mut(&DeviceId(1)).unwrap().serial = Some(serial.into());
+        *saved = form.seal(Slot::Devices, &records).into();
+        fleet.rig.replace_disk(1, disk);
+        fleet.machines[1].config.buses[0].serials = [(DeviceId(1), serial.into())].into();
+        assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
+    }
+}

@@ -1,0 +1,176 @@
+//! A host without standbys that runs twice.
+
+use super::*;
+
+#[test]
+fn a_former_copy_that_is_heard_again_learns_that_it_is_displaced_before_it_takes_the_devices() {
+    for phase_s in 0..8 {
+        let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+        fleet.run_session(1);
+        fleet.run_for(phase_s);
+        fleet.machines[1].is_cut = true;
+        let copy = fleet.copy(1);
+        fleet.run_for(8);
+        (fleet.machines[1].is_cut, fleet.machines[copy].is_cut) = (false, true);
+        fleet.run_for(60);
+        assert_eq!(
+            (fleet.statuses(1)[0].phase, fleet.held(0..2)),
+            (Phase::Displaced, vec![Some(1)]),
+            "{phase_s}"
+        );
+    }
+}
+
+#[test]
+fn a_neighbour_that_has_restarted_does_not_believe_a_former_copy() {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.run_for(30);
+    fleet.run_session(2);
+    (fleet.machines[1].is_cut, fleet.machines[copy].is_cut) = (false, true);
+    fleet.start(0);
+    fleet.run_for(30);
+    assert_eq!([0, 1].map(|machine| fleet.statuses(machine)[0].phase), [Phase::Joining, Phase::Displaced]);
+    fleet.kill(copy);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..2), [Some(3)]);
+}
+
+fn commit_beside_a_former_copy_that_is_cut_off(reaches_its_device: bool) {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.machines[1].is_cut = true;
+    fleet.machines[1].out_of_reach.extend((!reaches_its_device).then_some(1));
+    fleet.copy(1);
+    fleet.run_for(30);
+    fleet.run_session(1);
+    assert_eq!(fleet.statuses(0)[0].phase, Phase::Applied);
+    assert_ne!(fleet.statuses(1)[0].phase, Phase::Failed, "a commit is never called failed");
+}
+
+#[test]
+fn a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark_calls_no_commit_failed() {
+    commit_beside_a_former_copy_that_is_cut_off(true);
+}
+
+#[test]
+#[should_panic(expected = "a commit is never called failed")]
+fn known_issue_a_former_copy_that_is_cut_off_from_its_devices_too_calls_a_commit_failed() {
+    commit_beside_a_former_copy_that_is_cut_off(false);
+}
+
+/// The first tree is wholly on machine 1, which has a witness in the second.
+#[test]
+fn a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 0, 0, 1, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.run_for(60);
+    assert_eq!(fleet.held(FIRST), [Some(1)]);
+    fleet.run_session(2);
+    assert_eq!(fleet.held(0..8), [Some(2)]);
+    let phases = |fleet: &Fleet| Vec::from_iter(fleet.statuses(1)[FIRST].iter().map(|status| status.phase));
+    assert_eq!(phases(&fleet), [Phase::InDoubt; 4]);
+    fleet.kill(copy);
+    fleet.machines[1].is_cut = false;
+    fleet.run_for(30);
+    fleet.run_session(3);
+    fleet.run_session(4);
+    assert_eq!(fleet.held(0..8), [Some(4)]);
+}
+
+/// Machine 1 has the whole of the first tree. Its neighbour in the second stays up, but session 2 cannot commit there.
+#[test]
+fn a_device_that_only_seems_to_have_a_successor_s_mark_leaves_no_doubt_behind() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 1, 0, 2, 2], false);
+    fleet.run_session(1);
+    [1, 4].into_iter().for_each(|bus| fleet.restart_device(bus));
+    fleet.run_for(40);
+    assert_eq!(fleet.held(0..8), [Some(1)]);
+    fleet.kill(2);
+    fleet.run_session(2);
+    assert_eq!((fleet.held(FIRST), fleet.held(4..6)), (vec![Some(2)], vec![Some(1)]));
+    assert_eq!(fleet.statuses(1)[4].phase, Phase::Failed);
+}
+
+#[test]
+#[should_panic(expected = "the tree commits")]
+fn known_issue_such_a_mark_makes_a_whole_tree_wait_for_a_host_in_another() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 1, 0, 0, 0], false);
+    fleet.run_session(1);
+    fleet.kill(0);
+    fleet.restart_device(1);
+    fleet.run_for(40);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([0, 2, 3]), [Some(2)], "the tree commits");
+}
+
+fn in_session_2_with_a_driver() -> Fleet {
+    let mut fleet = Fleet::with_request_time(chains(&[3]), &[0, 1, 1], false, Duration::from_millis(1));
+    fleet.run_session(1);
+    fleet.publish(2, fleet.wall());
+    fleet
+}
+
+/// Whether a bus has given its devices the setpoints of session 2.
+fn has_ordered(fleet: &Fleet, bus: u64) -> bool {
+    let mut own = fleet.reports.iter().filter(|(at, _)| *at == BusId(bus));
+    own.any(|(_, event)| (event.kind, event.session) == (EventKind::Apply, Session(2)))
+}
+
+/// Without standbys. Machine 1 is paused just before it writes session 2, and a second copy that cannot reach its device
+/// helps to commit session 3. Every step of the fleet checks the second promise.
+fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool, is_cut: bool) {
+    let (mut ahead, mut fleet) = (in_session_2_with_a_driver(), in_session_2_with_a_driver());
+    ahead.step();
+    while !has_ordered(&ahead, 1) {
+        ahead.step();
+        fleet.step();
+    }
+    // What is on its way to it waits in its socket, and all that comes later is lost.
+    let since = fleet.now();
+    fleet.machines[1].is_paused = true;
+    fleet.step();
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.machines[copy].out_of_reach.insert(1);
+    fleet.run_for(60);
+    fleet.run_session(3);
+    assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(3)], vec![None]));
+    let lost_s = (fleet.now() - since).as_secs_f64();
+    let woken = &mut fleet.machines[1];
+    (woken.is_paused, woken.is_cut) = (false, is_cut);
+    woken.wall_lag_s = if stops_wall_clock { lost_s } else { 0.0 };
+    fleet.run_for(20);
+}
+
+#[test]
+fn without_standbys_too_a_pause_that_the_wall_clock_shows_stops_a_setpoint_in_hand() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(false, false);
+}
+
+#[test]
+fn so_does_a_neighbour_that_has_heard_the_second_copy_if_no_clock_shows_the_pause() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(true, false);
+}
+
+/// Machine 1 waits for a confirmation that never comes.
+#[test]
+fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_from_its_device() {
+    let mut fleet = in_session_2_with_a_driver();
+    while !has_ordered(&fleet, 2) {
+        fleet.step();
+    }
+    assert_eq!(fleet.held([2]), [None], "the setpoint is still in hand");
+    fleet.kill(0);
+    fleet.run_for(2);
+    assert_eq!(fleet.held([1, 2]), [Some(2)]);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_without_standbys_a_pause_that_no_clock_shows_and_a_cut_let_an_old_setpoint_through() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(true, true);
+}

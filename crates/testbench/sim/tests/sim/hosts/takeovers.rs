@@ -1,0 +1,174 @@
+//! Takeovers and handbacks that meet a further fault.
+
+use super::*;
+
+#[test]
+fn a_lease_that_is_regained_for_a_moment_does_not_end_a_holdover() {
+    let mut fleet = with_standbys();
+    for steps in [0, 0, 2, 10, 50] {
+        cut_all(&mut fleet, true);
+        fleet.run_for(70);
+        assert_eq!(fleet.held(0..5), [Some(1)], "before a contact of {steps} steps");
+        cut_all(&mut fleet, false);
+        await_middle_bus(&mut fleet);
+        (0..steps).for_each(|_| fleet.step());
+    }
+    cut_all(&mut fleet, true);
+    fleet.run_for(355);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+}
+
+/// A standby has the lease, but has not marked the device. The home is about to hear it.
+fn with_an_unheard_successor() -> Fleet {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(15);
+    fleet.machines[2].is_cut = false;
+    fleet
+}
+
+#[test]
+fn nor_does_a_rival_that_is_heard_for_a_moment() {
+    let mut fleet = with_an_unheard_successor();
+    fleet.run_for(3);
+    cut_all(&mut fleet, true);
+    fleet.run_for(300);
+    assert_eq!(fleet.held(0..5), [Some(2)]);
+}
+
+/// Every step of the fleet checks the second promise.
+#[test]
+fn a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end() {
+    for seconds in [1, 3, 6, 7, 9] {
+        let mut fleet = with_an_unheard_successor();
+        fleet.publish(3, fleet.wall());
+        fleet.run_for(seconds);
+        fleet.machines[2].is_cut = true;
+        fleet.run_for(100);
+        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
+        assert!(seconds < 9 || held == (vec![Some(3)], vec![None]), "{held:?}");
+    }
+}
+
+/// The middle home restarts, and its standby has just stopped the shard in order to hand it back.
+fn hand_back(mut fleet: Fleet, reading_time: Duration) -> Fleet {
+    fleet.kill(2);
+    fleet.run_for(30);
+    let runs_it =
+        |fleet: &Fleet, machine| fleet.statuses(machine).iter().any(|status| status.bus == BusId(2));
+    let standby = (0..5).find(|&machine| runs_it(&fleet, machine)).unwrap();
+    fleet.machines[2].reading_time = reading_time;
+    fleet.start(2);
+    let end = fleet.now() + Duration::from_secs(60);
+    while runs_it(&fleet, standby) {
+        assert!(fleet.now() < end, "the shard is not handed back");
+        fleet.step();
+    }
+    fleet
+}
+
+fn split_during_a_handback(reading_time: Duration, steps: impl Iterator<Item = usize>) {
+    for steps in steps {
+        let mut fleet = hand_back(with_standbys(), reading_time);
+        (0..steps).for_each(|_| fleet.step());
+        cut_all(&mut fleet, true);
+        fleet.run_for(120);
+        assert_eq!(fleet.held(0..5), [Some(1)], "after {steps} steps");
+        cut_all(&mut fleet, false);
+        fleet.run_for(60);
+        fleet.run_session(2);
+        assert_eq!(fleet.held(0..5), [Some(2)], "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_split_during_a_handback_drops_no_setpoint() {
+    split_during_a_handback(Duration::ZERO, (0..10).chain((10..400).step_by(30)));
+}
+
+#[test]
+fn nor_does_it_if_the_devices_are_slow() {
+    let steps = || (0..1000).step_by(50);
+    split_during_a_handback(Duration::from_secs(4), steps());
+    split_during_a_handback(
+        Duration::from_secs(7),
+        steps().filter(|&steps| steps != CLAIMS_AS_ITS_LEASE_ENDS),
+    );
+}
+
+/// With readings of 7 s, a split after so many steps lets the home claim the device in the last moment of its lease.
+const CLAIMS_AS_ITS_LEASE_ENDS: usize = 500;
+
+/// The standby leaves the device to the home, which renews nothing.
+#[test]
+#[should_panic(expected = "after 500 steps")]
+fn known_issue_a_home_that_claims_a_slow_device_as_its_lease_ends_drops_its_setpoint() {
+    split_during_a_handback(Duration::from_secs(7), [CLAIMS_AS_ITS_LEASE_ENDS].into_iter());
+}
+
+/// The home cannot mark the device. Every step of the fleet checks the second promise.
+#[test]
+fn a_home_waits_for_the_standby_to_leave_a_device_that_only_that_reaches() {
+    for seconds in [0, 1, 3, 5, 6, 7, 9] {
+        let mut fleet = with_standbys();
+        fleet.kill(2);
+        fleet.machines[2].out_of_reach.insert(2);
+        let mut fleet = hand_back(fleet, Duration::ZERO);
+        fleet.publish(2, fleet.wall());
+        fleet.run_for(seconds);
+        fleet.machines[3].is_cut = true;
+        fleet.run_for(100);
+        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
+        assert!(seconds > 1 || held == (vec![Some(1)], vec![Some(1)]), "{held:?}");
+        assert!(seconds < 9 || held == (vec![Some(2)], vec![None]), "{held:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_split_just_after_a_takeover_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    fleet.kill(2);
+    await_middle_bus(&mut fleet);
+    cut_all(&mut fleet, true);
+    fleet.run_for(60);
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
+#[test]
+fn a_device_that_was_left_out_already_holds_up_no_session_after_a_takeover() {
+    let mut fleet = with_standbys();
+    fleet.machines.iter_mut().for_each(|machine| _ = machine.out_of_reach.insert(2));
+    fleet.run_for(60);
+    fleet.run_session(2);
+    fleet.kill(2);
+    fleet.run_session(3);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+}
+
+#[test]
+fn a_host_that_is_cut_off_leaves_its_devices_to_a_standby_that_has_marked_them() {
+    let mut fleet = with_standbys();
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(30);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.run_session(2);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
+
+/// For all that it knows, it has just woken from a pause in which a successor committed that session.
+#[test]
+fn a_failure_is_not_shown_until_the_lease_has_been_renewed() {
+    let mut fleet = with_standbys();
+    let issued = fleet.wall();
+    fleet.run_for(70);
+    fleet.machines[0].is_cut = true;
+    fleet.publish(2, issued);
+    let mut phases = Vec::new();
+    for _ in 0..500 {
+        fleet.step();
+        phases.extend(fleet.statuses(0).iter().map(|status| status.phase));
+    }
+    phases.dedup();
+    assert!(phases.contains(&Phase::InDoubt) && !phases.contains(&Phase::Failed), "{phases:?}");
+}
