@@ -64,6 +64,14 @@ Each link now carries the earliest such time. It is a session's time and not the
 
 **A half-changed tree.** While a change is held up, as by a dead bus, the others see a tree that no forecast names. A restarted bus then took the survivors' word for another tree's. But a neighbour that has stayed up has had the same neighbours all along, so each tree that it has seen held the restarted bus too. Its reply now names one.
 
-The first form of these mended 6 of the 10 seeds, and the changes above had mended one. The guess that this would also mend 700018771 and 700035424 was wrong: their survivors had followed the half-changed tree, and named that. A survivor now names the tree that its forecast names, if it has seen it.
+The first form of these mended 6 of the 10 seeds, and the changes above had mended one. The guess that it would also mend 700018771 and 700035424 was wrong: their survivors had followed the half-changed tree, and named that.
+A survivor now names the tree that its forecast names, if it has seen it. That mends both as they were shrunk, but each whole seed has [a second doubt](bugs/sweep-seeds-that-still-fail.md#four-seeds-that-were-traced-later).
+The kept case `stop-without-witness` had shown its doubt in one seed of 20, and shows it in none of 300.
 
 **Tried on paper.** *A bus whose site has never changed needs only its neighbour's word.* It may have an old bundle, as a standby that has missed a change does, and would then log a false `failed`. A doubt is the lesser harm.
+
+## A replaced machine that still runs
+
+Without standbys, such a machine can report as `failed` a session that its successor has helped to commit. In one run a host is cut off from its neighbours, gets a forecast, and does not vote. Promise 3 demands `failed` of it.
+In another it has also been replaced meanwhile by a machine that reaches none of the same devices, and the tree commits. The first machine's disk, clocks, forecasts and devices are the same in both, and it hears nothing in either.
+It could always say `in_doubt`, but then no cut would ever be reported as a failure. So the contract assumes that a replaced machine is switched off.

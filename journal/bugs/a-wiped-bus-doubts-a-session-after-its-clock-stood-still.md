@@ -1,6 +1,6 @@
 # A wiped bus doubts a session after its clock stood still
 
-Who found it was not recorded.
+Who found it was not recorded. What this entry left [is now mended](../evidence.md#doubts-without-a-vote) wherever some bus has had a forecast since its boot.
 
 A regression. In the kept case `stop-after-restart`, a whole tree restarts, bus 1 with a corrupt disk. Its machine is then paused for 51 s with its clocks stopped, and it reported a session from that time as `in_doubt` without having voted.
 Of the 20 seeds from 49207 on, none failed at 8ed1b816, 10 at 88a8e1d0 and 9 at e24108a4.

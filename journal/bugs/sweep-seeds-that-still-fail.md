@@ -49,9 +49,9 @@ That costs a tree of two hosts whose clocks differ the session in which it resta
 **A forecast that no bus got: 104000646 and 108017995.** The simulated client was at fault. It offers a restarted bus its newest forecast, and went by the times of issue. So if one of two was late, a misdated one hid the right one after it, which no bus was ever offered.
 It now forgets one from the future that a higher number has followed. No check has changed. The tests are `late-after-a-false-time` and `false-time-comes-last`.
 
-**A report that is 20 s late: 101085084, `set-back-in-a-pause`.** This is open. Every bus is paused for 90 s, and bus 7's wall clock is set back by 52 s meanwhile. To bus 7 that is a pause of 38 s, and a leap of its monotonic clock, after which its deadline is still ahead.
+**A report that is 20 s late: 101085084, `set-back-in-a-pause`.** This is [mended for a bus that has voted](#four-seeds-that-were-traced-later). Every bus is paused for 90 s, and bus 7's wall clock is set back by 52 s meanwhile. To bus 7 that is a pause of 38 s, and a leap of its monotonic clock, after which its deadline is still ahead.
 Only the tree's time could tell the two apart, and it has no answer from its neighbour. It reports `in_doubt`, which is true. Going by the monotonic clock would bring back the `failed` before the deadline that `on_clock_leap` prevents, so no fix was tried.
-The test is `known_issue_a_wall_clock_that_is_set_back_during_a_pause_puts_off_the_report`.
+The test is `a_wall_clock_that_is_set_back_during_a_pause_does_not_put_off_a_voters_report`.
 
 **A release that a kill kept off the record: 101078784 with `--failover`, `killed-as-it-releases`.** A device is released for a commit 0.1 s before its host is killed, so the release is in no log. A later session leaves the device out, and it looked like a fallback without a cause.
 The check was at fault. It now takes a fallback for a release also if the bus owed one for the newest commit, and was killed within a second. All that a logged release must show, it must show too.
@@ -60,3 +60,24 @@ The check was at fault. It now takes a fallback for a release also if the bus ow
 **A recalled vote: 104001894 with `--failover` and 101058248, `recalled-after-a-reload`.** A bus had "voted without having saved an iterate". A trace shows that it reported the vote on its disk as it caught up, with a forecast at hand whose checkpoint it had yet to ask for.
 The check was at fault: it took any vote after a forecast for a new one. It now passes over only the poll in which a bus catches up, where no new vote can be, and judges every later one, whatever its session.
 `voting_without_a_saved_iterate_breaks_the_fourth` plants the bug.
+
+## Four seeds that were traced later
+
+The two commonest causes of a doubt without a vote [are mended](../evidence.md#doubts-without-a-vote). These are the rest.
+
+**150017310: a report that is 10 s late.** A voter is paused for 40 s, its wall clock is set back by 10.4 s meanwhile, and its only neighbour's clock stands still. It takes that for a leap of its monotonic clock, as in `set-back-in-a-pause`.
+The earlier entry weighed only which deadline to believe. A voter need not choose, since doubt is true of it at either. It now reports that at the earlier one, unless it has compared clocks by then. A bus without a vote would have to say `failed`, and still waits.
+
+**463700978: a doubt that cannot be helped.** One of two hosts restarts, and its monotonic clock stands still for 291 s before it has heard the other. That one restarts just after the next forecast.
+In another run the first host's wall clock was 291 s behind at its boot and has been put right, so it too has started after the forecast. The tree has committed that session, and both disks are backups from before the votes.
+Disks, clocks and messages are the same, and `failed` would be untrue. The check does not know that a stopped clock looks like a restart. It has not been changed, so the seed still fails.
+
+**150013313: a changeover that is not finished.** The centre is killed as it decides, and both its neighbours are rewired and changed back before it returns. Every survivor is then beyond a rewired bus, as in `survivor-beyond-a-change`. 700010070 is the same.
+[The two runs](a-rewired-bus-kept-another-trees-setpoints.md) that rule out an apply have those neighbours restart. Here they were only reloaded, so their hosts could hand each new controller what the old one knew of its votes, and make it a survivor.
+That needs a second survivor's word in every reply, and saves one changeover in a coincidence of three faults. It was not built, and the seed still fails.
+Counting a line as new only if *both* its ends have been changed would mend it in one line. But a host that has missed a cut and its undoing would then vouch for buses that have been away, and they could go back a session.
+
+**150019681 with `--failover`: three handbacks at once.** After a storm, each of three hosts runs another's shard. All three hand back within 1.5 s, once the same commit has settled them, and the next forecast is issued before any has started again.
+That is a restart of the whole tree, so the session stays in doubt. Handing back in the order of the shards' numbers would mend it, but a shard that never settles would then hold up the others, and that needs a limit of its own. It was not built.
+
+**700018771 and 700035424** each have a doubt that is left. In the first, every survivor has itself started in the half-changed tree. In the second, a wiped bus has only heard a mistyped session's number, and so has no forecast to name its tree.
