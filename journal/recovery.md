@@ -137,7 +137,7 @@ A bus that has put a forecast on record must say one of them within 60 s. So the
 
 ### What was built
 
-A bus puts a forecast on record as soon as it is sure of a true answer. The table is in `agreement/src/open_sessions.rs`.
+A bus puts a forecast on record as soon as it is sure of a true answer. The table is in `agreement/src/open_sessions/mod.rs`.
 The new part is knowing that the whole tree has restarted, and it took three tries. Each was judged by the sweep, with that
 exemption removed.
 

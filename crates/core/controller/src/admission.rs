@@ -53,7 +53,7 @@ impl Standpoint {
     pub fn is_disproved_by(&self, record: &ForecastRecord) -> bool {
         let time = self.compared.map_or(self.own, |clocks| clocks.agreed);
         let since = if self.is_from_the_disk { self.known_for.max(SINCE_SAVED) } else { self.known_for };
-        let judged_at = if record.gainsays(self.newest) { time - since } else { time };
+        let judged_at = if record.contradicts(self.newest) { time - since } else { time };
         self.newest.issued() - judged_at > HORIZON && record.is_current_at(time)
     }
 
@@ -65,7 +65,7 @@ impl Standpoint {
     /// Whether a forecast's number shows that it is dated too early. The client may yet publish that number with the right
     /// time, so it must not be taken and reported as failed.
     pub fn is_misdated(&self, record: &ForecastRecord) -> bool {
-        record.gainsays(self.newest) && !self.is_disproved_by(record)
+        record.contradicts(self.newest) && !self.is_disproved_by(record)
     }
 
     /// The answer to a forecast from before the newest session. Only the neighbours know when a session from the disk has
@@ -73,7 +73,7 @@ impl Standpoint {
     pub fn refusal_of_older(&self, record: &ForecastRecord) -> ForecastError {
         let (given, current) = (record.forecast.session, self.newest.number());
         let may_be_void =
-            self.is_from_the_disk && record.gainsays(self.newest) && record.is_current_at(self.time);
+            self.is_from_the_disk && record.contradicts(self.newest) && record.is_current_at(self.time);
         if may_be_void { ForecastError::SeemsStale(current) } else { ForecastError::Stale { given, current } }
     }
 
@@ -126,7 +126,7 @@ impl ForecastRecord {
     }
 
     /// Whether it comes after `session` by its number, but before it by its time of issue.
-    pub(crate) fn gainsays(&self, session: SessionId) -> bool {
+    pub(crate) fn contradicts(&self, session: SessionId) -> bool {
         self.kind == ForecastKind::Real
             && self.session() < session
             && self.forecast.session > session.number()

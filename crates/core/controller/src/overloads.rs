@@ -4,8 +4,8 @@
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
 //! nothing. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
-use crate::farewell::UNSUPPLIED;
 use crate::meter::{Meter, READING_LASTS};
+use crate::outage_notice::UNSUPPLIED;
 use crate::wire::{Reader, Writer};
 use feederwide_link::{Lane, Link, Update};
 use feederwide_model::{Instant, Measurement, Overload, Site};
@@ -51,7 +51,7 @@ pub(crate) struct Overloads {
     heard: Option<Overload>,
     told: Option<Overload>,
     next_message: Instant,
-    /// Whether the parent says that the bus has been [switched out](crate::Farewell), and whether the children were last told so.
+    /// Whether the parent says that the bus has been [switched out](crate::OutageNotice), and whether the children were last told so.
     pub is_unsupplied: bool,
     has_told_unsupplied: bool,
 }

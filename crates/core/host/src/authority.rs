@@ -1,6 +1,6 @@
 //! By what right a host writes to a bus's devices. Nothing else makes the [`Terms`] of a supervisor.
 
-use crate::piece::OWN_LEASE;
+use crate::component::OWN_LEASE;
 use crate::shard::Guard;
 use crate::{Host, Tap};
 use feederwide_failover::Lease;
@@ -91,7 +91,7 @@ impl<T: Tap> Host<T> {
                 rank: failover.rank(shard.home),
             };
         }
-        let (lease, has_standbys) = (shard.pieces[bus.piece].lease, shard.guard == Guard::Standbys);
+        let (lease, has_standbys) = (shard.components[bus.component].lease, shard.guard == Guard::Standbys);
         let renew_until = match lease {
             _ if bus.has_new_line => Instant::default(),
             _ if !has_standbys => Instant::NEVER,
@@ -128,7 +128,7 @@ impl<T: Tap> Host<T> {
         let lease = match (home, self.shards.first()) {
             (Some(home), _) => self.failover.lease(home, now),
             (None, Some(shard)) => {
-                let leases = shard.pieces.iter().filter_map(|piece| Some(piece.lease?.0));
+                let leases = shard.components.iter().filter_map(|component| Some(component.lease?.0));
                 leases.max_by_key(|lease| lease.expires).filter(|_| shard.may_act(now))
             }
             (None, None) => Some(OWN_LEASE),

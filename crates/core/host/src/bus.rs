@@ -16,8 +16,8 @@ pub(crate) struct Bus {
     pub config: BusConfig,
     /// The index of its shard among the host's.
     pub shard: usize,
-    /// The index of its piece among that shard's.
-    pub piece: usize,
+    /// The index of its component among that shard's.
+    pub component: usize,
     pub records: Records,
     pub inbox: Inbox,
     pub followed: Followed,
@@ -71,7 +71,7 @@ impl Bus {
             inbox,
             unreported: None,
             shard: 0,
-            piece: 0,
+            component: 0,
             supervising: None,
             held_over: None,
             was_sole_holder: false,

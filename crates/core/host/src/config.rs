@@ -110,7 +110,8 @@ impl<T: Tap> Host<T> {
         };
         let homes = [homes(&mut self.buses.iter().map(|bus| &bus.config)), homes(&mut buses.iter())];
         let placed = self.buses.iter().filter(|_| !self.shards.is_empty());
-        let former_pieces = placed.map(|bus| ((bus.config.home, bus.config.site.bus), bus.piece)).collect();
+        let former_components =
+            placed.map(|bus| ((bus.config.home, bus.config.site.bus), bus.component)).collect();
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
@@ -131,7 +132,7 @@ impl<T: Tap> Host<T> {
 
         self.settings = settings;
         self.forwards.clear();
-        self.regroup(&failover.groups, &adjacent, &former_pieces, out);
+        self.regroup(&failover.groups, &adjacent, &former_components, out);
         if failover.host != self.number {
             self.number = failover.host;
             self.failover = Failover::boot(self.number, self.entropy.draw(), clock_epoch(now), now.instant);
@@ -155,7 +156,7 @@ impl<T: Tap> Host<T> {
         &mut self,
         groups: &[Group],
         adjacent: &BTreeMap<BusId, HostId>,
-        former_pieces: &BTreeMap<(HostId, BusId), usize>,
+        former_components: &BTreeMap<(HostId, BusId), usize>,
         out: &mut Vec<Output>,
     ) {
         let mut former = std::mem::take(&mut self.shards);
@@ -170,9 +171,9 @@ impl<T: Tap> Host<T> {
             };
             kept.iter_mut().for_each(|shard| shard.marked_over.retain(is_supervised));
             let has_standbys = group.is_some_and(Group::has_standbys);
-            let origin = |bus| former_pieces.get(&(home, bus)).copied().filter(|_| !has_standbys);
-            let pieces = self.divide(&places, adjacent, origin);
-            self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, pieces));
+            let origin = |bus| former_components.get(&(home, bus)).copied().filter(|_| !has_standbys);
+            let components = self.divide(&places, adjacent, origin);
+            self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, components));
         }
         for shard in former {
             out.extend(shard.epoch().map(|_| Output::Stopped(shard.home)));

@@ -136,8 +136,8 @@ impl<T: Tap> Host<T> {
             return Ok(());
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
-        if let Some((_, farewell)) = self.partings.farewells.get_mut(&Address { to: from, from: to }) {
-            farewell.on_datagram(now, datagram);
+        if let Some((_, notice)) = self.partings.notices.get_mut(&Address { to: from, from: to }) {
+            notice.on_datagram(now, datagram);
             self.review_due = now;
             return Ok(());
         }

@@ -11,7 +11,7 @@
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs |
 //! | `authority` | what its lease lets it do to its devices: the fence |
-//! | `piece` | the buses of a shard that have one lease |
+//! | `component` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
 //! | `parting` | releasing the buses that have been switched out, and telling those on other hosts |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
@@ -27,6 +27,7 @@
 
 mod authority;
 mod bus;
+mod component;
 mod config;
 mod copies;
 mod device_records;
@@ -40,7 +41,6 @@ mod inbox;
 mod interface;
 mod other_hosts;
 mod parting;
-mod piece;
 mod poll;
 mod records;
 mod review;

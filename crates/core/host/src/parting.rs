@@ -1,17 +1,17 @@
 //! What a host does when buses are switched out, which are its own or children of those.
 //!
 //! The rest of their tree commits without them, and the switch can close again at any time. So they must not keep their
-//! setpoints. The host releases the devices of its own, with what is left of its lease, and says [`Farewell`] to the others.
+//! setpoints. The host releases the devices of its own, with what is left of its lease, and sends an [`OutageNotice`] to the others.
 //!
 //! A host that has restarted or taken over has no lease left. So after any start or reload it also releases the devices of
 //! its [`FormerSite`]s, once it has the lease. Without that, its bundle may be an old one, and the section back in use.
 //!
-//! A farewell is an incarnation of the former parent, so it has that shard's epoch and is said only by the host that runs the shard.
+//! A notice is an incarnation of the former parent, so it has that shard's epoch and is sent only by the host that runs the shard.
 
 use crate::authority::Authority;
 use crate::shard::{YOUTH, clock_epoch};
 use crate::{Asker, BusConfig, FormerLink, FormerSite, Host, Now, Output, Tap};
-use feederwide_controller::{Address, Farewell, Identity, Order, Ticket, Transmission};
+use feederwide_controller::{Address, Identity, Order, OutageNotice, Ticket, Transmission};
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Train};
 use feederwide_supervisor::{Answer, Output as Supervised, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ pub(crate) struct Partings {
     /// They last until the child is supplied again, since its host may be out of reach for now.
     links: Vec<FormerLink>,
     /// Those that this host speaks on, with their epochs.
-    pub farewells: BTreeMap<Address, (Epoch, Farewell)>,
+    pub notices: BTreeMap<Address, (Epoch, OutageNotice)>,
     /// For a shard that has no buses left: above the epochs that it may have had.
     least_epoch: Epoch,
     /// Without standbys, until when it may outbid a rival, which may be a predecessor whose clock was ahead.
@@ -68,12 +68,12 @@ impl Partings {
     /// Returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Output>) -> Instant {
         let mut wake = Instant::NEVER;
-        for (&address, (_, farewell)) in &mut self.farewells {
-            while let Some(Transmission { datagram, copies, gap, host }) = farewell.poll(now) {
+        for (&address, (_, notice)) in &mut self.notices {
+            while let Some(Transmission { datagram, copies, gap, host }) = notice.poll(now) {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 out.push(Output::ToBus { address, host, datagram, train });
             }
-            wake = wake.min(farewell.wake());
+            wake = wake.min(notice.wake());
         }
         wake
     }
@@ -97,7 +97,7 @@ impl<T: Tap> Host<T> {
         let partings = &mut self.partings;
         let epochs = self.shards.iter().filter_map(|shard| shard.epoch());
         let epochs =
-            epochs.chain(std::mem::take(&mut partings.farewells).into_values().map(|(epoch, _)| epoch));
+            epochs.chain(std::mem::take(&mut partings.notices).into_values().map(|(epoch, _)| epoch));
         partings.least_epoch =
             epochs.map(|epoch| Epoch(epoch.0.saturating_add(1))).fold(partings.least_epoch, Epoch::max);
         (partings.sites, partings.links) = (sites, links);
@@ -117,37 +117,37 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Starts and stops farewells with the shards that they speak for.
-    pub(crate) fn review_farewells(&mut self, now: Now) {
+    /// Starts and stops notices with the shards that they speak for.
+    pub(crate) fn review_notices(&mut self, now: Now) {
         let partings = &mut self.partings;
-        let rival = partings.farewells.values().filter_map(|(_, farewell)| farewell.rival()).max();
+        let rival = partings.notices.values().filter_map(|(_, notice)| notice.rival()).max();
         let may_outbid =
             now.instant < partings.young_until && partings.links.iter().all(|link| !link.has_standbys);
         if let Some(rival) = rival.filter(|_| may_outbid) {
             partings.least_epoch = Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + 1);
-            partings.farewells.retain(|_, (epoch, _)| *epoch >= partings.least_epoch);
+            partings.notices.retain(|_, (epoch, _)| *epoch >= partings.least_epoch);
             partings.young_until = now.instant;
             // The child will accept no lower one from its parent, when that is back.
             self.shards.iter_mut().for_each(|shard| shard.raise_epoch_to(partings.least_epoch));
         }
         for &FormerLink { address, keys, home, has_standbys } in &partings.links {
-            let present = partings.farewells.get(&address).map(|&(epoch, _)| epoch);
+            let present = partings.notices.get(&address).map(|&(epoch, _)| epoch);
             let epoch = match self.shards.iter().find(|shard| shard.home == home || !has_standbys) {
                 Some(shard) => shard.epoch().filter(|_| shard.may_act(now.instant)),
                 None if has_standbys && self.failover.lease(home, now.instant).is_none() => None,
                 None => present.or(Some(clock_epoch(now).max(partings.least_epoch))),
             };
             let Some(epoch) = epoch else {
-                partings.farewells.remove(&address);
+                partings.notices.remove(&address);
                 continue;
             };
             if present != Some(epoch) {
                 let host = if has_standbys { self.number } else { home };
                 let identity =
                     Identity { epoch, host, entropy: self.entropy.draw(), speaks: self.settings.speaks };
-                let farewell =
-                    Farewell::new(address, keys, self.settings.link_rate_bit_s, identity, now.instant);
-                partings.farewells.insert(address, (epoch, farewell));
+                let notice =
+                    OutageNotice::new(address, keys, self.settings.link_rate_bit_s, identity, now.instant);
+                partings.notices.insert(address, (epoch, notice));
             }
         }
     }

@@ -38,12 +38,12 @@ impl<T: Tap> Host<T> {
             self.give_way(place, rival, had_caught_up, now.instant, out);
             return None;
         }
-        let piece = &shard.pieces[bus.piece];
+        let component = &shard.components[bus.component];
         if shard.has_had_second_copy(self.has_seen_second_copy) {
             let has_one = shard.has_second_copy(self.has_seen_second_copy);
-            controller.set_sole_until(if has_one { piece.confirmed_at() } else { Instant::NEVER });
+            controller.set_sole_until(if has_one { component.confirmed_at() } else { Instant::NEVER });
         }
-        let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
+        let lacks_lease = bus.supervising.is_some() && !component.has_lease(now.instant);
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
         let lacks_driver =
             self.failover.lacks_driver_of(shard.home) && bus.config.site.equipment().next().is_some();
@@ -58,7 +58,7 @@ impl<T: Tap> Host<T> {
         if shard.guard == Guard::Standbys {
             doubts.note_session(controller.session(), now.instant);
         }
-        if doubts.sift(&mut actions, piece.confirmed_at()) || lacks_lease {
+        if doubts.sift(&mut actions, component.confirmed_at()) || lacks_lease {
             shard.awaiting_lease.insert(place);
         }
         if !*is_caught_up && controller.is_caught_up() {

@@ -26,7 +26,7 @@ impl<T: Tap> Host<T> {
         }
         // A shard stops before the datagram leaves that gives up its lease.
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
-        self.review_farewells(now);
+        self.review_notices(now);
         self.review_releases(now.instant, out);
         self.review_due = self.review_due.min(self.partings.poll(now.instant, out));
         for action in actions {
@@ -58,7 +58,7 @@ impl<T: Tap> Host<T> {
         if shard.guard == Guard::Standbys {
             self.failover.outbid(shard.home, rival, now);
         } else {
-            shard.displace(bus.piece, rival, had_caught_up);
+            shard.displace(bus.component, rival, had_caught_up);
             self.has_seen_second_copy |= had_caught_up;
             out.extend([Output::Stopped(shard.home), Output::LeftDevices(shard.home)]);
         }
@@ -137,7 +137,7 @@ impl<T: Tap> Host<T> {
         let shard = &self.shards[index];
         out.extend(started.map(|epoch| Output::Started(shard.home, epoch)));
         self.has_boots_pending |= started.is_some();
-        if shard.pieces.iter().any(|piece| piece.lost_at == Some(now.instant)) {
+        if shard.components.iter().any(|component| component.lost_at == Some(now.instant)) {
             shard.places.clone().into_iter().for_each(|place| self.inquire_if_lease_lost(place, now.instant));
         }
     }

@@ -9,8 +9,8 @@
 //! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands, and their buses do not vote |
 
 use crate::Now;
+use crate::component::Component;
 use crate::holdover::Holdover;
-use crate::piece::Piece;
 use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Epoch, HostId, Instant};
@@ -36,7 +36,7 @@ pub(crate) struct Shard {
     pub guard: Guard,
     state: State,
     /// With standbys there is just one.
-    pub pieces: Vec<Piece>,
+    pub components: Vec<Component>,
     witnesses: Vec<HostId>,
     pub holdover: Option<Holdover>,
     /// Until when it may outbid a rival without the lease.
@@ -61,9 +61,9 @@ enum State {
     Stopped,
     /// A controller that starts now gets this epoch.
     Running(Epoch),
-    /// Without standbys: a neighbour of `piece` follows another incarnation, with the epoch `rival`. If the controllers had not
+    /// Without standbys: a neighbour of `component` follows another incarnation, with the epoch `rival`. If the controllers had not
     /// caught up yet, that may be only because the wall clock is behind a dead predecessor's.
-    Displaced { piece: usize, rival: Epoch, had_caught_up: bool },
+    Displaced { component: usize, rival: Epoch, had_caught_up: bool },
 }
 
 impl Shard {
@@ -71,13 +71,13 @@ impl Shard {
         Self { home, ..Self::default() }
     }
 
-    /// Takes the group and the buses that it has after a reload, with the hosts next to each piece of those, and the
-    /// former piece that its buses come from, if there is one.
+    /// Takes the group and the buses that it has after a reload, with the hosts next to each component of those, and the
+    /// former component that its buses come from, if there is one.
     pub fn regrouped(
         mut self,
         group: Option<&Group>,
         places: Vec<usize>,
-        pieces: Vec<(BTreeSet<HostId>, Option<usize>)>,
+        components: Vec<(BTreeSet<HostId>, Option<usize>)>,
     ) -> Self {
         let guard = match group {
             Some(group) if group.has_standbys() => Guard::Standbys,
@@ -87,24 +87,27 @@ impl Shard {
         self.raise_epoch();
         let state = match self.state {
             State::Stopped | State::Running(_) => self.state,
-            State::Displaced { piece, rival, had_caught_up } => {
-                let same = pieces.iter().position(|(adjacent, _)| *adjacent == self.pieces[piece].adjacent);
-                State::Displaced { piece: same.unwrap_or(0), rival, had_caught_up }
+            State::Displaced { component, rival, had_caught_up } => {
+                let same = components
+                    .iter()
+                    .position(|(adjacent, _)| *adjacent == self.components[component].adjacent);
+                State::Displaced { component: same.unwrap_or(0), rival, had_caught_up }
             }
         };
         let kept = |(adjacent, origin): (BTreeSet<_>, Option<usize>)| {
-            let same = self.pieces.iter().find(|piece| piece.adjacent == adjacent);
-            let origin = origin.map(|origin| &self.pieces[origin]);
-            let vouches =
-                |piece: &&Piece| piece.adjacent == adjacent || !piece.adjacent.is_disjoint(&adjacent);
+            let same = self.components.iter().find(|component| component.adjacent == adjacent);
+            let origin = origin.map(|origin| &self.components[origin]);
+            let vouches = |component: &&Component| {
+                component.adjacent == adjacent || !component.adjacent.is_disjoint(&adjacent)
+            };
             match origin.filter(vouches).or(same) {
-                Some(piece) => piece.beside(adjacent),
-                None => Piece::new(adjacent),
+                Some(component) => component.beside(adjacent),
+                None => Component::new(adjacent),
             }
         };
-        let pieces = pieces.into_iter().map(kept).collect();
+        let components = components.into_iter().map(kept).collect();
         let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
-        Self { places, awaiting_lease: BTreeSet::new(), guard, state, pieces, witnesses, ..self }
+        Self { places, awaiting_lease: BTreeSet::new(), guard, state, components, witnesses, ..self }
     }
 
     /// Neighbours accept a controller that is restarted while the shard runs only with a higher epoch.
@@ -142,7 +145,7 @@ impl Shard {
 
     /// Whether its controllers may be polled.
     pub fn may_act(&self, now: Instant) -> bool {
-        self.epoch().is_some() && (self.guard != Guard::Standbys || self.pieces[0].has_lease(now))
+        self.epoch().is_some() && (self.guard != Guard::Standbys || self.components[0].has_lease(now))
     }
 
     /// Takes the leases as they are now. Returns whether that is news.
@@ -151,12 +154,12 @@ impl Shard {
     pub fn set_leases(&mut self, failover: &Failover, has_heard_of_copy: bool, now: Instant) -> bool {
         let others = if self.has_second_copy(has_heard_of_copy) { &self.witnesses[..] } else { &[] };
         let mut is_news = false;
-        for piece in &mut self.pieces {
+        for component in &mut self.components {
             let lease = match self.guard {
                 Guard::Standbys => failover.lease(self.home, now),
-                Guard::Witnesses | Guard::Nobody => piece.joint_lease(others, failover, now),
+                Guard::Witnesses | Guard::Nobody => component.joint_lease(others, failover, now),
             };
-            is_news |= piece.set_lease(lease, now);
+            is_news |= component.set_lease(lease, now);
         }
         is_news
     }
@@ -166,19 +169,19 @@ impl Shard {
         let lease = failover.lease(self.home, now);
         let has_ended = self.guard == Guard::Standbys
             && self.epoch().is_some()
-            && self.pieces[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
+            && self.components[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
             // One that has yielded to a higher epoch has a successor already.
-            let piece = &self.pieces[0];
-            let holds_over = !piece.has_lease(now) || failover.has_handed_over(self.home);
-            self.holdover = holds_over.then(|| Holdover::new(piece.confirmed_at()));
+            let component = &self.components[0];
+            let holds_over = !component.has_lease(now) || failover.has_handed_over(self.home);
+            self.holdover = holds_over.then(|| Holdover::new(component.confirmed_at()));
         }
         has_ended
     }
 
-    pub fn displace(&mut self, piece: usize, rival: Epoch, had_caught_up: bool) {
-        self.state = State::Displaced { piece, rival, had_caught_up };
+    pub fn displace(&mut self, component: usize, rival: Epoch, had_caught_up: bool) {
+        self.state = State::Displaced { component, rival, had_caught_up };
     }
 
     /// Starts it, if it is not running and may. Returns its epoch if so.
@@ -190,16 +193,16 @@ impl Shard {
         let by_clock = clock_epoch(now);
         let epoch = match (self.state, self.guard) {
             (State::Running(_), _) => return None,
-            (_, Guard::Standbys) => self.pieces[0].lease?.0.epoch,
+            (_, Guard::Standbys) => self.components[0].lease?.0.epoch,
             (State::Stopped, _) => {
                 self.young_until = now.instant + YOUTH;
                 by_clock
             }
-            (State::Displaced { piece, rival, had_caught_up }, _) => {
+            (State::Displaced { component, rival, had_caught_up }, _) => {
                 let is_needed =
                     !had_caught_up || self.forecast_at.is_some_and(|at| now.instant < at + DEADLINE);
                 let is_young = now.instant < std::mem::take(&mut self.young_until) && !had_caught_up;
-                (is_young || (is_needed && self.pieces[piece].lease.is_some())).then_some(())?;
+                (is_young || (is_needed && self.components[component].lease.is_some())).then_some(())?;
                 by_clock.max(Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + OUTBID_BY))
             }
         };

@@ -76,7 +76,7 @@ impl<T: Tap> Host<T> {
             (None, _) => shard.guard == Guard::Standbys,
             (Some(_), Some(timing)) => {
                 let is_settled = |(_, gained): (_, Instant)| gained + timing.write_delay <= now;
-                shard.pieces.iter().all(|piece| piece.lease.is_some_and(is_settled))
+                shard.components.iter().all(|component| component.lease.is_some_and(is_settled))
             }
             (Some(_), None) => true,
         };

@@ -4,6 +4,7 @@
 //! whatever the host's clocks showed, and counting them bounds the real time. To make them last, they are made late.
 
 use crate::Terms;
+use feederwide_model::timings::LAST_RENEWAL;
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
@@ -53,6 +54,6 @@ impl Renewals {
     /// Whether a renewal that comes within `span` of the last is surely one that a successor waits for.
     pub fn allow(&self, span: Duration, terms: Terms) -> bool {
         let spans = self.unconfirmed.iter().filter(|&&(at, _)| at >= terms.confirmed_at);
-        !terms.is_holdover || spans.fold(span, |sum, &(_, span)| sum + span) <= Terms::LAST_RENEWAL
+        !terms.is_holdover || spans.fold(span, |sum, &(_, span)| sum + span) <= LAST_RENEWAL
     }
 }

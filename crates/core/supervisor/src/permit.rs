@@ -14,7 +14,6 @@
 
 use crate::{Claim, Contents};
 use feederwide_model::{DeviceTiming, Instant};
-use std::time::Duration;
 
 /// What the lease allows. All times are on the host's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,9 +41,6 @@ pub struct Terms {
 const PAST: Instant = Instant::from_micros(0);
 
 impl Terms {
-    /// A holdover's last renewal comes within this real time of the last confirmation of the lease, even if clocks stand still.
-    pub const LAST_RENEWAL: Duration = Duration::from_secs(495);
-
     /// For controllers that have not caught up yet. They keep up the setpoints in force, and change nothing.
     pub const RENEW_ONLY: Self = Self {
         change_until: PAST,
@@ -137,6 +133,7 @@ impl Permit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     #[test]
     fn every_start_changes_the_mark_and_no_two_candidates_share_one() {

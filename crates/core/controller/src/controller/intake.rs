@@ -55,7 +55,7 @@ impl Controller {
     /// Keeps the provisional forecast from standing in for a real one which has been refused.
     pub fn on_refused_forecast(&mut self, record: &ForecastRecord) {
         self.forecasts.note_refused(record);
-        self.is_resumed_gainsaid |= record.gainsays(self.resumed);
+        self.is_resumed_contradicted |= record.contradicts(self.resumed);
     }
 
     /// Just after the boot: learns from the forecasts that its host has `held` which were refused or superseded.
@@ -96,7 +96,7 @@ impl Controller {
         record: ForecastRecord,
     ) -> Result<(), ForecastError> {
         let (given, newest) = (record.session(), self.session());
-        self.is_resumed_gainsaid |= record.gainsays(self.resumed);
+        self.is_resumed_contradicted |= record.contradicts(self.resumed);
         // It may be left from when all clocks were ahead. By the time that those are compared, the neighbours have told of that.
         if record.kind == ForecastKind::Real && given > newest && given.number() < newest.number() {
             if self.tree_wide.clock().read(now).agreed.is_none() {
@@ -162,7 +162,7 @@ impl Controller {
     pub(super) fn may_have_resumed_void(&self, now: Instant) -> bool {
         let clock = self.tree_wide.clock();
         let awaits_other_clock = clock.machine().is_some() && clock.borne_out(now).is_none();
-        self.is_resumed_gainsaid && self.session() == self.resumed && awaits_other_clock
+        self.is_resumed_contradicted && self.session() == self.resumed && awaits_other_clock
     }
 
     /// Just after the boot: names the session that has [misled](Self::misled_since) the former incarnation.
@@ -187,7 +187,7 @@ impl Controller {
             } else {
                 // The void's number may have been wrong too, so it alone tells nothing of another session.
                 let is_void =
-                    void == session || (covers(void, session) && self.tree_wide.is_gainsaid(session));
+                    void == session || (covers(void, session) && self.tree_wide.is_contradicted(session));
                 (is_void && is_from_the_future()).then_some(session)
             }
         });

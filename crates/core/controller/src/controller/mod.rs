@@ -80,8 +80,8 @@ pub struct Controller {
     contested: SessionId,
     /// The newest session that was on its disk.
     resumed: SessionId,
-    /// Whether a forecast [gainsays](crate::ForecastRecord::gainsays) that session.
-    is_resumed_gainsaid: bool,
+    /// Whether a forecast [contradicts](crate::ForecastRecord::contradicts) that session.
+    is_resumed_contradicted: bool,
     /// See [`misled_since`](Self::misled_since).
     misled_by: Option<SessionId>,
     pending_io: PendingIo,
@@ -157,7 +157,7 @@ impl Controller {
             rival: None,
             iteration,
             resumed: voting.agreement.session(),
-            is_resumed_gainsaid: false,
+            is_resumed_contradicted: false,
             voting,
             tree_wide,
             overloads: Overloads::default(),

@@ -53,14 +53,14 @@ fn long_votes_get_their_copies_and_foretell_a_short_commit_without_flattering_it
     for (profile, most_vote_ms, most_caution_ms) in limits {
         let mut pair = Pair::settled(profile);
         let (vote_ms, _) = cost_of(&mut pair, &[0; 800], URGENT);
-        let foretold = pair.ends[1].link.one_way_delay().unwrap();
+        let predicted = pair.ends[1].link.one_way_delay().unwrap();
         let (commit_ms, _) = cost_of(&mut pair, &[0; 40], URGENT);
         // The estimate weighs about 128 values, so this is three of its own standard deviations.
-        let noise_ms = foretold.variance_s2.sqrt() * 1e3 / 5.0;
-        let caution_ms = foretold.mean_s * 1e3 - commit_ms;
+        let noise_ms = predicted.variance_s2.sqrt() * 1e3 / 5.0;
+        let caution_ms = predicted.mean_s * 1e3 - commit_ms;
         assert!(
             vote_ms < most_vote_ms && (-noise_ms..most_caution_ms).contains(&caution_ms),
-            "{profile}: vote {vote_ms} ms, commit {commit_ms} ms, {foretold:?}"
+            "{profile}: vote {vote_ms} ms, commit {commit_ms} ms, {predicted:?}"
         );
     }
 }

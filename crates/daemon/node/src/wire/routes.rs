@@ -46,11 +46,11 @@ impl Routes {
             .sites
             .iter()
             .flat_map(|site| site.neighbours.iter().map(|&to| Address { to, from: site.bus }));
-        let farewells = part.former_links.iter().map(|link| {
+        let notices = part.former_links.iter().map(|link| {
             let peers = link.hosts.keys().map(|host| (Some(*host), Destination::Peer(hosts[host].clone())));
             (Address { to: link.child, from: link.parent }, peers.collect())
         });
-        let links = links.map(|address| (address, destinations(address))).chain(farewells).collect();
+        let links = links.map(|address| (address, destinations(address))).chain(notices).collect();
         Ok(Self { links, hosts, named })
     }
 }

@@ -13,9 +13,9 @@ pub(crate) const UNSUPPLIED: &[u8] = b"unsupplied";
 
 /// What is left of the link to a child that has been switched out. It says nothing else, and takes nothing.
 #[derive(Clone, Debug)]
-pub struct Farewell(Link);
+pub struct OutageNotice(Link);
 
-impl Farewell {
+impl OutageNotice {
     /// A new incarnation of the end that sends to `address`.
     pub fn new(
         address: Address,

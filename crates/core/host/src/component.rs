@@ -1,4 +1,4 @@
-//! The buses of a shard that have one lease. With standbys that is all of them.
+//! A connected component of a shard: the buses that have one lease. With standbys that is all of them.
 //!
 //! Without, a host's buses may be in several trees, and each must keep the promises on its own. So buses that are
 //! connected within the host need only the hosts next to them, which they need for a session too.
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
 
 #[derive(Default)]
-pub(crate) struct Piece {
+pub(crate) struct Component {
     /// Without standbys, the hosts of the buses next to it.
     pub adjacent: BTreeSet<HostId>,
     joint: Joint,
@@ -24,7 +24,7 @@ pub(crate) struct Piece {
     pub lost_at: Option<Instant>,
 }
 
-impl Piece {
+impl Component {
     pub fn new(adjacent: BTreeSet<HostId>) -> Self {
         Self { adjacent, ..Self::default() }
     }
@@ -69,11 +69,11 @@ impl Piece {
 }
 
 impl<T: Tap> Host<T> {
-    /// A piece that has just lost its lease may have been replaced. It must learn that from its neighbours before it gains
+    /// A component that has just lost its lease may have been replaced. It must learn that from its neighbours before it gains
     /// the lease again, or it would take the devices from the other copy and then leave them.
     pub(crate) fn inquire_if_lease_lost(&mut self, place: usize, now: Instant) {
-        let Bus { config, shard, piece, .. } = &self.buses[place];
-        if self.shards[*shard].pieces[*piece].lost_at == Some(now) {
+        let Bus { config, shard, component, .. } = &self.buses[place];
+        if self.shards[*shard].components[*component].lost_at == Some(now) {
             let ports = config.site.neighbours.iter().enumerate();
             let outward = ports.filter(|&(_, &other)| !self.is_in_shard(other, *shard));
             for port in Vec::from_iter(outward.map(|(port, _)| port)) {
@@ -82,8 +82,8 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Divides the buses at `places` into pieces, and returns the hosts next to each, with the former piece that it comes from.
-    /// `homes` has the hosts of other buses, and `origins` the former pieces of these.
+    /// Divides the buses at `places` into components, and returns the hosts next to each, with the former component that it comes from.
+    /// `homes` has the hosts of other buses, and `origins` the former components of these.
     ///
     /// Sets that a reload joins stay apart, since no one host has vouched for all of them. So each keeps its own lease.
     pub(crate) fn divide(
@@ -94,7 +94,7 @@ impl<T: Tap> Host<T> {
     ) -> Vec<(BTreeSet<HostId>, Option<usize>)> {
         let mut left =
             BTreeMap::from_iter(places.iter().map(|&place| (self.buses[place].config.site.bus, place)));
-        let mut pieces = Vec::new();
+        let mut components = Vec::new();
         while let Some((_, first)) = left.pop_first() {
             let (mut connected, mut adjacent, mut visited) = (vec![first], BTreeSet::new(), 0);
             while let Some(&place) = connected.get(visited) {
@@ -106,11 +106,11 @@ impl<T: Tap> Host<T> {
             let of_new_buses = connected.iter().find_map(|&place| origins(self.buses[place].config.site.bus));
             for place in connected {
                 let own = (adjacent.clone(), origins(self.buses[place].config.site.bus).or(of_new_buses));
-                let piece = pieces.iter().position(|known| *known == own).unwrap_or(pieces.len());
-                pieces.extend((piece == pieces.len()).then_some(own));
-                self.buses[place].piece = piece;
+                let component = components.iter().position(|known| *known == own).unwrap_or(components.len());
+                components.extend((component == components.len()).then_some(own));
+                self.buses[place].component = component;
             }
         }
-        pieces
+        components
     }
 }
