@@ -268,6 +268,9 @@ impl<'a> Cells<'a> {
                 "but only a serial number shows that the right device is at an address. Give the one on its nameplate, \
                  `{NO_SERIAL}` if it has none, or `{UNCHECKED}` to believe the first that answers"
             ))),
+            _ if word.chars().any(|letter| letter.is_control() || letter.is_whitespace() && letter != ' ') => {
+                Err(cell.error("which has a line break or an invisible character in it"))
+            }
             _ if is_rounded => Err(cell.error("which a spreadsheet has rounded. Type it again, after an apostrophe")),
             _ if text_in(cell)?.len() > SERIAL_BYTES_MAX => {
                 Err(cell.error(format!("but a device gives at most {SERIAL_BYTES_MAX} characters")))

@@ -169,6 +169,7 @@ fn every_host_and_standby_gets_its_own_devices_and_no_others() {
 fn a_mistake_in_the_register_is_named() {
     let mistakes = [
         ("A3", "", "row 3: serial is empty, but only a serial number shows"),
+        ("A3", "A\u{a0}3", "an invisible character"),
         ("A3", "A1", "row 3: the serial `A1` is that of device 1 too, in row 2"),
         ("A3", "3.00612E+11", "which a spreadsheet has rounded"),
         ("10.0.0.1,", "10.0.0.010,", "row 2: address is `10.0.0.010`"),
