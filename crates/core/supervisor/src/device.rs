@@ -460,7 +460,9 @@ impl DeviceVisits {
         self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
         self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(turn.now));
-        let is_ours = self.marked_at.is_some_and(|at| at < turn.terms.confirmed_at);
+        let is_ours = self
+            .marked_at
+            .is_some_and(|at| at < turn.terms.confirmed_at || has_own_marks(self.timing, self.rank));
         let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((holder, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));

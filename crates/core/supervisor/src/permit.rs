@@ -85,7 +85,7 @@ pub(crate) fn has_own_marks(timing: DeviceTiming, rank: Option<usize>) -> bool {
 pub(crate) fn mark_after(found: Claim, timing: DeviceTiming, rank: Option<usize>) -> Claim {
     let revert_s = timing.revert.as_secs() as i32;
     let rank = rank.filter(|_| revert_s >= LEAST_RANKED_S);
-    let count = (revert_s / 6).max(rank.map_or(2, |_| RANKED_MARKS + MOST_CANDIDATES));
+    let count = (revert_s / 6).max(rank.map_or(2, |_| RANKED_MARKS));
     let is_own =
         |mark_s: &i32| rank.is_none_or(|rank| (mark_s + rank as i32 - HOME_MARK_S) % MOST_CANDIDATES == 0);
     let marks = (revert_s + 1 - count..=revert_s).rev().filter(is_own);
