@@ -61,9 +61,26 @@ All its buses then count as altered, since nothing tells what the lost changes d
 At first `change` asked whenever the hosts were on loopback. The test that fails each `write` in turn then hung, presumably at the runtime's own wake-up, which is a `write` too. Asking also costs 5 s while a host is paused.
 So without a register it asks only if it is told how to reach the hosts.
 
+## A paused holder's mark
+
+The register refuses a `revert_s` under 30 with standbys, so no two hosts share a mark. Two cases were left: a machine that replaces the paused one has its rank, and a new holder can be paused just before it marks.
+A change was tried for each, by itself, against the supervisor's 48 tests of visits and the 102 simulations of whole hosts. Both are in "Try a third mark for each host, and count a mark only once the lease is confirmed", which was undone.
+
+| change | result |
+| --- | --- |
+| three marks for each rank, and not two | The paused holder found its mark after its replacement's third start, and not after the second and the fourth. The shortest timer falls from 23 s to 19 s. Any finite number of marks comes round |
+| a mark counts only once the lease has been confirmed since | `a_mark_that_no_other_host_can_choose_is_held_over_although_it_got_no_answer` failed. So a split alone would drop a setpoint, to mend a case that takes a pause, a cut and a lost device |
+
+Neither changed the outcome of a simulation. A real fix needs a register that can hold the lease's epoch. `WSetRvrt` of model 704 might, while reverting to it is switched off. But it is optional, and model 123 has nothing like it, so that was not tried.
+
+## Figures
+
+The reference case has 9,000 devices. On 1,000 hosts with standbys, a host's table had 10 to 93 of them. Replacing one device affected 4 hosts.
+On a busy machine, with a development build, `provision` took 8.7 s and that `change` 2.1 s, with no host up. Fleets of five nodes that 0.2.0 and the release after it had provisioned took a register while they ran, and kept their fingerprints.
+
 ## What did not become dead
 
-The plan was to delete five files. None of the four that serve tables written by hand could go while those are supported: without `host/src/timers.rs`, for one, a standby that merely restarts would forget a longer timer again.
+The plan was to delete five files. Tables that are written by hand still need what those do: without `host/src/timers.rs`, for one, a standby that merely restarts would forget a longer timer again.
 `provision/src/moves.rs` also notes removals, which a register needs as much. `cli/src/names.rs` became `provision/src/numbering.rs`, and now notices devices without names that exchange their numbers.
 
 ## What went wrong

@@ -60,3 +60,5 @@ The test is `known_issue_a_former_host_undoes_the_release_of_a_moved_device`.
 `change` cannot know of a timer that was raised only on the host and not in its bundle, nor tell a second number that an earlier change has added from another device. The procedure rules out both.
 The first is in no file that it reads.
 The tests are `known_issue_a_timer_that_was_raised_only_on_the_former_host_is_not_waited_out` and `known_issue_a_device_that_is_added_before_it_is_removed...`.
+
+A [register](../register.md#moves) rules out all but the first of these. Without one, `released` now waits until no former host restores the setpoint, and that test is `a_moved_device_shows_released_only_once_its_former_host_has_left_it`.

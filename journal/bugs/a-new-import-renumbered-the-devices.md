@@ -23,3 +23,5 @@ And `provision` refused a case with a column that is not UTF-8. Such a case now 
 **Left over.** Bundles of 0.2.0 have no names to compare, and the devices of `add_devices` have none at all. Two devices of one element are not told apart. The test is `known_issue_bundles_without_names_...`.
 
 **Tests.** `an_import_that_renumbers_devices_is_refused` and `a_transfer_in_a_case_without_switches_has_an_order_too`, in `crates/cli/tests/processes/switching.rs`.
+
+A [register](../register.md) now binds each number to its bus, kind, rating and name. Without one, devices that have no names are compared by the first three, and that test is `devices_without_names_that_exchange_their_numbers_are_noticed`.

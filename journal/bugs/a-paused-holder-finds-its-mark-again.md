@@ -30,3 +30,5 @@ In each case the woken host reads what it would after no pause.
 - Another machine can get the paused one's rank: its replacement, or another standby if a host of the group is retired meanwhile. The test is `known_issue_a_machine_that_replaces_a_paused_one_brings_its_mark_round`.
 - A new holder can be paused between reading a device and marking it. If its predecessor's mark has come round when it wakes, it marks the device and holds over. The true holder undoes that within a second, unless it has lost the device.
   To count a mark only once the lease has been confirmed again would drop the setpoints in a split that begins just then, which needs no pause.
+
+A [register](../register.md#a-paused-holders-mark) rules out the first. That entry tells of an attempt at each of the others.

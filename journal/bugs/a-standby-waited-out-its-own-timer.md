@@ -22,3 +22,5 @@ Each host that knew them now keeps them, for all its shards, until such a timer 
 A standby that starts with an empty disk after the home has died knows only its bundle, and so may every other member. It sees the same whether the home had 30 s or an hour, since neither that host nor the device answers. So does a host that gets a retired one's buses, and was in none of its groups.
 To wait for the longest timer that is allowed would stop the tree for an hour after such a loss, also where all timers are equal. The 500 s that it waits for a silent host cover smaller differences.
 The test is `known_issue_a_standby_that_loses_its_disk_forgets_the_longer_timer_of_a_dead_home`.
+
+A fleet with a [register](../register.md) has one pair of timers, so this takes tables that are written by hand.

@@ -18,3 +18,5 @@ Refusing in both cases would fail `a_dead_host_whose_name_no_longer_resolves_kee
 Only `validate` guards against this. The test is `known_issue_a_standby_that_only_advises_and_loses_its_disk_commits_for_a_home_that_drives`.
 
 **Tests.** `hosts::a_standby_that_only_advises_...` in the simulator, and `failover::validate_names_the_devices_that_an_advisory_standby_lacks` among the process tests.
+
+In a fleet with a [register](../register.md), a standby that is left `advisory` does not start.

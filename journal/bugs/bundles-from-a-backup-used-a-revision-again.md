@@ -17,6 +17,8 @@ A digest of the site would not do: a bus that is moved and moved back has the sa
 `change` sees the same bundles and the same clock in a run where the backup is the newest, and no number is sure to be above one that it has never seen.
 The tests are `known_issue_bundles_from_a_backup_use_a_revision_again_after_a_wrong_clock` and `known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints`.
 
+`change` now [asks the hosts](../register.md#revisions), so this is left only where it cannot.
+
 ## They also forgot caps and curves
 
 Found by a developer, and shown in the simulator. Only the bundles knew which caps and fallback curves a lost inverter may still have. With bundles from before it got one, a restarted host proved it without that, and showed no `proof_void`.
