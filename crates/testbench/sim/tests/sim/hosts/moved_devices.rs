@@ -98,12 +98,6 @@ fn a_moved_device_shows_released_only_once_its_former_host_has_left_it() {
     fleet.case = with_moving_battery_not_at(1);
     fleet.move_device(DeviceId(1), 4);
     reload_with_moved_battery(&mut fleet, 2, false);
-    let shows_released = |fleet: &Fleet| {
-        let buses = fleet.rig.bus_statuses(2);
-        buses
-            .first()
-            .is_some_and(|(_, devices)| devices[0].state == feederwide_supervisor::DeviceState::Released)
-    };
     for _ in 0..300 {
         fleet.run_for(1);
         assert!(!shows_released(&fleet), "its former host will restore its setpoint");
@@ -111,6 +105,29 @@ fn a_moved_device_shows_released_only_once_its_former_host_has_left_it() {
     (0..2).for_each(|machine| reload_with_moved_battery(&mut fleet, machine, false));
     fleet.run_for(45);
     assert!(shows_released(&fleet) && fleet.held([4]) == [None]);
+}
+
+/// The move is entered in one change, which a register would refuse.
+#[test]
+#[should_panic(expected = "has its old setpoint again")]
+fn known_issue_a_former_host_that_was_paused_undoes_the_release_of_a_moved_device() {
+    let mut fleet = Fleet::new(with_moving_battery_not_at(4), &[0, 0, 1, 1, 2], false);
+    fleet.run_session(1);
+    fleet.case = with_moving_battery_not_at(1);
+    fleet.move_device(DeviceId(1), 4);
+    reload_with_moved_battery(&mut fleet, 2, false);
+    fleet.pause(0, 60);
+    assert!(shows_released(&fleet));
+    for _ in 0..5000 {
+        fleet.step();
+        assert_eq!(fleet.held([4]), [None], "it has its old setpoint again");
+    }
+}
+
+/// Whether machine 2 shows its device so.
+fn shows_released(fleet: &Fleet) -> bool {
+    let buses = fleet.rig.bus_statuses(2);
+    buses.first().is_some_and(|(_, devices)| devices[0].state == feederwide_supervisor::DeviceState::Released)
 }
 
 #[test]
