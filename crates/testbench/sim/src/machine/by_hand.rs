@@ -7,7 +7,7 @@ use feederwide_controller::Slot;
 use feederwide_faults::DiskDamage;
 use feederwide_host::{Asker, Config, Host, Now, Output, Record};
 use feederwide_model::{BusId, DeviceId, Instant};
-use feederwide_supervisor::{Answer, Change, DeviceStatus, Failure, Reading, Request};
+use feederwide_supervisor::{Answer, Change, DeviceStatus, Failure, Request};
 use std::collections::BTreeMap;
 
 /// The durable records of each bus.
@@ -58,10 +58,9 @@ impl Machine {
     }
 
     pub(super) fn end_reading(&mut self, asker: Asker, device: DeviceId, queue: &mut EventQueue) {
-        let ((bus, position), reading_time) = (self.atlas.devices[&device], self.plight.reading_time);
+        let (bus, position) = self.atlas.devices[&device];
         let answer = self.equipment(bus).drive(queue.host, position, Request::Read, queue.now);
-        let answer = answer.unwrap_or(Err(Failure::silence(Request::Read)));
-        self.answer(asker, answer.map(|found| Reading { reading_time, ..found }));
+        self.answer(asker, answer.unwrap_or(Err(Failure::silence(Request::Read))));
     }
 
     pub fn kill(&mut self) {

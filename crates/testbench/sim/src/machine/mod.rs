@@ -39,7 +39,7 @@ use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Asker, Config, Host, Now, Record};
 use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session, Site};
-use feederwide_supervisor::{Answer, Failure, Request};
+use feederwide_supervisor::{Answer, Failure, Reading, Request};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -95,6 +95,8 @@ struct Process {
     backlog: Vec<Input>,
     /// The buses whose shard has started and whose controller has yet to, each with the shard and its epoch.
     starting: BTreeMap<usize, (HostId, Epoch)>,
+    /// That with which each shard last started. A bus that joins it is taken over under that.
+    epochs: BTreeMap<HostId, Epoch>,
     /// The bus of each write that is not durable yet.
     unsynced: VecDeque<usize>,
     /// How many of those the sync under way covers.
@@ -299,6 +301,7 @@ impl Machine {
             unsynced,
             syncing: 0,
             synced: 0,
+            epochs: BTreeMap::new(),
             open: Vec::new(),
             drivers,
         });
@@ -501,6 +504,14 @@ impl Machine {
                         bus.client.on_crash(DiskDamage::Empty);
                     }
                 }
+                for bus in
+                    bundle.buses.iter().filter(|bus| process.buses.binary_search(&bus.site.bus).is_err())
+                {
+                    let place = self.buses.partition_point(|own| own.id < bus.site.bus);
+                    process
+                        .starting
+                        .extend(process.epochs.get(&bus.home).map(|&epoch| (place, (bus.home, epoch))));
+                }
                 process.buses = bundle.buses.iter().map(|bus| bus.site.bus).collect();
                 process.host.reload(bundle, reading, &mut queue.outputs);
                 self.carry_out_all(queue);
@@ -515,7 +526,11 @@ impl Machine {
     fn answer(&mut self, asker: Asker, answer: Answer) {
         let process = self.process.as_mut().expect("only a live process gets answers");
         process.open.retain(|&(other, _)| other != asker);
-        process.host.on_answer(asker, answer);
+        let slowed = |found: Reading| Reading {
+            reading_time: found.reading_time.max(self.plight.reading_time),
+            ..found
+        };
+        process.host.on_answer(asker, answer.map(slowed));
     }
 
     /// As in a node, a reload interrupts every request, and no answer to one comes later.

@@ -83,6 +83,7 @@ impl Machine {
                 let places = Vec::from_iter(shard.map(|bus| (self.place_of(bus.site.bus), (home, epoch))));
                 let process = self.process.as_mut().expect("only a live process starts shards");
                 process.starting.extend(places);
+                process.epochs.insert(home, epoch);
             }
             Output::Stopped(_) => self.record_stops(queue),
             Output::LeftDevices(home) => {

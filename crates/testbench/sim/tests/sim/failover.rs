@@ -307,16 +307,16 @@ fn a_disk_that_fills_between_sessions_costs_none_even_at_the_centre() {
     assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
 }
 
-/// No host stands by for a whole network, so this one has two trees. The first is on machines 0 and 1.
+/// No host stands by for a whole network, so this one has two trees. The first is on machines 1 and 2.
 #[test]
 fn a_wrong_wall_clock_costs_nothing_although_its_host_has_taken_over_the_whole_tree() {
     for ahead_s in [-500, 500] {
-        let script = fault(0, "session = 1\nafter_s = 100", "'disk_full'")
-            + &fault(1, "session = 1\nafter_s = 200", &format!("'wall_clock', ahead_s = {ahead_s}"));
+        let script = fault(1, "session = 1\nafter_s = 100", "'disk_full'")
+            + &fault(2, "session = 1\nafter_s = 200", &format!("'wall_clock', ahead_s = {ahead_s}"));
         let (case, options) = (crate::hosts::chains(&[4, 4]), on_machines(3, &script));
-        assert!(options.machine_of(&case).unwrap()[..4].iter().all(|&machine| machine < 2));
+        assert!(options.machine_of(&case).unwrap()[..4].iter().all(|&machine| machine > 0));
         let summary = passed(&case, &options).summary;
-        assert_eq!((verdicts(&summary.sessions), takeovers(&summary)), (vec![Applied; 8], vec![(0, 1)]));
+        assert_eq!((verdicts(&summary.sessions), takeovers(&summary)), (vec![Applied; 8], vec![(1, 2)]));
     }
 }
 

@@ -28,6 +28,16 @@ fn a_short_sweep_finds_nothing() {
     assert!(totals.applied > 250 && totals.failed > 30 && totals.late > 5, "{totals:?}");
 }
 
+/// A shard changes hands while one of its buses is switched out, and the checks must follow the new holder.
+#[test]
+fn a_bus_that_is_switched_in_belongs_to_the_host_that_has_its_shard_by_then() {
+    let script = at_bus(0, "session = 1; after_s = 70; for_s = 60", "'kill'")
+        + &at_bus(1, "session = 1; after_s = 72; for_s = 150", "'switch_out', install_s = 10");
+    for seed in 1..6 {
+        passed(&chains(&[6]), &Options { seed, failover: true, ..with_witnesses(&script) });
+    }
+}
+
 #[test]
 fn a_kill_hits_every_bus_of_its_host() {
     let options = with_witnesses(&at_bus(0, "session = 1; after_s = 100; for_s = 5", "'kill'"));

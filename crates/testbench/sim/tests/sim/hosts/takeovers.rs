@@ -88,22 +88,9 @@ fn a_split_during_a_handback_drops_no_setpoint() {
 
 #[test]
 fn nor_does_it_if_the_devices_are_slow() {
-    let steps = || (0..1000).step_by(50);
-    split_during_a_handback(Duration::from_secs(4), steps());
-    split_during_a_handback(
-        Duration::from_secs(7),
-        steps().filter(|&steps| steps != CLAIMS_AS_ITS_LEASE_ENDS),
-    );
-}
-
-/// With readings of 7 s, a split after so many steps lets the home claim the device in the last moment of its lease.
-const CLAIMS_AS_ITS_LEASE_ENDS: usize = 500;
-
-/// The standby leaves the device to the home, which renews nothing.
-#[test]
-#[should_panic(expected = "after 500 steps")]
-fn known_issue_a_home_that_claims_a_slow_device_as_its_lease_ends_drops_its_setpoint() {
-    split_during_a_handback(Duration::from_secs(7), [CLAIMS_AS_ITS_LEASE_ENDS].into_iter());
+    for reading_s in [4, 7] {
+        split_during_a_handback(Duration::from_secs(reading_s), (0..1000).step_by(50));
+    }
 }
 
 /// The home cannot mark the device. Every step of the fleet checks the second promise.

@@ -104,6 +104,30 @@ fn the_check_takes_no_recalled_vote_for_a_new_one() {
     }
 }
 
+fn assert_recovers_with_witnesses(name: &str, period_s: u64, links: Profile, machines: usize) {
+    for seed in 0..100 {
+        let (period, machines) = (Duration::from_secs(period_s), Some(machines));
+        assert_recovers(
+            name,
+            Options { period, links, seed, machines, witnesses: true, ..Options::default() },
+        );
+    }
+}
+
+/// The only host next to buses 9 and 10 dies twice in a changeover, so their release waits for a lease.
+#[test]
+#[should_panic(expected = "although nothing had failed")]
+fn known_issue_the_death_of_a_witness_in_a_changeover_lets_the_timers_run_out() {
+    assert_recovers_with_witnesses("release-without-a-witness", 300, Profile::Bursty, 5);
+}
+
+/// A host is replaced in a changeover. The former copy applies the session, and the new one releases and applies it again.
+#[test]
+#[should_panic(expected = "dropped its setpoints for no newer session")]
+fn known_issue_a_new_copy_releases_what_the_former_has_just_applied() {
+    assert_recovers_with_witnesses("former-copy-applies", 70, Profile::Field, 4);
+}
+
 /// For cases that only some timings used to show.
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {

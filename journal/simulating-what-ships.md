@@ -1,0 +1,54 @@
+# Simulating what ships
+
+Sweeps run the bundles that `provision` and `change` write: hosts with several buses and with witnesses, second copies of them, sections that are switched out and devices that are moved. Scenarios
+that steer hosts by hand run on the same machines. Digests of the hosts' outputs show whether a change has altered behaviour.
+
+**Problem.** A review of the design found that no sweep ran the lease of the default fleet. Each bus had a host to itself, with a configuration that the simulator made up. All that concerns
+witnesses and changes rested on 103 scenarios in a second harness, with its own network, disks, driver and bundles. And nothing showed that a refactor had changed no behaviour.
+
+## Digests
+
+Each machine keeps three checksums: of its datagrams, its writes and its requests to devices, each with its time. A fourth covers the record. Separate columns say what kind of thing a change has touched.
+Only numbers and bytes go into the first three, so types can be renamed. The 300 seeds took 109 s of processor time when they were first pinned.
+
+Their first use was the move to `provision`'s bundles. The wire changed everywhere, since the keys are drawn otherwise. Without standbys, devices and record stayed the same in 21 of 22 lines of ten seeds.
+With standbys all 8 lines changed. We had expected that from the keys alone, but the groups differed too, which led to the first finding below.
+
+## Choices
+
+| question | chosen | the other way, and why not |
+| --- | --- | --- |
+| Does `sim` have witnesses by default? | No: `--witnesses`. Sweeps have them unless `--bare`. | Fault scripts that name one bus would hit its whole host, and every kept script would change its meaning. |
+| How does a sweep change the network? | The real `change`, there and back, with forecasts for the whole case throughout. | Commits on the changed network need a `verify` that knows a network for each session. That was not built, so only scenarios commit there. |
+| Which copy of a host does the record follow? | The new one. The running process moves to a spare machine, and is judged by its votes, orders and writes. | With the new copy on the spare, later faults would hit the wrong one. |
+| How do scenarios steer the simulator? | A rig of its machines, on links of exactly 20 ms, as the old harness had. | As fault scripts they could not wait for a state, or edit a bundle or a disk. |
+| Where is it said what a fault excuses? | In `record/src/verify`. The simulator only translates its faults. | The three checks of recovery are not part of `verify` itself. They demand that a calm tree is never in doubt, which holds only for trees that can meet the deadline. |
+
+## What failed on the way
+
+- *A former copy that reaches its witnesses but none of its neighbours' buses.* One seed in 400 had it write an old setpoint. It regains the lease, and relies on its neighbours to tell it that it is displaced.
+  Both kinds of datagram share one socket, so we dropped that fault for one in which the cut ends for both. It does show that this rule rests on timing: a network that lost only the buses' datagrams would break it.
+- *A former copy that is heard during a session* can rightly outbid its successor. The check of iterates took that for stale data, in most of the 34 of 1,200 seeds that failed then. The former copy is now switched off as it would start anew.
+- *31 of the first 150 seeds failed,* mostly since the checks knew nothing of switching: a bus that is told so releases without a newer commit, and one that comes back is new to a running host.
+- *A fault began a fraction of a microsecond after its effect.* Its start was a sum of floating-point seconds, and virtual time is truncated.
+- *A supervisor got an answer that it had not asked for,* in one of 300 seeds with standbys. A node interrupts every request at a reload, and the simulator did not. It does now.
+
+## What it found
+
+| finding | cause | fix |
+| --- | --- | --- |
+| Among three hosts, a cut between two failed every session. | `provision` leaves such shards one standby, so that no host holds the whole network. The simulator had given them two. The one standby of one side was the far end of the cut. | A witness that stands by for the other end forwards. |
+| After a device had moved, buses of both hosts reported failing sessions as in doubt without having voted. | Each host had found the other's claim in it, and believed in a second copy until it restarted. | The belief ends with its sign. |
+| A home that claims a slow device in the last moment of its lease drops the setpoint. | The standby leaves the device, and the home renews nothing. The old harness's steps missed that moment. | Open. |
+
+Of the 103 scenarios, 99 passed on the simulator at the first try. One is the last finding. Two had relied on the home winning a race with a standby, which it did only in lockstep. One edited a bundle that now has real revisions.
+
+## Can the new checks fail?
+
+| bug planted in the source | failing seeds of 300 |
+| --- | --- |
+| a lease needs no witness | 6 |
+| a host does not release the buses that are switched out | 2 |
+| it does not tell the buses that it fed | 1 |
+
+The last two are caught only by the new check on sections, which any other fault nearby excuses. So they need hundreds of seeds.
