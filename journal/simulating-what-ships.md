@@ -39,9 +39,11 @@ With standbys all 8 lines changed. We had expected that from the keys alone, but
 | --- | --- | --- |
 | Among three hosts, a cut between two failed every session. | `provision` leaves such shards one standby, so that no host holds the whole network. The simulator had given them two. The one standby of one side was the far end of the cut. | A witness that stands by for the other end forwards. |
 | After a device had moved, buses of both hosts reported failing sessions as in doubt without having voted. | Each host had found the other's claim in it, and believed in a second copy until it restarted. | The belief ends with its sign. |
-| A home that claims a slow device in the last moment of its lease drops the setpoint. | The standby leaves the device, and the home renews nothing. The old harness's steps missed that moment. | Open. |
+| A host whose only witness dies in a changeover lets its devices' timers run out. | Its release waits for a lease, and renews nothing meanwhile. | Open. |
+| A host that is replaced in a changeover can release a session that its former copy has just applied. It applies it again within a second. | The new copy cannot know what the former does after its start. | Open. |
 
-Of the 103 scenarios, 99 passed on the simulator at the first try. One is the last finding. Two had relied on the home winning a race with a standby, which it did only in lockstep. One edited a bundle that now has real revisions.
+Of the 103 scenarios, 99 passed on the simulator at the first try. One showed a dropped setpoint, which we first took for a bug in the host. But the rig told a slow device's reading time only with readings, and a driver tells it with every answer.
+Two had relied on the home winning a race with a standby, which it did only in lockstep. One edited a bundle that now has real revisions.
 
 ## Can the new checks fail?
 
