@@ -283,7 +283,8 @@ fn an_inverter_with_a_new_serial_is_not_proved_at_its_predecessor_s_cap() {
         let is_cap_unsure = |session: usize| {
             rig.host.give(session);
             wait_until("it applies", || rig.bus_of(0)["applied"]["session"] == session);
-            rig.bus_of(0)["proof_void"].as_str().is_some_and(|why| why.contains("another cap"))
+            wait_until("its timer is out", || rig.bus_of(0)["devices"][0]["state"] == "lapsed");
+            rig.bus_of(0)["devices"][0]["fallback_kw"].is_null()
         };
         rig.host.name_serial(0, "1");
         rig.host.restart();

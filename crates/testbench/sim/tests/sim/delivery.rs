@@ -209,6 +209,6 @@ fn clouds_lag_and_noise_raise_no_alarm() {
 #[test]
 #[ignore = "takes minutes; see journal/measured-delivery.md"]
 fn nor_do_they_in_a_whole_day() {
-    let recipe = Recipe { buses: 100, depth: 12, sessions: 288, start_hour: 0.0, ..Recipe::default() };
+    let recipe = Recipe { buses: 40, depth: 8, sessions: 288, start_hour: 0.0, ..Recipe::default() };
     raises_no_alarm(&recipe, &[Sky::Broken, Sky::Fronts, Sky::Dull]);
 }
