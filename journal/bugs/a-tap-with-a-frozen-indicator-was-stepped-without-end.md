@@ -1,6 +1,6 @@
 # A tap with a frozen indicator was stepped without end
 
-No id: found by trying stuck and slow steppers on real daemons. Who did that was not recorded.
+No id: found by trying stuck and slow steppers on real daemons. Who did that was not recorded. What is left open below for a restart has since been mended by [saving each step](../device-record.md#steppers).
 
 **How it showed.** A regulator moved, but its indicator did not. That commit was shown as void. The next three were proved for the old tap, one step from the true one, and nothing said so. Every 30 minutes another step was due.
 

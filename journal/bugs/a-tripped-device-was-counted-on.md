@@ -1,6 +1,6 @@
 # A tripped device was counted on
 
-Found by a tester of the devices and clients.
+Found by a tester of the devices and clients. The rules for waking that are told below have since given way to [measurements](../measured-delivery.md).
 
 **How it showed.** A battery with a fault still answered, and read back its setpoints. It showed `following` with no `proof_void`, while the feeder stood at 1.080 pu with a limit of 1.05.
 
