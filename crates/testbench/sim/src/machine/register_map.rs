@@ -358,7 +358,8 @@ impl RegisterMap {
         }
         match request {
             Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
-                (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some())
+                let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
+                (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
             Request::Write { change: Change::Shed(..), .. } => self.is_shedding = true,
             _ => {}

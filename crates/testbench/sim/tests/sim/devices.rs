@@ -152,6 +152,14 @@ fn slow_devices_get_their_setpoints() {
 }
 
 #[test]
+fn the_driver_keeps_curves_and_caps_through_faults() {
+    crate::clean_sweep(0..8, |seed| {
+        let (case, options) = feederwide_sim::small_scenario(seed);
+        (case.with_curves().with_solar_fallback(0.002), answering_in(200, options))
+    });
+}
+
+#[test]
 fn a_short_sweep_with_faults_between_registers_finds_nothing() {
     for scenario in [feederwide_sim::small_scenario, feederwide_sim::small_failover_scenario] {
         crate::clean_sweep(0..15, |seed| {
