@@ -6,6 +6,7 @@ use crate::support::{Bench, DAEMON, assert_says, curl, on_loopback, wait_until};
 use feederwide_controller::{Records, Slot, Solver, tagged};
 use feederwide_model::Setpoint;
 use feederwide_node::{Bundle, read_store};
+use feederwide_record::Allowances;
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -222,6 +223,14 @@ fn a_fleet_is_watched_with_its_tokens() {
         let status = fleet.bench.output(&format!("status {}", fleet.hosts[0].address));
         assert!(!String::from_utf8_lossy(&status.stderr).contains("without its token"), "{status:?}");
     });
+}
+
+#[test]
+fn a_record_that_does_not_say_whether_it_had_weather_is_not_blamed_for_excursions() {
+    let is_disturbed = |archive| {
+        Allowances::read(&Recorded::unpack(archive, "chain").bench.path("record")).unwrap().disturbed
+    };
+    assert_eq!(["store-4", "store-5"].map(is_disturbed), [true, false]);
 }
 
 #[test]

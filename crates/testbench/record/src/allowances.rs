@@ -205,7 +205,12 @@ impl Allowances {
             return Ok(Self::default());
         }
         let json = fs::read(&path).map_err(|error| InputError::in_file(&path, error))?;
-        serde_json::from_slice(&json).map_err(|error| InputError::in_file(&path, error))
+        let mut allowances: Self =
+            serde_json::from_slice(&json).map_err(|error| InputError::in_file(&path, error))?;
+        // Only 0.2.0 wrote that field. It did not note weather or erratic meters, so they cannot be ruled out.
+        let fields: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+        allowances.disturbed |= fields.get("undatable").is_some();
+        Ok(allowances)
     }
 
     /// Puts them into the folder of a record.
