@@ -119,3 +119,42 @@ impl Bytes {
         self.add((own_mva, pushes_pu, headroom, current_pu));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Fingerprint, Site};
+
+    /// It has every field that bundle 3 could leave out.
+    const SITE: &str = r#"{
+        "bus": 7, "line": {"r_pu": 0.01, "x_pu": 0.02, "i_max_pu": 3.0}, "neighbours": [1, 9], "v_min_pu": 0.95, "v_max_pu": 1.05,
+        "softness": {
+            "voltage": {"margin": 0.01, "margin_price": 2.0, "excess_price": 3.0},
+            "current": {"margin": 0.02, "margin_price": 4.0, "excess_price": 5.0}
+        },
+        "devices": [{
+            "id": 4, "kind": "solar", "s_max_mva": 0.5, "q_per_p": null, "q_min_mvar": -0.1, "q_max_mvar": 0.2,
+            "cost_p": 1.0, "cost_pp": 2.0, "cost_qq": 3.0, "fallback_mw": 0.3, "control": "curve"
+        }],
+        "wiring": {
+            "phases": "1", "no_load": [[[1.0, 0.0]], 1, null], "shunt": [[[0.1, 0.2]], 1, 1],
+            "branch": {
+                "parent_phases": "1", "parent_no_load": [[[0.9, 0.0]], 1, null], "ratio": [[1.1], 1, 1],
+                "impedance": [[[0.3, 0.4]], 1, 1], "tap_side": "secondary"
+            },
+            "children": [{"phases": "1", "projection": [[1.0], 1, 1]}], "connections": {"4": "1"},
+            "steppers": [{
+                "id": 5, "kind": "capacitor", "connection": "1", "step": 0.1, "lowest": 0, "highest": 2, "position": 1, "wear": 0.7
+            }]
+        },
+        "jumps": {
+            "peaks": {"loads": [{"connection": "1", "p_exponent": 1.0, "q_exponent": 2.0, "mva": 0.6}], "allowed_ratio": 1.5},
+            "own_mva": 0.8, "pushes_pu": [0.001, 0.002], "headroom": 1.2, "current_pu": 0.4
+        }
+    }"#;
+
+    #[test]
+    fn a_site_has_the_fingerprint_that_bundle_3_gave_it() {
+        let site: Site = serde_json::from_str(SITE).unwrap();
+        assert_eq!(Fingerprint::of(&site), Fingerprint(16_785_279_339_332));
+    }
+}

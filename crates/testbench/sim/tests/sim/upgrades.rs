@@ -10,15 +10,22 @@ const MACHINES: usize = 4;
 #[test]
 fn a_fleet_is_upgraded_and_rolled_back_host_by_host_with_no_session_lost() {
     let case = sunny(16, 8, 2 * MACHINES + 2);
-    for after_s in [0.5, 3.0, 6.0, 12.0] {
+    for after_s in [0.3, 0.6, 1.2] {
         let restart = |turn: usize| {
             let who = format!("who = {{ machine = {} }}", turn % MACHINES);
             script(&format!("session = {}; after_s = {after_s}; for_s = 2; {who}", turn + 2), "'kill'")
         };
         let faults = String::from_iter((0..2 * MACHINES).map(restart));
 
-        let options = Options { upgrades: true, seed: 2, ..on_machines(MACHINES, &faults) };
-        assert_eq!(endings(&case, &options), [Verdict::Applied; 2 * MACHINES + 2], "after {after_s} s");
+        for failover in [false, true] {
+            let fleet = Options { failover, witnesses: true, ..on_machines(MACHINES, &faults) };
+            let endings = endings(&case, &Options { upgrades: true, seed: 2, ..fleet });
+            assert_eq!(
+                endings,
+                [Verdict::Applied; 2 * MACHINES + 2],
+                "after {after_s} s, standbys: {failover}"
+            );
+        }
     }
 }
 
