@@ -59,11 +59,13 @@ impl Access {
     }
 }
 
-/// The tokens for reading, from the `bundles` themselves. Those of version 2 have no file of them.
+/// The tokens for reading, from those `bundles` that have version 2, and so came with no file of them.
 fn derived(bundles: &Path) -> BTreeMap<String, String> {
     let roster: serde_json::Value = files::read_json(&bundles.join("roster.json")).unwrap_or_default();
     let token = |host: &serde_json::Value| {
-        let own = Bundle::read_token(&bundles.join(host["name"].as_str()?)).ok()?;
+        let dir = bundles.join(host["name"].as_str()?);
+        NodeConfig::read(&dir).ok().filter(|config| config.version == 2)?;
+        let own = Bundle::read_token(&dir).ok()?;
         Some((host["address"].as_str()?.to_owned(), Role::Reader.token(&own)))
     };
     roster["hosts"].as_array().into_iter().flatten().filter_map(token).collect()
