@@ -11,10 +11,16 @@ use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
-/// Stands for the shard of the buses that the last reload has switched out.
-const UNSUPPLIED: HostId = HostId(u32::MAX);
-/// Likewise for the bundle's former sites, which have its own driver.
-const FORMER: HostId = HostId(u32::MAX - 1);
+/// Devices whose driver starts and stops as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Group {
+    /// Those of the shard with this home.
+    Shard(HostId),
+    /// Those of the buses that the last reload has switched out.
+    Unsupplied,
+    /// Those of the bundle's former sites, which have its own driver.
+    Former,
+}
 
 /// The driver of one incarnation of a shard. Its news ends with it, so that no successor takes an answer for its own.
 struct Running {
@@ -70,11 +76,11 @@ pub(super) struct Devices {
     /// `None` if the node only advises.
     driver: Option<Box<dyn Driver>>,
     has_standbys: bool,
-    /// The sites of each shard that the node can run.
-    sites: BTreeMap<HostId, Vec<Site>>,
-    shard_of: HashMap<DeviceId, HostId>,
-    running: BTreeMap<HostId, Option<Running>>,
-    /// The sites of [`UNSUPPLIED`] and the former bundle's driver, which is started only if one of them is asked for.
+    /// The sites that the node can run.
+    sites: BTreeMap<Group, Vec<Site>>,
+    group_of: HashMap<DeviceId, Group>,
+    running: BTreeMap<Group, Option<Running>>,
+    /// The sites of [`Group::Unsupplied`] and the former bundle's driver, which is started only if one of them is asked for.
     unsupplied: Option<(Box<dyn Driver>, Vec<Site>)>,
     asked: HashMap<DeviceId, (Asker, Request, Extension)>,
 }
@@ -91,16 +97,19 @@ impl Devices {
         self.has_standbys = part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let shard_of = part.shard_of();
         for site in &part.sites {
-            self.sites.entry(shard_of[&site.bus]).or_default().push(site.clone());
-            self.shard_of.extend(site.equipment().map(|device| (device, shard_of[&site.bus])));
+            let group = Group::Shard(shard_of[&site.bus]);
+            self.sites.entry(group).or_default().push(site.clone());
+            self.group_of.extend(site.equipment().map(|device| (device, group)));
         }
         let sites = former.sites.into_values().flatten().filter(|site| part.unsupplied.contains(&site.bus));
-        let has_moved = |device| self.shard_of.contains_key(&device);
+        let has_moved = |device| self.group_of.contains_key(&device);
         let sites = Vec::from_iter(sites.filter(|site| !site.equipment().any(has_moved)));
-        self.shard_of.extend(sites.iter().flat_map(Site::equipment).map(|device| (device, UNSUPPLIED)));
+        self.group_of
+            .extend(sites.iter().flat_map(Site::equipment).map(|device| (device, Group::Unsupplied)));
         self.unsupplied = former.driver.filter(|_| !sites.is_empty()).map(|driver| (driver, sites));
-        self.sites.insert(FORMER, bundle.former_sites().into_iter().map(|former| former.site).collect());
-        former.running.into_keys().for_each(|home| self.start(home));
+        self.sites
+            .insert(Group::Former, bundle.former_sites().into_iter().map(|former| former.site).collect());
+        former.running.into_keys().for_each(|group| self.start_group(group));
         former
             .asked
             .into_values()
@@ -109,29 +118,33 @@ impl Devices {
     }
 
     pub fn start(&mut self, home: HostId) {
-        let Some(sites) = self.sites.get(&home) else { return };
-        self.running.insert(home, self.driver.as_deref().map(|driver| Running::new(driver, sites)));
+        self.start_group(Group::Shard(home));
+    }
+
+    fn start_group(&mut self, group: Group) {
+        let Some(sites) = self.sites.get(&group) else { return };
+        self.running.insert(group, self.driver.as_deref().map(|driver| Running::new(driver, sites)));
     }
 
     /// Leaves the devices as they are.
     pub fn stop(&mut self, home: HostId) {
-        self.running.remove(&home);
+        self.running.remove(&Group::Shard(home));
     }
 
     /// Likewise those of all the buses that are switched out.
     pub fn leave_unsupplied(&mut self) {
-        [UNSUPPLIED, FORMER].into_iter().for_each(|home| self.stop(home));
+        self.running.retain(|group, _| matches!(group, Group::Shard(_)));
     }
 
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, serial: Option<&str>) {
-        let home = if asker.is_of_former_site() { FORMER } else { self.shard_of[&device] };
-        if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
-            self.running.insert(home, Some(Running::new(&*driver, &sites)));
+        let group = if asker.is_of_former_site() { Group::Former } else { self.group_of[&device] };
+        if let Some((driver, sites)) = self.unsupplied.take_if(|_| group == Group::Unsupplied) {
+            self.running.insert(group, Some(Running::new(&*driver, &sites)));
         }
-        if home == FORMER && !self.running.contains_key(&home) {
-            self.start(home);
+        if group == Group::Former && !self.running.contains_key(&group) {
+            self.start_group(group);
         }
-        let running = self.running.get_mut(&home).and_then(Option::as_mut);
+        let running = self.running.get_mut(&group).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys, serial);
         running.request(device, request, extension.clone());
@@ -198,6 +211,6 @@ mod tests {
             None,
             &Bundle::for_test(Part { sites: at(1), unsupplied: [BusId(2)].into(), ..Part::default() }),
         );
-        assert_eq!(devices.shard_of[&id], HostId::default());
+        assert_eq!(devices.group_of[&id], Group::Shard(HostId::default()));
     }
 }
