@@ -21,7 +21,8 @@ fn a_reading_has_the_limits_of_model_702_and_an_installer_s_limit() {
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] = 50;
     let reading = rig.unit(battery).read().unwrap();
-    assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(0.004)));
+    // Half of `WMax` is half of the nameplate once that has risen again.
+    assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(0.005)));
 }
 
 #[test]
