@@ -18,6 +18,7 @@ use feederwide_model::{
 };
 use nalgebra::DMatrix;
 use serde::{Deserialize, Serialize};
+use std::f64::consts::SQRT_2;
 
 /// A box that has changed by this share of its longest side is worth a message.
 const LEAST_CHANGE: f64 = 0.02;
@@ -127,7 +128,10 @@ impl Spreads {
     ) {
         if site.line.is_none() || (ranges.is_empty() && self.heard.iter().all(SpreadMessage::is_empty)) {
             self.to_tell.fill(SpreadMessage::default());
-            self.own = Spread::default();
+            // Nothing moves a source's voltage, but its votes must allow for what its feeders may draw.
+            let drawn =
+                self.heard.iter().flat_map(SpreadMessage::extents).filter(|extent| *extent <= LARGEST.into());
+            self.own = Spread { current_pu: SQRT_2 * drawn.fold(0.0, f64::max), ..Spread::default() };
             return;
         }
         let (circuit, point) = (Circuit::of(site), point());

@@ -1,0 +1,75 @@
+# A device that cannot be commanded is a range
+
+The limits are proved for everything from 0 to a left-out device's preferred power, and the cost for its fallback. A session that cannot prove
+that in 35 s commits on the expected point, and marks the device. On balanced feeders the mark is rare. On unbalanced ones that sit on their
+voltage limits it is the rule, and that is not mended.
+
+## The problem
+
+A left-out device was proved at a point that its bus remembered: its cap, its last published limit, and each cap and curve of any earlier bundle. Seven
+known issues were ways for that memory to be wrong, and a dead inverter was not allowed for at all. The proof for several devices put their doubt into an
+error term, and was so loose that three limited loads failed safe sessions. An unbalanced feeder did not prove a load's two ends.
+
+## The choices
+
+**What the cost is measured against.** Room for a range costs money, and the 1% is against an optimum that needs no such room.
+
+| option | |
+| --- | --- |
+| The optimum among setpoints that are safe for the whole range | It is the natural one. But its lower bound needs to know that the ranges move each limit *at least* so far, and an enclosure says only *at most*. Not built. |
+| The optimum with each device at whichever end the prices call for | It needs no room where one kind of limit binds. But an outside check knows only the fallback, and would see a cost over 1%. Used only where the fallback is in doubt anyway: an unknown cap, or a published limit. |
+| **The optimum at the fallbacks, as before** | Chosen. Promise 5 is unchanged, and a range that costs too much is marked. |
+
+**A spread, and not an error.** Both proofs carry the ranges' effect as a set of directions, apart from their errors. An error can only grow along a line, where
+a fall in export also lowers the losses. The balanced proof has a second half for that. The unbalanced one had 3 bytes to spare, so it has one half with two radii,
+gives up one of its seven conditions, and grew by 19 bytes.
+
+**Who gives up.** The centre could commit on the main half alone and say so, which would mark nothing in a session that is only slow. That needs both sets of conditions in
+every unbalanced summary, and a change of the commit. Instead each bus drops its own ranges at a fixed age, and its vote records that.
+
+**Curves.** A curve that answers a range is a feedback with a gain of 3, so it cannot be one more independent disturbance. Switching curves off, as was done for an unknown
+cap, would do so on any feeder with a silent device. Their dead bands are widened by the spread instead, and on a balanced feeder only on the side that needs it.
+
+## Figures
+
+How far a limit must lie beyond the worst corner's exact power flow to be proved, from the certificate's tests:
+
+| feeders | spread of the voltage | voltage | current |
+| --- | --- | --- | --- |
+| balanced, 150 buses, 5% silent, 12 seeds | up to 0.025 pu | 0.00006 to 0.00044 pu | 0.03 to 1.1% |
+| unbalanced, 24 buses, 20% silent, before the errors of the wider region were moved into the spread | up to 0.01 pu | 0.00006 to 0.0013 pu | |
+| the same | 0.026 to 0.052 pu | 0.003 to 0.015 pu | |
+
+In the simulator, 5% of the devices are silent: half of them throughout, and half drawn anew every two sessions. The first session has none.
+
+| case | unmarked commits | applied after |
+| --- | --- | --- |
+| the reference case at 12:00, seed 1 | 3 of 3 | 31 to 32 s |
+| 300 buses at 09:00 and 12:00, seeds 2 to 4 | 30 of 30 | 3 to 4 s |
+| unbalanced, 150 buses at 09:00, seeds 2 to 4 | 5 of 9 | 3 to 13 s, and 38 to 41 s if marked |
+| the same at 12:00 | 1 of 9 | 13 s, and 38 to 42 s |
+
+Those cases had no solution at 18:30 even in their first sessions, so they say nothing of the evening.
+
+In one marked unbalanced session the bound on the optimum was 12.44 an hour. With just the room that the linear circuit calls for, the iterate cost 12.56 to 12.61, and the
+limits were not yet proved. When they were, the proved gap was 4.5%. So a perfect proof would only just have made it. A dead inverter raises the voltage of another
+phase, and so takes room from the upper limits too, which on a balanced feeder it does not.
+
+## What failed, and wrong guesses
+
+- **One caution for all sessions,** of 10% more than the linear estimate and 5% of the whole spread, with more for late sessions. Three tests with one large load were marked, since
+  room that was not needed cost over 1%. Sessions now begin with none, and try two more.
+- **Solving a limited load at its limit.** It may also be dead, and the 5 kW between the two cost over 1%. A doubtful device is now solved at the end of its range.
+- **The errors of the wider region in the unbalanced cost.** They count only away from the expected point, and are now part of the spread. That was guessed to be why a
+  session with wide limits was marked, and was not: the source allowed for no spread in what its feeders draw.
+
+## A battery with two rates in VA
+
+Its two half circles are not convex. A box inside the smaller one was convex, but the cost was then proved against less than the battery can do, unmarked. The bound now takes
+the larger circle, cut off where the smaller ends. The vote takes the nearest point that the battery can give, and after 15 s the solver keeps to that point's convex part. Where
+the outer set's optimum wants much reactive power on the smaller side, the session now fails as unproved.
+
+## An upper limit of zero
+
+`p_max_kw` equal to `p_kw` says that only the sun limits an inverter with a curve, so 0 and 0 lifted its cap. Holding every `p_max_kw` would curtail each inverter of every existing
+forecast whenever the sun is above its forecast. So a limit under 1% of the rating always holds, which costs at most one session's dawn.
