@@ -60,6 +60,8 @@ struct Bench {
     reading_time: Duration,
     capability: Capability,
     readings: u32,
+    /// Whether its driver says that no setpoint ends by itself.
+    is_untimed: bool,
 }
 
 fn setpoint(session: u32) -> Setpoint {
@@ -199,6 +201,9 @@ impl Bench {
                     answer.iter_mut().for_each(|reading| reading.partial_claim = partial_claim.map(Claim));
                     answer.iter_mut().for_each(|reading| reading.reading_time = self.reading_time);
                     answer.iter_mut().for_each(|reading| reading.resolution.capability = self.capability);
+                    answer
+                        .iter_mut()
+                        .for_each(|reading| _ = reading.contents.lasts.take_if(|_| self.is_untimed));
                     own.supervisor.on_answer(0, answer)
                 }
                 None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME + self.slowness)),
@@ -1078,4 +1083,17 @@ fn the_cap_of_a_silent_device_lapses_at_the_first_probe_after_a_quarter_of_an_ho
         bench.tick(&mut own);
         assert_eq!(own.cap_mw, cap_mw);
     }
+}
+
+#[test]
+fn a_device_whose_setpoints_never_end_is_released_only_when_it_says_so() {
+    let (mut bench, mut own) = (Bench { is_untimed: true, ..Bench::default() }, Incarnation::new());
+    bench.change_over(&mut own, 1);
+    bench.change_over(&mut own, 2);
+    bench.device.cut_off(true);
+    own.release();
+    bench.run(&mut own, 600.0);
+    assert_eq!(own.confirmed, None);
+    bench.device.cut_off(false);
+    assert!(bench.seconds_to_confirm(&mut own) < 5.0);
 }
