@@ -54,3 +54,12 @@ Two had relied on the home winning a race with a standby, which it did only in l
 | it does not tell the buses that it fed | 1 |
 
 The last two are caught only by the new check on sections, which any other fault nearby excuses. So they need hundreds of seeds.
+
+## What a seed costs
+
+Processor time for each of the seeds 5,000 to 5,099, with all checks, in the development profile. The machine was heavily overloaded, so only the ratios mean much.
+
+| | `--bare`, as before | as shipped |
+| --- | --- | --- |
+| without standbys | 0.30 s | 0.51 s |
+| with standbys | 1.46 s | 1.47 s |

@@ -108,6 +108,8 @@ pub fn run(args: &Args) -> Result<Exit> {
         let (case, mut options) = args.scenario(given.as_ref(), seed);
         if !args.bare {
             options = as_shipped(&case, options);
+            // The hosts of a given case are not drawn.
+            options.machines = if given.is_some() { args.machines } else { options.machines };
         }
         if args.meters {
             options.meters = Meters::Erratic;
