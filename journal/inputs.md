@@ -17,6 +17,9 @@ called row 4 after two empty ones, because the `csv` crate dates a record from t
 One slip counts only in names of seven letters or more, since `r_pu`, `x_pu`, `g_pu` and `b_pu` differ by one on purpose. Separators are named and not
 detected: a file with semicolons usually has decimal commas too, and then `1,234` is a guess.
 
+A tester then found that a note typed as `"old mill` swallowed every later row, and 100 kW of load with them. A file that ends inside a quote is now refused, and so is a
+cell whose lines have just the commas of two rows. Refusing every cell of several lines would have been simpler, but spreadsheets write those.
+
 ## Importers
 Every import is compared with its tool's own power flow. That cannot show what the tool passes over too: a tap without a changer type, a controller, a cost table.
 Those now get notes. Refusing such taps was weighed and dropped, since SimBench's networks have no changer types, and in pandapower they have no effect either. Applying them

@@ -15,7 +15,7 @@ pub struct Rows<R> {
 impl<R: Read> Rows<R> {
     /// Reads from any source, which errors will call `path`.
     pub fn new(path: &Path, source: R) -> Self {
-        let source = LineFeeds { source: source.chain(&b"\n"[..]), is_after_return: false };
+        let source = LineFeeds { source: source.chain(&b"\n"[..]), is_after_return: false, has_ended: false };
         let reader = ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
@@ -47,8 +47,14 @@ impl<R: Read> Rows<R> {
             }
             // A record's own position is that of the empty lines before it, so this counts back from its end.
             let breaks = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
-            let row = (self.reader.position().line() - breaks as u64 - 1).max(1);
+            // Every line has an end, so only a quote lets a row reach that of the file.
+            let is_unclosed = self.reader.get_ref().has_ended;
+            let row = self.reader.position().line() - breaks as u64 - u64::from(!is_unclosed);
             let (len, width) = (record.len(), *self.width.get_or_insert(record.len()));
+            if is_unclosed || breaks > 0 && has_swallowed_rows(record) {
+                let problem = "a quote is not closed in this row, so the next ones would be lost";
+                return Err(InputError::in_row(&self.path, row, problem));
+            }
             if len != width {
                 let problem = format_args!("it has {len} values where the header has {width}");
                 return Err(InputError::in_row(&self.path, row, problem));
@@ -59,16 +65,29 @@ impl<R: Read> Rows<R> {
     }
 }
 
+/// Whether a cell of several lines has just the commas that it would have if it ran from one stray quote to another.
+fn has_swallowed_rows(record: &ByteRecord) -> bool {
+    let commas = |line: &[u8]| line.iter().filter(|&&byte| byte == b',').count();
+    record.iter().enumerate().any(|(column, cell)| {
+        let mut lines = cell.split(|&byte| byte == b'\n').map(commas);
+        record.len() > 1
+            && lines.next() == Some(record.len() - 1 - column)
+            && lines.next_back() == Some(column)
+    })
+}
+
 /// Ends every line with a line feed alone, since those are what the CSV reader counts.
 struct LineFeeds<R> {
     source: R,
     is_after_return: bool,
+    has_ended: bool,
 }
 
 impl<R: Read> Read for LineFeeds<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
             let count = self.source.read(buffer)?;
+            self.has_ended = count == 0;
             if count == 0 || !self.is_after_return && !buffer[..count].contains(&b'\r') {
                 return Ok(count);
             }

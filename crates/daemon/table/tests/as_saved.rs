@@ -36,6 +36,14 @@ fn a_short_row_is_named() {
 }
 
 #[test]
+fn a_stray_quote_swallows_no_rows() {
+    for text in ["bus,note\n7,a\n8,\"old mill\n9,b\n", "bus,note,g_pu\n7,a,1\n8,\"old mill,1\n9,5\",1\n"] {
+        let error = read(text.as_bytes()).unwrap_err();
+        assert!(error.starts_with("t.csv, row 3: a quote"), "{error}");
+    }
+}
+
+#[test]
 fn a_misspelt_optional_column_is_not_ignored() {
     for title in ["q_min_kVAr", "Q min (kvar)", "q_min_mvar", "q_mni_kvar", "q_min_kva", "G_pu"] {
         let error = read(format!("bus,{title}\n7,1\n").as_bytes()).unwrap_err();
