@@ -52,12 +52,12 @@ pub fn config(bus: usize) -> Config {
 fn balanced_site(bus: usize) -> Site {
     let (kind, id) = (DeviceKind::Battery, DeviceId(bus as u64));
     let battery =
-        Device { id, kind, s_max_mva: S_MAX_MVA, q_per_p: None, q_min_mvar: None, q_max_mvar: None, cost_p: 40.0, cost_pp: 200.0, cost_qq: 0.0, fallback_mw: None, control: Default::default() };
+        Device { id, kind, s_max_mva: S_MAX_MVA, q_per_p: None, q_min_mvar: None, q_max_mvar: None, cone: None, cost_p: 40.0, cost_pp: 200.0, cost_qq: 0.0, fallback_mw: None, control: Default::default() };
     let adjacent = [bus.checked_sub(1), Some(bus + 1).filter(|next| *next < UNBALANCED)];
     let neighbours: Vec<_> = adjacent.into_iter().flatten().map(|other| BusId(other as u64)).collect();
     let line = (bus > 0).then_some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(2.0) });
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
-    Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, softness: Default::default(), devices: vec![battery], wiring: None, jumps: None }
+    Site { omits_shard: false, registered_at: None, bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, softness: Default::default(), devices: vec![battery], wiring: None, jumps: None }
 }
 
 /// Polls with an instant disk and instant devices, checking every order. Returns the actions.
