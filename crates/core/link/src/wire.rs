@@ -254,21 +254,26 @@ mod tests {
         assert_eq!((address, kind), (ADDRESS, Kind::Data { sequence: 5 }));
         let body = KEY.open(header, sealed).unwrap();
         assert_eq!([header, &body].map(hex::encode), ["61ac020705", "01020304282a0901c801036869"]);
-        assert_eq!(hex::encode(sealed), "685443131880ad556179958284ea2755ad33458d4b8cc416f469d0e597");
+        assert_eq!(hex::encode(sealed), "8c99bf8b8a8900eaebabbea644e06d99a834df2fc66d82e1de7104d55c");
         assert_eq!(Data::decode(5, &body), Some(data(b"hi")));
     }
 
     #[test]
     fn the_longest_datagram_fits_a_link() {
         let bytes = [0; MAX_VALUE_BYTES];
-        let longest = Data {
-            sequence: u64::MAX,
-            acks: [Some(Version::MAX); LANES],
-            report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
-            value: Some(Value { lane: 0, version: Version::MAX, waited_ms: u32::MAX, bytes: &bytes }),
-            ..data(&[])
+        let longest = |count: Version| {
+            let data = Data {
+                sequence: count,
+                acks: [Some(count); LANES],
+                report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
+                value: Some(Value { lane: 0, version: count, waited_ms: u32::MAX, bytes: &bytes }),
+                ..data(&[])
+            };
+            data.seal(Address { to: BusId(u64::MAX), from: BusId(u64::MAX) }, KEY).len()
         };
-        let address = Address { to: BusId(u64::MAX), from: BusId(u64::MAX) };
-        assert!(longest.seal(address, KEY).len() <= 1200 - 40);
+        // A neighbour can name any version, and have it acknowledged.
+        assert!(longest(Version::MAX) <= 1200);
+        // An honest end would take 17 years to count this far, at one each microsecond. A standby can forward its datagrams.
+        assert!(longest((1 << 49) - 1) <= 1200 - 48);
     }
 }
