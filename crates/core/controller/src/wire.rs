@@ -128,3 +128,28 @@ layout! {
 
     struct overloads::Message { per_mille, age_ms };
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_link::Layout;
+
+    /// The bytes of a value in version 6, if all but its last are 1. It then has every optional part, but for a last one.
+    fn length<T: Layout<Lanes>>() -> Option<usize> {
+        let bytes = |length: usize| [vec![1; length - 1], vec![0]].concat();
+        (1..200).find(|&length| Reader::new(&bytes(length), 6).take_last::<T>().is_some())
+    }
+
+    /// If this fails, a field has been added without `since`, or has been removed.
+    #[test]
+    fn version_6_keeps_its_fields() {
+        let lengths = [
+            length::<(MessageTiming, Message)>(),
+            length::<(Versions, u8)>(),
+            length::<(Proposal, Premises)>(),
+            length::<Announcement>(),
+            length::<overloads::Message>(),
+        ];
+        assert_eq!(lengths, [85, 13, 22, 41, 2].map(Some));
+    }
+}

@@ -212,3 +212,19 @@ pub(crate) fn encode(value: &impl Layout<Hosts>, version: u8) -> Vec<u8> {
 pub(crate) fn decode<T: Layout<Hosts>>(bytes: &[u8], version: u8) -> Option<T> {
     Reader::new(bytes, version).take_last()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, a field has been added without `since`, or has been removed. Bytes of 1 give every optional part.
+    #[test]
+    fn version_6_keeps_its_fields() {
+        fn length<T: Layout<Hosts>>() -> Option<usize> {
+            (1..400).find(|&length| decode::<T>(&vec![1; length], 6).is_some())
+        }
+        let lengths =
+            [length::<Message>(), length::<Forward>(), length::<RefillNews>(), length::<Fragment>()];
+        assert_eq!(lengths, [182, 4, 2, 9].map(Some));
+    }
+}
