@@ -85,5 +85,7 @@ The plan was to delete five files. Tables that are written by hand still need wh
 
 ## What went wrong
 
+A draft has the timers in its first row. A tester removed that device and deleted its row, and the whole fleet's timers fell to their defaults with no word. Now a register that gives no timer is refused if the fleet has had another, and `change` names new timers.
+
 The register worked out the trees' fingerprints again after dating the sites, and so lost the identities that the sites of 0.2.0 keep. Such a fleet would have committed nothing after taking a register.
 Reading the code found it (`the_publisher_gets_the_fingerprint_that_the_hosts_will_have`).

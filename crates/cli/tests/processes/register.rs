@@ -130,6 +130,10 @@ fn a_running_fleet_gets_its_register_and_keeps_its_setpoints() {
         &format!("feederwided validate {}", chain.hosts[1].bundle),
         "differs from the fleet's register",
     );
+    chain.bench.edit("bundles/register.csv", |text| text.replace(",20,2\n", ",25,2\n"));
+    let said = chain.bench.succeed(CHANGE);
+    assert_says(&said, "revert_s from 20 to 25");
+    assert_says(&said, &format!("edited by hand, in: {}.", chain.hosts[1].name()));
 }
 
 #[test]

@@ -105,6 +105,12 @@ impl Past {
         devices.for_each(|device| self.timers.entry(device).or_default().raise(timers));
     }
 
+    pub(crate) fn longest_timers(&self) -> Timers {
+        let mut longest = Timers::default();
+        self.timers.values().for_each(|&timers| longest.raise(timers));
+        longest
+    }
+
     pub(crate) fn timers_of(&self, device: DeviceId) -> Timers {
         self.timers.get(&device).copied().unwrap_or_default()
     }

@@ -14,7 +14,9 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
 use feederwide_model::{BusId, Device, HostId, Site};
-use feederwide_node::{Bundle, CONFIG_FILE, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, files};
+use feederwide_node::{
+    Bundle, CONFIG_FILE, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, Timers, files,
+};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
@@ -165,6 +167,22 @@ impl<'a> Update<'a> {
                 && !case.unsupplied_devices().contains_key(&device.id)
         });
         BTreeMap::from_iter(removed.map(|device| (device.id, device))).into_values().collect()
+    }
+
+    /// The longest timers so far and the register's, if they differ.
+    pub fn new_timers(&self) -> Option<[Timers; 2]> {
+        let DevicesConfig::Sunspec(table) = self.division.tables.values().next()? else { return None };
+        let (was, is) = (self.division.past.longest_timers(), table.timers());
+        (was != is && was != Timers::default()).then_some([was, is])
+    }
+
+    /// The hosts whose `[devices]` has been edited by hand since the register wrote it.
+    pub fn edited(&self) -> impl Iterator<Item = &Host> {
+        let edited = self
+            .old
+            .iter()
+            .filter(|(_, share)| share.part.registered.is_some() && share.written != share.part.registered);
+        edited.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
     }
 
     /// The hosts that run newer bundles than those in the folder.

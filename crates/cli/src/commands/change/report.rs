@@ -18,6 +18,12 @@ pub fn report(case: &Case, change: &Change, update: Option<&Update>, has_registe
         lines.extend(
             update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect, has_register))),
         );
+        lines.extend(update.new_timers().map(|[was, is]| {
+            format!(
+                "The timers change: revert_s from {} to {}, and write_delay_s from {} to {}.",
+                was.revert_s, is.revert_s, was.write_delay_s, is.write_delay_s
+            )
+        }));
         lines.extend(update.removed_devices().into_iter().filter_map(describe_fallback));
     }
     lines.extend(order_of_switching(case, change, update));
@@ -97,7 +103,10 @@ pub fn remarks_on_hosts(update: &Update, inquiry: &Inquiry) -> Vec<String> {
     });
     let lagging = list(&mut update.lagging(inquiry))
         .map(|names| format!("note: an earlier change is still to be installed on {names}."));
-    overtaken.into_iter().chain(lagging).collect()
+    let edited = list(&mut update.edited()).map(|names| {
+        format!("warning: the register replaces a [devices] table that was edited by hand, in: {names}.")
+    });
+    overtaken.into_iter().chain(edited).chain(lagging).collect()
 }
 
 pub fn warnings_of_groups(division: &Division) -> Vec<String> {

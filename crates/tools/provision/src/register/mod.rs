@@ -20,7 +20,7 @@ pub(crate) use departures::Departures;
 
 use anyhow::Context;
 use feederwide_model::{BusId, DeviceId};
-use feederwide_node::{StepperUnit, SunSpecMeter, SunSpecUnit, Timers};
+use feederwide_node::{StepperUnit, SunSpecMeter, SunSpecUnit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -60,7 +60,9 @@ pub struct Register {
     path: PathBuf,
     /// The file as it was read. The fleet keeps it so, with any columns of the operator's own.
     bytes: Vec<u8>,
-    timers: Timers,
+    /// If any row gives it.
+    revert_s: Option<u16>,
+    write_delay_s: Option<u16>,
     is_advisory: bool,
     /// For each thing, its row for all hosts and those for single ones, by the host's name.
     rows: BTreeMap<Thing, BTreeMap<Option<String>, Row>>,

@@ -4,10 +4,7 @@ use super::{COLUMNS, Entry, METER, NO_SERIAL, Register, Row, Thing, UNCHECKED, s
 use feederwide_grid::table::{Cell, Table};
 use feederwide_grid::{Case, InputError, Names};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW};
-use feederwide_node::{
-    Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, Timers, UnitDriver, WRITE_DELAY_S,
-    default_revert_s, default_write_delay_s,
-};
+use feederwide_node::{Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, UnitDriver, WRITE_DELAY_S};
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as WordError, StrDeserializer};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -100,12 +97,9 @@ impl Register {
             }
         }
         drop(table);
-        let timers = Timers {
-            revert_s: revert_s.or(default_revert_s()),
-            write_delay_s: write_delay_s.or(default_write_delay_s()),
-        };
-        let is_advisory = is_advisory.or(false);
-        let register = Self { path: path.to_owned(), bytes, timers, is_advisory, rows, named, unused };
+        let (revert_s, write_delay_s) = (revert_s.value(), write_delay_s.value());
+        let (path, is_advisory) = (path.to_owned(), is_advisory.value() == Some(true));
+        let register = Self { path, bytes, revert_s, write_delay_s, is_advisory, rows, named, unused };
         register.check_serials()?;
         register.check_is_complete(case)?;
         Ok(register)
@@ -151,8 +145,8 @@ impl<T: Copy + PartialEq> Shared<T> {
         if first == value { Ok(()) } else { Err(cell.error(format!("but row {row} has another. {why}"))) }
     }
 
-    fn or(self, default: T) -> T {
-        self.0.map_or(default, |(value, _)| value)
+    fn value(self) -> Option<T> {
+        self.0.map(|(value, _)| value)
     }
 }
 
@@ -260,7 +254,7 @@ impl<'a> Cells<'a> {
 
     fn serial(&self) -> Result<Option<String>, InputError> {
         let (cell, word) = (self.get("serial"), self.word("serial")?);
-        let is_rounded = word.contains("e+") && word.parse::<f64>().is_ok();
+        let is_rounded = (word.contains("e+") || word.ends_with(".0")) && word.parse::<f64>().is_ok();
         match word.as_str() {
             NO_SERIAL => Ok(Some(String::new())),
             UNCHECKED => Ok(None),
@@ -271,7 +265,7 @@ impl<'a> Cells<'a> {
             _ if word.chars().any(|letter| letter.is_control() || letter.is_whitespace() && letter != ' ') => {
                 Err(cell.error("which has a line break or an invisible character in it"))
             }
-            _ if is_rounded => Err(cell.error("which a spreadsheet has rounded. Type it again, after an apostrophe")),
+            _ if is_rounded => Err(cell.error("which a spreadsheet has taken for a number. Type it again, after an apostrophe")),
             _ if text_in(cell)?.len() > SERIAL_BYTES_MAX => {
                 Err(cell.error(format!("but a device gives at most {SERIAL_BYTES_MAX} characters")))
             }

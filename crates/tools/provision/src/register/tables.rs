@@ -5,7 +5,7 @@ use crate::share::{Share, Shares};
 use crate::{Division, Host};
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_model::{BusId, HostId, Site};
-use feederwide_node::{DevicesConfig, SunSpecConfig, Timers};
+use feederwide_node::{DevicesConfig, SunSpecConfig, Timers, default_revert_s, default_write_delay_s};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A shorter timer cannot spare each standby marks of its own, so a paused holder could find its own again.
@@ -89,8 +89,27 @@ fn said_of(site: &Site, table: Option<&DevicesConfig>) -> Option<(Option<Timers>
 }
 
 impl Register {
+    fn timers(&self) -> Timers {
+        Timers {
+            revert_s: self.revert_s.unwrap_or_else(default_revert_s),
+            write_delay_s: self.write_delay_s.unwrap_or_else(default_write_delay_s),
+        }
+    }
+
     fn check_fits(&self, division: &Division) -> Result<()> {
-        let (revert_s, least) = (self.timers.revert_s, REVERT_S_MIN_WITH_STANDBYS);
+        // The row that gave a timer may have been deleted with its device.
+        let (was, is) = (division.past.longest_timers(), self.timers());
+        for (name, given, was, is) in [
+            ("revert_s", self.revert_s, was.revert_s, is.revert_s),
+            ("write_delay_s", self.write_delay_s, was.write_delay_s, is.write_delay_s),
+        ] {
+            let is_kept = given.is_some() || was == 0 || was == is;
+            ensure!(
+                is_kept,
+                "no row gives `{name}`, which has been {was}. Write that in any row, or the default of {is}"
+            );
+        }
+        let (revert_s, least) = (is.revert_s, REVERT_S_MIN_WITH_STANDBYS);
         ensure!(
             revert_s >= least || !division.has_standbys(),
             "revert_s is {revert_s}, but with standbys it must be at least {least}. With less, a host that has been \
@@ -116,7 +135,7 @@ impl Register {
         if self.is_advisory {
             return Ok(DevicesConfig::Advisory {});
         }
-        let Timers { revert_s, write_delay_s } = self.timers;
+        let Timers { revert_s, write_delay_s } = self.timers();
         let (units, steppers, meters) = Default::default();
         let mut table = SunSpecConfig { revert_s, write_delay_s, units, steppers, meters };
         let own = sites

@@ -171,7 +171,8 @@ fn a_mistake_in_the_register_is_named() {
         ("A3", "", "row 3: serial is empty, but only a serial number shows"),
         ("A3", "A\u{a0}3", "an invisible character"),
         ("A3", "A1", "row 3: the serial `A1` is that of device 1 too, in row 2"),
-        ("A3", "3.00612E+11", "which a spreadsheet has rounded"),
+        ("A3", "3.00612E+11", "taken for a number"),
+        ("A3", "3006120417.0", "taken for a number"),
         ("10.0.0.1,", "10.0.0.010,", "row 2: address is `10.0.0.010`"),
         ("10.0.0.5,2", "10.0.0.5,1", "rows 4 and 5 are both unit 1 at 10.0.0.5:502"),
         ("10.0.0.5,2", "10.0.0.5,256", "row 5: unit is `256`"),
@@ -271,6 +272,14 @@ fn a_device_that_is_out_of_reach_as_the_timer_is_lowered_is_waited_out_by_the_lo
             (bus.revision, 180)
         );
     }
+}
+
+/// As when the row that had it is deleted with its device.
+#[test]
+fn a_timer_does_not_fall_to_its_default_because_no_row_gives_it() {
+    let fleet = Fleet::new(false);
+    fleet.edit(REGISTER_FILE, ",40", ",");
+    assert_refused(fleet.change_after(Inquiry::default()), "no row gives `revert_s`, which has been 40");
 }
 
 /// The device of bus 3 goes to bus 4, under its own number or another.
