@@ -37,19 +37,24 @@ How far a limit must lie beyond the worst corner's exact power flow to be proved
 | feeders | spread of the voltage | voltage | current |
 | --- | --- | --- | --- |
 | balanced, 150 buses, 5% silent, 12 seeds | up to 0.025 pu | 0.00006 to 0.00044 pu | 0.03 to 1.1% |
-| unbalanced, 24 buses, 20% silent, before the errors of the wider region were moved into the spread | up to 0.01 pu | 0.00006 to 0.0013 pu | |
-| the same | 0.026 to 0.052 pu | 0.003 to 0.015 pu | |
+| the same, a third silent | up to 0.064 pu | 0.00006 to 0.00094 pu | 0.06 to 3.8% |
+| unbalanced, 24 buses, a fifth silent | up to 0.01 pu | 0.00006 to 0.0015 pu | 0.2%, in one case |
+| the same | 0.026 to 0.052 pu | 0.004 to 0.015 pu | 5.8%, in one case |
+
+Moving the wider region's errors into the spread made the unbalanced limits a little looser, as from 0.0075 to 0.0097 pu in one case, since a square holds their disc.
 
 In the simulator, 5% of the devices are silent: half of them throughout, and half drawn anew every two sessions. The first session has none.
 
 | case | unmarked commits | applied after |
 | --- | --- | --- |
 | the reference case at 12:00, seed 1 | 3 of 3 | 31 to 32 s |
+| the same at 12:30, seed 7101, which was not used in development | 8 of 8 | 31 to 41 s |
+| the same at 16:30, seed 7102, likewise | 8 of 8 | 31 s |
 | 300 buses at 09:00 and 12:00, seeds 2 to 4 | 30 of 30 | 3 to 4 s |
 | unbalanced, 150 buses at 09:00, seeds 2 to 4 | 5 of 9 | 3 to 13 s, and 38 to 41 s if marked |
 | the same at 12:00 | 1 of 9 | 13 s, and 38 to 42 s |
 
-Those cases had no solution at 18:30 even in their first sessions, so they say nothing of the evening.
+Sixteen commits cannot show a share of 99%. The small cases had no solution at 18:30 even in their first sessions, so they say nothing of the evening.
 
 In one marked unbalanced session the bound on the optimum was 12.44 an hour. With just the room that the linear circuit calls for, the iterate cost 12.56 to 12.61, and the
 limits were not yet proved. When they were, the proved gap was 4.5%. So a perfect proof would only just have made it. A dead inverter raises the voltage of another

@@ -127,7 +127,7 @@ fn looseness(tree: &FrozenTree, silent: &Silent, bus: usize, limit: Obstacle, ce
 
 #[test]
 fn with_a_twentieth_or_a_third_of_the_devices_silent_little_is_given_away() {
-    for (share, most_tolerances) in [(0.05, [0.5, 2.5]), (0.33, [6.0, 14.0])] {
+    for (share, most_tolerances) in [(0.05, [0.5, 2.5]), (0.33, [1.2, 9.0])] {
         for_seeds(12, |dice| {
             let (start_hour, seed) = ([12.0, 19.0][dice.random_range(0..2)], dice.random());
             let recipe = Recipe { buses: 150, depth: 20, start_hour, sessions: 1, seed, ..Recipe::default() };

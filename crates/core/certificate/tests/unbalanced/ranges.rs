@@ -121,9 +121,12 @@ fn with_a_fifth_of_the_devices_silent_little_is_given_away() {
         let tolerances = 0.95 - tree.worst_excess_when_just_proved(&silent, kind, centre)?;
         let spread_pu = tree.spreads.iter().map(|spread| spread.voltage_pu).fold(0.0, f64::max);
         println!("{kind:?}: {tolerances:.2} of a spread of {spread_pu:.4} pu");
-        Some(tolerances)
+        // In tolerances of voltage. A current's is of the same order.
+        let spread = spread_pu / tolerance::VOLTAGE_PU;
+        assert!(tolerances <= 0.3 + 0.5 * spread, "{kind:?}: {tolerances} of {spread}");
+        Some(tolerances / spread)
     });
     let mut looseness: Vec<_> = looseness.collect();
     looseness.sort_by(f64::total_cmp);
-    assert!(looseness.len() >= 20 && looseness[looseness.len() / 2] < 1.5, "{looseness:?}");
+    assert!(looseness.len() >= 20 && looseness[looseness.len() / 2] < 0.2, "{looseness:?}");
 }
