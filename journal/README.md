@@ -32,6 +32,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The certificate](certificate.md): how votes of fixed size prove the limits and the cost, also behind real substations.
 - [Three-phase inverters](three-phase-inverters.md): why they lost the lower bound, three mends, and what remains unprovable.
 - [Limits and promises that give way](soft-limits.md): best effort, priced margins, and setpoints that are safe but unproved.
+- [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
 
 ## When the forecast is wrong
 - [Weather](weather.md): volt-var curves, the width of the margin, and shedding overloads.
@@ -44,10 +45,13 @@ Some figures came from programs that are not in the repository, or no longer are
 ## Forecasts and time
 - [Forecasts](forecasts.md): the same prices everywhere, forecasts that do not come, what is kept of one, and mistyped numbers.
 - [Delivering forecasts](publishing.md): reaching 12,000 hosts, also while strangers hold every connection.
+- [The publisher's memory](publisher-memory.md): why a repeat is the same bytes, and a forecast names its table.
+- [Admission](admission.md): one set of rules for which forecast a bus takes.
 - [Clocks and pauses](clocks.md): bearing a wall clock that is wrong, and a machine whose clocks stand still.
 
 ## Restarts and dead machines
 - [Recovery](recovery.md): why a restarted bus believes its neighbours and not its disk, and how every forecast gets a true outcome.
+- [What a restarted bus goes by](evidence.md): deleting the lull, rewired buses, and what no bus can tell.
 - [Fencing](fencing.md): late writes to devices, and two copies of one node.
 - [Failover](failover.md): how a standby takes over from a dead machine, and forwards round a cut.
 - [Failover groups](failover-groups.md): how many hosts grant a lease, and how hosts join and leave.
@@ -55,11 +59,16 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## Devices
 - [Devices](devices.md): releasing real inverters, register steps, devices out of reach, and batteries.
+- [Measured delivery](measured-delivery.md): judging a device by what it does, without false alarms.
+- [One record of a device](device-record.md), one authority to write, and an interface without timers.
+- [The register](register.md): one list from which every bundle's devices are written.
+- [SunSpec without sockets](sunspec-without-sockets.md), [what a device is found with](what-a-device-is-found-with.md), and [a least power factor](least-power-factor.md).
 
 ## The daemon and the tools
 - [The layout](layout.md): the layers of crates, and the daemon as a program of its own.
 - [One host](one-host.md): the same code in the daemon and the simulator, bad disks and reloads.
 - [The daemon](daemon.md): its threads, its bottlenecks in real time, and where it keeps its state.
+- [Letting formats differ](formats.md): tags on the disk, versions on the wire, and opening older files.
 - [Operating](operating.md): trying the runbook, the live view, the report and the demo.
 - [The Python package](python.md): using the project from a notebook.
 - [The importers](importers.md): reading pandapower, MATPOWER and OpenDSS, and days of sessions.
@@ -67,6 +76,7 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable, and where the processor's time goes.
+- [Simulating what ships](simulating-what-ships.md): real bundles in the sweeps, and what they found.
 - [Seeded faults and fuzzing](faults.md): what simulations with random faults first found, and whether their checks can fail.
 - [The model check](model-check.md): exploring every state of the protocol on small trees.
 - [Test networks and their optima](test-networks.md): generating networks that are hard but feasible, and getting the central optimum right.

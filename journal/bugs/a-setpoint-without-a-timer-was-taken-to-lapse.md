@@ -14,4 +14,4 @@ Other values with no timer do not count, since many inverters come with a limit 
 **Test.** `a_setpoint_that_has_lost_its_timer_does_not_lapse_until_it_is_renewed` in the supervisor.
 
 **What is left.** Only the supervisor that has read it knows, so a restart, a reload or a takeover forgets it. And nobody can know of a device that does this while it is out of reach.
-The promises assume that a device [reverts on time across a loss of power](../../docs/operate/devices.md#commissioning-a-new-make), and such a make fails that check.
+The promises assume that a device [reverts on time across a loss of power](../../docs/operate/sunspec.md#commissioning-a-new-make), and such a make fails that check.

@@ -20,7 +20,7 @@ A write that gets no answer makes the cap unknown, if it may have been setting t
 The simulated devices of `feederwide run` showed no cap at first, so a lost one was proved at all its sun and sessions failed (`run::devices_out_of_reach_fall_back...`). They now show the case's.
 
 **An unknown cap.** If nothing is known, the device may have all its sun or keep its cap. At first only the former was proved, so lower limits and ratings could break. Failing every such session would let one inverter that has
-never answered stop its tree. So the certificate now [proves the limits for both](../../docs/develop/certificate-limits.md#6-devices-that-may-fall-short), and the session fails only if it cannot. Votes without such a device behind them are unchanged.
+never answered stop its tree. So the certificate now [proves the limits for both](../../docs/develop/certificate-limits.md), and the session fails only if it cannot. Votes without such a device behind them are unchanged.
 `verify` had excused these sessions on the votes' word, and now also checks the limits under the caps that the plant has.
 
 One interval for all such devices would have been simpler, but its errors spoil an upper limit that binds. So a single device has an exact half of its own. Keeping the interval's error out of the reactive power took the row with four from 1 to 4.
