@@ -65,6 +65,8 @@ phase, and so takes room from the upper limits too, which on a balanced feeder i
 - **One caution for all sessions,** of 10% more than the linear estimate and 5% of the whole spread, with more for late sessions. Three tests with one large load were marked, since
   room that was not needed cost over 1%. Sessions now begin with none, and try two more.
 - **Solving a limited load at its limit.** It may also be dead, and the 5 kW between the two cost over 1%. A doubtful device is now solved at the end of its range.
+- **Expecting a battery at the end of its forecast range,** where it prefers more. Such sessions used to fail. They were then marked, and the plant, whose battery gave
+  what it preferred, was 25% over a rating. The test had stopped running `verify`. That fallback now counts as doubtful too.
 - **The errors of the wider region in the unbalanced cost.** They count only away from the expected point, and are now part of the spread. That was guessed to be why a
   session with wide limits was marked, and was not: the source allowed for no spread in what its feeders draw.
 

@@ -2,7 +2,8 @@
 //!
 //! The limits are proved for the device's whole [range](InjectionRange). The session is solved and costed for one point
 //! of that, which is the device's fallback. But a limit that the device has published may hold or pass, and a cap that has
-//! not lately been read back may or may not be there. Its fallback is then *doubtful*, and the session takes the end of the
+//! not lately been read back may or may not be there. Nor need a battery or load stop at the end of its forecast range.
+//! Its fallback is then *doubtful*, and the session takes the end of the
 //! range that needs no further room. It begins at the higher, since most limits that bind are on export, and turns to the
 //! lower if it is late and its prices call for that.
 //!
@@ -42,11 +43,12 @@ impl Devices {
         if !state.has_answered && device.q_per_p.is_none() && (device.has_curve() || self.has_changed) {
             range = range.with_any_curve(device);
         }
-        let unhindered_mw = range.expected.p;
+        let unhindered_mw = Device { fallback_mw: state.cap_mw, ..*device }.farthest_fallback_p(forecast);
         let case_cap_mw = device.fallback_mw.filter(|_| state.cap_mw.is_none());
         let [limited_mw, capped_mw] = [None, case_cap_mw]
             .map(|cap_mw| state.within_limits(device, unhindered_mw.min(cap_mw.unwrap_or(f64::MAX))));
-        let is_doubtful = (capped_mw - unhindered_mw).abs() > tolerance::DEVICE_MW;
+        let is_doubtful =
+            [capped_mw, range.expected.p].iter().any(|p| (p - unhindered_mw).abs() > tolerance::DEVICE_MW);
         let p = match (state.doubt, self.is_assuming) {
             _ if !is_doubtful => unhindered_mw,
             (Doubt::Higher, false) => range.p_mw[1],
@@ -152,6 +154,14 @@ mod tests {
         }
     }
 
+    /// The cap was read from its predecessor in the last 15 minutes, and it has none. Nobody has named its serial.
+    #[test]
+    #[should_panic(expected = "it is proved at its predecessor's cap")]
+    fn known_issue_a_new_inverter_that_has_never_answered_is_briefly_taken_for_its_predecessor() {
+        let [.., most] = Bus::with_one(DeviceKind::Solar, SUN).lost(Some(0.008)).kilowatts();
+        assert_eq!(most, 30.0, "it is proved at its predecessor's cap");
+    }
+
     #[test]
     fn a_lost_battery_may_take_anything_up_to_what_it_prefers_whatever_it_has_published() {
         assert_eq!(Bus::with_one(DeviceKind::Battery, CHARGING).lost(None).kilowatts(), [-25.0, -25.0, 0.0]);
@@ -162,7 +172,10 @@ mod tests {
     #[test]
     fn a_battery_that_prefers_more_than_its_range_may_take_that() {
         let bus = Bus::with_one(DeviceKind::Battery, DeviceRange { p_min: -0.01, ..CHARGING });
-        assert_eq!(bus.lost(None).kilowatts(), [-25.0, -10.0, 0.0]);
+        let mut bus = bus.lost(None);
+        assert_eq!(bus.kilowatts(), [-25.0, 0.0, 0.0]);
+        bus.devices.is_assuming = true;
+        assert_eq!(bus.kilowatts(), [-25.0, -25.0, 0.0], "only a setpoint would hold it to its range");
     }
 
     #[test]

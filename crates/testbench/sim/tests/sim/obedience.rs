@@ -188,11 +188,15 @@ fn a_lost_inverter_that_may_give_less_breaks_no_limit_unless_it_is_marked() {
     let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
     for case in [former.clone(), former.clone().with_solar_fallback(0.049)] {
-        let record = record_of(&case, &losing_it_and_restarting("empty"));
-        assert!(marks(&record)[0], "under its known cap, making room for its death costs too much");
-        assert!(
-            breaches(&former, &record).iter().all(|one| !one.detail.contains("a left-out device may do"))
-        );
+        let Trial { record, .. } = passed(&case, &losing_it_and_restarting("empty"));
+        // Under its known cap, room for its death costs over 1%. Once the cap is unknown, the session is solved for that.
+        assert_eq!(marks(&record), [true, false]);
+        assert!(record.excursions.iter().all(|row| row.session.0 != 3), "{:?}", record.excursions);
+        let battery = record.setpoints.iter().find(|row| row.session.0 == 3).unwrap().setpoint.power();
+        for p in [0.0, 0.01, 0.05] {
+            let found = problem_of(&former, 3).assess(&[Power { p, q: 0.0 }, battery]);
+            assert!(found.worst_excess <= 1.0, "at {p} MW: {found}");
+        }
     }
 }
 
@@ -311,7 +315,7 @@ fn a_lost_battery_is_not_proved_to_spare_its_charge() {
     let case = small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,20,,-40,40");
     let case = case.with_charges([(1, Charge { capacity_mwh: 0.01, soc: 0.5 })].into());
     let lost = script("who = { devices = [1] }; session = 2; for_s = 200", "'unreachable'");
-    let record = record_of(&case, &with_script(&lost));
+    let record = passed(&case, &with_script(&lost)).record;
     assert_eq!(Vec::from_iter(record.assumed.iter().map(|row| row.range.unwrap().p_mw)), [[0.0, 0.02]]);
 }
 
