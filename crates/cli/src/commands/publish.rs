@@ -161,12 +161,12 @@ impl Args {
     }
 
     fn memory(&self) -> Result<Memory> {
-        if let Some(dir) = &self.memory {
-            return Memory::open(dir);
-        }
-        let memory = Memory::open(&self.roster.join(".published")).or_else(|error| {
-            own_folder_for(&self.roster).and_then(|dir| Memory::open(&dir)).map_err(|_| error)
-        });
+        let memory = match &self.memory {
+            Some(dir) => Memory::open(dir),
+            None => Memory::open(&self.roster.join(".published")).or_else(|error| {
+                own_folder_for(&self.roster).and_then(|dir| Memory::open(&dir)).map_err(|_| error)
+            }),
+        };
         or_forget(memory.map(Some)).map_or_else(Memory::transient, Ok)
     }
 

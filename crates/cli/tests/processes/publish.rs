@@ -513,7 +513,8 @@ fn a_roster_whose_folder_has_no_room_for_the_memory_costs_no_session() {
     let [_, warning] = publish_with(2, "bundles/.published");
     assert!(warning.contains("the memory of what was published does not work"), "{warning}");
     hosts[0].wait_until_applied(2);
-    bench.refuses(&format!("{} --memory bundles/.published", publish(&bench, 2)), ".published");
+    bench.succeed(&format!("{} --memory bundles/.published", publish(&bench, 3)));
+    hosts[0].wait_until_applied(3);
 }
 
 #[test]
