@@ -117,6 +117,7 @@ keeps_every_promise! {
     change_of_devices_before_any_commit: REFITTED_PAIR { sessions: 2, changed_in: 2, restarts: 1, deadline: true, broadcast: true };
     change_that_moves_a_bus_before_any_commit: MOVED_BUS { sessions: 2, changed_in: 2, broadcast: true };
     change_that_moves_a_bus_and_a_lost_disk: MOVED_BUS { history: 1, restarts: 1, lossy_disks: true, broadcast: true };
+    change_that_moves_a_bus_while_its_hosts_are_stopped: MOVED_BUS { history: 1, deadline: true, cold_installs: true };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 }
 

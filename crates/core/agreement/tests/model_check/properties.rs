@@ -38,25 +38,35 @@ impl Model for Scenario {
 pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
     let is_quiet = world.due_steps(scenario).is_empty();
     (world.history.broken)
-        .or_else(|| (!is_aligned(scenario, world)).then_some(Promise::Aligned))
+        .or_else(|| (!is_aligned(scenario, world, true)).then_some(Promise::Aligned))
         .or_else(|| (!statuses_are_true(world)).then_some(Promise::NothingStale))
         .or_else(|| broken_by_namesakes(world).filter(|_| scenario.namesakes))
         .or_else(|| (!is_answered(world)).then_some(Promise::Answered))
+        .or_else(|| (is_quiet && !comes_into_line(scenario, world)).then_some(Promise::Aligned))
         .or_else(|| if is_quiet { broken_in_recovery(scenario, world) } else { None })
 }
 
-/// A line that has just been switched in counts once both its ends have caught up, and know whether to release for it.
-fn is_aligned(scenario: &Scenario, world: &World) -> bool {
+/// A line that has just been switched in counts once both its ends have caught up, unless they `may_wait` for a forecast and one does.
+fn is_aligned(scenario: &Scenario, world: &World, may_wait: bool) -> bool {
     let counts = |&(a, b): &(usize, usize)| {
         scenario.recloser
             || scenario.networks[0].port(a, b).is_some()
             || [a, b]
                 .map(|bus| &world.buses[bus].agreement)
                 .iter()
-                .all(|end| end.is_caught_up() && !end.doubts_its_setpoints())
+                .all(|end| end.is_caught_up() && !(may_wait && end.doubts_its_setpoints()))
     };
     let mut links = world.links(scenario).filter(counts);
     links.all(|(a, b)| world.buses[a].following.zip(world.buses[b].following).is_none_or(|(a, b)| a == b))
+}
+
+/// If no forecast comes, the wait ends with a release wherever a line needs one.
+fn comes_into_line(scenario: &Scenario, world: &World) -> bool {
+    is_aligned(scenario, world, false) || {
+        let mut later = world.clone();
+        later.wait_out(scenario);
+        is_aligned(scenario, &later, false)
+    }
 }
 
 /// A client may take its setpoints from the status, so that must never show a session that the devices have left.

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub namesakes: bool,
     /// Whether a new line is closed without waiting for its ends, as by an automatic recloser.
     pub recloser: bool,
+    /// Whether hosts are stopped to be given their bundles, so that none sees its bus change.
+    pub cold_installs: bool,
     /// Whether a forecast reaches all the buses that lack it at once, which saves most of the orders.
     pub broadcast: bool,
     /// How often, in all, a solver moves to other setpoints.

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 /// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus. The first
 /// incarnations booted at 0, so that a restarted bus can tell them from buses that have restarted too.
-const CLOCK_MS: [u64; 4] = [10_000, 69_500, 70_000, 130_000];
+/// The last is six minutes after any boot.
+const CLOCK_MS: [u64; 5] = [10_000, 69_500, 70_000, 130_000, 490_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -358,6 +359,13 @@ impl World {
         self.settle(scenario);
     }
 
+    /// Lets time pass without a forecast, until no bus waits for one.
+    pub fn wait_out(&mut self, scenario: &Scenario) {
+        self.ticks = CLOCK_MS.len() - 1;
+        self.poll_all(scenario);
+        self.settle(scenario);
+    }
+
     fn settle(&mut self, scenario: &Scenario) {
         for _ in 0..10_000 {
             let mut steps = self.due_steps(scenario).into_iter();
@@ -464,7 +472,7 @@ impl World {
     }
 
     /// What the former incarnation sent can still arrive, until the handshake.
-    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk, is_reload: bool) {
+    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk, is_install: bool) {
         let former = scenario.second_copy.then(|| (self.buses[bus].clone(), self.wires.clone()));
         let neighbours = Vec::from_iter(self.buses[bus].network(scenario).neighbours(bus));
         for &neighbour in &neighbours {
@@ -484,11 +492,11 @@ impl World {
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
         let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(SessionId).collect();
         self.input(scenario, bus, |bus| {
-            if is_reload {
+            if is_install {
                 bus.install(scenario);
             }
             bus.restart(scenario, disk, now, missed);
-            if is_reload {
+            if is_install && !scenario.cold_installs {
                 bus.agreement.on_site_changed();
             }
         });

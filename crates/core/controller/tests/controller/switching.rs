@@ -296,6 +296,17 @@ fn held_after_a_return(disks: &[&str], is_back_first: bool, is_restored: bool) -
     held
 }
 
+/// Until one end of such a line has released, neither may show its setpoints as applied.
+fn assert_no_bus_vouches_beside_another_session(feeder: &Feeder) {
+    for (bus, own) in feeder.buses.iter().enumerate().filter(|(_, own)| own.following.is_some()) {
+        let mut others =
+            own.config.site.neighbours.iter().filter_map(|other| feeder.buses[other.0 as usize].following);
+        if others.any(|theirs| Some(theirs) != own.following) {
+            assert!(feeder.status(bus).applied.is_none(), "bus {bus} shows setpoints beside another session");
+        }
+    }
+}
+
 fn assert_one_session(held: &[Option<u32>], disks: &[&str]) {
     let agree = |pair: &[Option<u32>]| pair[0].zip(pair[1]).is_none_or(|(one, other)| one == other);
     assert!(held.windows(2).all(agree), "adjacent buses hold different sessions: {held:?} with {disks:?}");
@@ -435,7 +446,7 @@ fn held_after_old_bundles_join_two_sessions(
         }
         feeder.restart(bus);
     }
-    feeder.run(PATIENCE_S);
+    feeder.watch(PATIENCE_S, assert_no_bus_vouches_beside_another_session);
     let held = Vec::from_iter(feeder.buses[..4].iter().map(|bus| bus.following.map(|session| session.0)));
     assert!(feeder.commits(4));
     held
@@ -504,7 +515,7 @@ fn assert_one_session_after_three_trees_are_joined(has_third_commit: bool) {
     feeder.buses[5].config.revision = 4;
     [2, 3].into_iter().for_each(|bus| feeder.buses[bus].disk.clear());
     [0, 1, 2, 3, 5].into_iter().for_each(|bus| feeder.restart(bus));
-    feeder.run(PATIENCE_S);
+    feeder.watch(PATIENCE_S, assert_no_bus_vouches_beside_another_session);
     let held = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
     assert!(feeder.commits(5));
     assert_one_session(&held, &["sound", "sound", "empty", "empty", "sound", "sound"]);
@@ -550,7 +561,7 @@ fn held_after_two_restores(restarts: bool, is_wiped: bool) -> [Option<u32>; 2] {
         feeder.buses[bus].config = config;
         feeder.restart(bus);
     }
-    feeder.run(PATIENCE_S);
+    feeder.watch(PATIENCE_S, assert_no_bus_vouches_beside_another_session);
     let held = [5, 2].map(|bus| feeder.buses[bus].following.map(|session| session.0));
     assert!(feeder.commits(4));
     held
@@ -1372,7 +1383,7 @@ fn a_new_line_joins_no_sessions_although_every_disk_is_lost() {
     feeder.buses.iter_mut().for_each(|bus| bus.disk.clear());
     switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
     [0, 3, 4].into_iter().for_each(|bus| feeder.restart(bus));
-    feeder.run(PATIENCE_S);
+    feeder.watch(PATIENCE_S, assert_no_bus_vouches_beside_another_session);
     let following = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
     // Bus 3 was rewired when the trees were made, and cannot tell when that was.
     assert_eq!(following, [Some(2), None, None, None, Some(1), None]);
