@@ -81,3 +81,13 @@ Counting a line as new only if *both* its ends have been changed would mend it i
 That is a restart of the whole tree, so the session stays in doubt. Handing back in the order of the shards' numbers would mend it, but a shard that never settles would then hold up the others, and that needs a limit of its own. It was not built.
 
 **700018771 and 700035424** each have a doubt that is left. In the first, every survivor has itself started in the half-changed tree. In the second, a wiped bus has only heard a mistyped session's number, and so has no forecast to name its tree.
+
+## Seeds with shared hosts and witnesses
+
+**A forecast that was lost after its successor: 720000344, `wiped-after-a-false-time`.** Two buses come back with old disks 1.5 s after a misdated forecast has replaced that of their session, and rightly solve on their provisional rows. The check was at fault.
+It allowed for such a loss only *before* the misdated forecast, although the client offers nothing else afterwards either. It now allows for it until the forecast after that. A kill with a sound disk still excuses nothing.
+
+**A session in no log: 720001513, `switched-out-while-joining`.** This is open. The only bus to get a forecast is still joining, and is switched out and in again, which costs it its records as [a lost disk does](a-joining-bus-leaves-a-session-unreported.md).
+
+**A release that waits for a lease: `release-without-a-witness`.** This is open, and the product [can do no better](a-reload-cost-the-lease-just-as-a-commit-came.md). The check was left as it is. A record does not show that a bus has a commit before its devices confirm,
+so an excuse for this would also excuse a bus that is cut off from the commit and drops its setpoints.

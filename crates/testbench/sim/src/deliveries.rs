@@ -139,6 +139,7 @@ impl Deliveries {
     }
 
     /// When kills damaged the disk of `bus` in `session`, if the next forecast is misdated and so does not end that session.
+    /// The client then offers only the misdated one again, until the one after it is issued.
     fn disk_losses(&self, bus: usize, session: Session) -> impl Iterator<Item = Instant> {
         let (faults, issued) = (&self.scheduled_faults[bus], self.issued(session));
         let is_misdated = faults.iter().any(|fault| {
@@ -149,7 +150,7 @@ impl Deliveries {
             is_misdated && is_loss && fault.on == Trigger::Start
         });
         let times = kills.map(|kill| self.issued(kill.session) + kill.after);
-        times.filter(move |at| (issued..issued + self.period).contains(at))
+        times.filter(move |at| (issued..issued + 2 * self.period).contains(at))
     }
 
     /// Whether one of the `outages` lasts from the `arrival` of a forecast until the next is issued.
@@ -351,9 +352,16 @@ mod tests {
             deliveries.missed(Session(2)).count() == 1
         };
         let torn = DiskDamage::Torn;
-        let cases =
-            [(torn, 70, 130), (Intact, 70, 130), (PowerLoss, 70, 130), (torn, 70, 110), (torn, 125, 130)];
-        assert_eq!(cases.map(misses), [true, false, false, false, false]);
+        let cases = [
+            (torn, 70, 130),
+            (Intact, 70, 130),
+            (PowerLoss, 70, 130),
+            (torn, 70, 110),
+            (torn, 125, 130),
+            (Intact, 125, 130),
+            (torn, 185, 190),
+        ];
+        assert_eq!(cases.map(misses), [true, false, false, false, true, false, false]);
     }
 
     #[test]

@@ -114,6 +114,21 @@ fn assert_recovers_with_witnesses(name: &str, period_s: u64, links: Profile, mac
     }
 }
 
+/// Buses 9 and 10 come back with old disks just after a misdated forecast has replaced that of their session.
+#[test]
+fn a_forecast_that_is_lost_after_a_misdated_one_has_replaced_it_counts_as_held_up() {
+    let (period, links, seed) = (Duration::from_secs(20), Profile::Bursty, 720000344);
+    let options = Options { period, links, seed, machines: Some(4), witnesses: true, ..Options::default() };
+    assert_recovers("wiped-after-a-false-time", options);
+}
+
+/// Only bus 1 gets the forecast, while it waits for its paused neighbour. It is then switched out, and comes back without it.
+#[test]
+#[should_panic(expected = "no bus received the forecast")]
+fn known_issue_a_joining_bus_that_is_switched_out_leaves_a_session_unreported() {
+    assert_recovers_with_witnesses("switched-out-while-joining", 70, Profile::Field, 2);
+}
+
 /// The only host next to buses 9 and 10 dies twice in a changeover, so their release waits for a lease.
 #[test]
 #[should_panic(expected = "although nothing had failed")]
