@@ -53,7 +53,9 @@ In the simulator, 5% of the devices are silent: half of them throughout, and hal
 | 300 buses at 09:00 and 12:00, seeds 2 to 4 | 30 of 30 | 3 to 4 s |
 | unbalanced, 150 buses at 09:00, seeds 2 to 4 | 5 of 9 | 3 to 13 s, and 38 to 41 s if marked |
 | the same at 12:00 | 1 of 9 | 13 s, and 38 to 42 s |
+| unbalanced, 1,200 buses, seed 7103 at 12:00 and 7104 at 15:30, not used in development | 2 of 4 | 16 to 17 s, and 40 to 42 s if marked |
 
+Two further sessions of seed 7103 failed, as they do without ranges. The runs on 150 buses were made before a source allowed for its feeders' ranges.
 Sixteen commits cannot show a share of 99%. The small cases had no solution at 18:30 even in their first sessions, so they say nothing of the evening.
 
 In one marked unbalanced session the bound on the optimum was 12.44 an hour. With just the room that the linear circuit calls for, the iterate cost 12.56 to 12.61, and the
