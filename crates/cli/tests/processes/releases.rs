@@ -1,4 +1,4 @@
-//! What earlier releases left on their disks. `tests/releases/README.md` says how it was recorded.
+//! What releases left on their disks. `tests/releases/README.md` says how it was recorded.
 
 use crate::host::{Host, buses, start_all, wait_until_applied};
 use crate::inverters::Inverters;
@@ -12,7 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const ARCHIVES: [&str; 2] = ["store-4", "store-5"];
+const ARCHIVES: [&str; 3] = ["store-4", "store-5", "store-6"];
 const RECORDED_AT: [&str; 3] = ["127.74.0.1:7400", "127.74.0.2:7400", "127.74.0.3:7400"];
 
 /// As much of a commit's record as shows its setpoints.
@@ -297,6 +297,10 @@ fn a_first_register_leaves_the_tree_its_fingerprint() {
 fn an_interrupted_upgrade_loses_nothing() {
     for_each_release("unbalanced", |fleet| {
         let (host, data) = (&fleet.hosts[0], fleet.hosts[0].path("data"));
+        if Bundle::read(&host.path("")).unwrap().config.version > 3 {
+            // Its store is read as it is.
+            return;
+        }
         let recorded = ["state.db", "state.db-wal"].map(|name| (name, fs::read(data.join(name)).unwrap()));
         let records_after_a_kill_at = |call: &str, count: usize| {
             fs::remove_dir_all(&data).unwrap();
