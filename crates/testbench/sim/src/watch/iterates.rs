@@ -76,6 +76,11 @@ impl<'a> Iterates<'a> {
         }
     }
 
+    /// From now on the bus has a former incarnation that still runs, even if the new one is paused before it can boot.
+    pub fn see_replaced(&mut self, bus: usize) {
+        self.buses[bus].said_since_boot.fill(Some(0));
+    }
+
     fn boot(&mut self, bus: usize, ports: &[Port], resumed: bool) {
         self.buses[bus].said_since_boot.fill(Some(0));
         let mut owed = Vec::new();

@@ -41,6 +41,10 @@ impl<'a> Watch<'a> {
                 self.iterates.see_former(entry.bus, port, said);
                 Ok(())
             }
+            HostEvent::Replaced(_) => {
+                self.iterates.see_replaced(entry.bus);
+                Ok(())
+            }
             HostEvent::Observation(_) if is_succeeded => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             HostEvent::Told(Order::Release) if is_switched_out => {
