@@ -45,6 +45,21 @@ With standbys all 8 lines changed. We had expected that from the keys alone, but
 Of the 103 scenarios, 99 passed on the simulator at the first try. One showed a dropped setpoint, which we first took for a bug in the host. But the rig told a slow device's reading time only with readings, and a driver tells it with every answer.
 Two had relied on the home winning a race with a standby, which it did only in lockstep. One edited a bundle that now has real revisions.
 
+## Two copies in the checks
+
+Most of the seeds that then failed had a second copy. In three ways the checks had confused the copies:
+
+| seed | what the check assumed | what happens |
+| --- | --- | --- |
+| 1084 | a former copy exists from its successor's boot | a paused successor boots later, and the former copy is heard meanwhile |
+| 720000114 | a successor that gives an order has the lease, as with standbys | without them its order waits, and the former copy may finish a committed changeover under its own lease |
+| 720002133 | any report shows that the bus has caught up | the former copy's shows nothing of its successor |
+
+Seed 5056 is real. The former copy applies a session under its lease, after the successor's disk was copied. The successor then releases that session and applies it again, as after a start from an old disk.
+It could only be mended by applying without a release. The contract allows no second copy, so the sweeps now excuse just that one release, and `known_issue_a_new_copy_releases_what_the_former_has_just_applied` still shows it.
+
+After that, 3 of the 1,500 seeds from 20,000 failed, one of them with a second copy.
+
 ## Can the new checks fail?
 
 | bug planted in the source | failing seeds of 300 |

@@ -82,6 +82,10 @@ pub struct FaultTimes {
     /// When the host of each bus had reason to believe in a second copy of itself, which may have voted.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub rivals: BTreeMap<BusId, Vec<Outage>>,
+    /// When a host that had replaced a running one released a session which only that former copy had applied, after the
+    /// replacement. The contract allows no second copy, and this is what one costs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unaware_releases: Vec<(BusId, f64)>,
     /// The faults out of which each bus may come without its vote, or in another tree. Only sweeps need them.
     #[serde(skip)]
     pub lost_votes: BTreeMap<BusId, Vec<Outage>>,
@@ -89,6 +93,13 @@ pub struct FaultTimes {
     pub held_up: BTreeSet<(Session, BusId)>,
     /// Forecasts were posted to real nodes, so a fault of a host can hold one up too.
     pub is_posted: bool,
+}
+
+impl FaultTimes {
+    /// Whether the release of `bus` at this time is one of the [`unaware_releases`](Self::unaware_releases).
+    pub(crate) fn was_unaware(&self, bus: BusId, time_s: f64) -> bool {
+        self.unaware_releases.iter().any(|&(own, at_s)| own == bus && (at_s - time_s).abs() < 1e-6)
+    }
 }
 
 /// The buses of one machine.

@@ -6,7 +6,8 @@
 
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::EventKind;
-use feederwide_model::{HostId, Session};
+use feederwide_model::timings::LEASE;
+use feederwide_model::{HostId, Instant, Session};
 
 /// How a machine stands to a bus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,12 @@ pub(crate) struct Holders {
     released: Session,
     /// Without standbys, the machine in which a process carries on that has been replaced.
     former_copy: Option<HostId>,
+    /// Until when that may have the lease. Its successor gives orders before it has one, and they wait.
+    former_until: Instant,
+    /// The session that it has applied since, unless its successor has moved too. That one's disk is from before.
+    applied_by_former: Option<Session>,
+    /// When a successor has released such a session.
+    pub unaware_releases: Vec<Instant>,
 }
 
 impl Holders {
@@ -35,9 +42,9 @@ impl Holders {
     pub fn see(&mut self, entry: &Entry) -> Option<Standing> {
         if let (HostEvent::Replaced(former), Some(host)) = (&entry.what, entry.host) {
             self.holders = vec![(*former, Standing::Succeeded), (host, Standing::Holder)];
-            self.former_copy = Some(*former);
+            (self.former_copy, self.former_until) = (Some(*former), entry.at + LEASE);
         }
-        if entry.host.is_some() && entry.host == self.former_copy && !leads_to_orders(&entry.what) {
+        if self.is_of_former_copy(entry) && !leads_to_orders(&entry.what) {
             return None;
         }
         let is_order = match &entry.what {
@@ -49,7 +56,33 @@ impl Holders {
             HostEvent::Report(event) => event.kind == EventKind::Apply,
             other => matches!(other, HostEvent::Told(_)),
         };
-        Some(self.standing(entry)).filter(|&standing| !is_order || standing != Standing::Overruled)
+        let has_lease = self.is_of_former_copy(entry) && entry.at < self.former_until;
+        let standing = match self.standing(entry) {
+            Standing::Overruled if has_lease => Standing::Succeeded,
+            Standing::Overruled if is_order => return None,
+            standing => standing,
+        };
+        self.note_move(entry);
+        Some(standing)
+    }
+
+    pub fn is_of_former_copy(&self, entry: &Entry) -> bool {
+        entry.host.is_some() && entry.host == self.former_copy
+    }
+
+    fn note_move(&mut self, entry: &Entry) {
+        let HostEvent::Report(event) = &entry.what else { return };
+        if !matches!(event.kind, EventKind::Apply | EventKind::Release) {
+            return;
+        }
+        if self.is_of_former_copy(entry) {
+            self.applied_by_former = (event.kind == EventKind::Apply).then_some(event.session);
+            return;
+        }
+        self.former_until = self.former_until.min(entry.at);
+        if self.applied_by_former.take() == Some(event.session) && event.kind == EventKind::Release {
+            self.unaware_releases.push(entry.at);
+        }
     }
 
     fn standing(&mut self, entry: &Entry) -> Standing {

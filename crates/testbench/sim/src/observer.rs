@@ -72,7 +72,9 @@ impl<'a, S: Sink> Observer<'a, S> {
         self.watch.see(&entry, standing, self.sections.is_switched_out(&entry));
         self.sections.see(&entry);
         self.takeovers.see(&entry);
-        self.deliveries.see(&entry);
+        if !self.holders[entry.bus].is_of_former_copy(&entry) {
+            self.deliveries.see(&entry);
+        }
         let bus = self.case.sites()[entry.bus].bus;
         if let HostEvent::ClockStopped(span) = entry.what {
             let (from_s, until_s) = (entry.at.as_secs_f64(), (entry.at + span).as_secs_f64());
@@ -97,6 +99,11 @@ impl<'a, S: Sink> Observer<'a, S> {
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let spells = self.deliveries.spells();
         let mut fault_times = fault_times(&spells, self.case.sites(), &self.machine_of, &self.groups);
+        for (site, holders) in self.case.sites().iter().zip(&self.holders) {
+            fault_times
+                .unaware_releases
+                .extend(holders.unaware_releases.iter().map(|at| (site.bus, at.as_secs_f64())));
+        }
         for session in run.posed.sessions() {
             let missed = self.deliveries.missed(session);
             fault_times.held_up.extend(missed.map(|bus| (session, self.case.sites()[bus].bus)));

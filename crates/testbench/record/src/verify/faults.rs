@@ -112,6 +112,11 @@ impl<'a> Faults<'a> {
         })
     }
 
+    /// Whether what `bus` released at this time had been applied only by a former copy of its host.
+    pub fn was_unaware(&self, bus: usize, time_s: f64) -> bool {
+        self.allowances.fault_times.iter().any(|times| times.was_unaware(self.history.bus_id(bus), time_s))
+    }
+
     /// Whether the host of `bus` is known to have had reason then to believe in a second copy of itself.
     pub fn showed_rival(&self, bus: usize, at_s: f64) -> bool {
         let rivals = self

@@ -75,7 +75,9 @@ impl Recovery<'_> {
             if kind == Kind::Apply {
                 applied.insert(bus, session);
             }
-            let is_dropped = kind == Kind::Release && applied.remove(&bus) >= Some(session);
+            let is_dropped = kind == Kind::Release
+                && applied.remove(&bus) >= Some(session)
+                && !self.faults.was_unaware(bus, time_s);
             (is_dropped && !self.faults.may_have_lost_vote(bus, &(self.issued_s(session)..time_s)))
                 .then(|| self.breach(bus, session, "dropped its setpoints, although its disk was sound"))
         })

@@ -95,6 +95,7 @@ impl<'a> Replay<'a> {
             if session <= state.newest
                 && !may_have_forgotten(history, allowances, event, state.newest_since_s)
                 && !applied_s.is_some_and(is_unapplied)
+                && !allowances.fault_times.iter().any(|times| times.was_unaware(history.bus_id(bus), time_s))
             {
                 return breach(Promise::SafeFailure, "dropped its setpoints for no newer session");
             }

@@ -106,11 +106,7 @@ fn the_check_takes_no_recalled_vote_for_a_new_one() {
 
 fn assert_recovers_with_witnesses(name: &str, period_s: u64, links: Profile, machines: usize) {
     for seed in 0..100 {
-        let (period, machines) = (Duration::from_secs(period_s), Some(machines));
-        assert_recovers(
-            name,
-            Options { period, links, seed, machines, witnesses: true, ..Options::default() },
-        );
+        assert_recovers(name, with_witnesses(period_s, links, machines, seed));
     }
 }
 
@@ -138,9 +134,46 @@ fn known_issue_the_death_of_a_witness_in_a_changeover_lets_the_timers_run_out() 
 
 /// A host is replaced in a changeover. The former copy applies the session, and the new one releases and applies it again.
 #[test]
-#[should_panic(expected = "dropped its setpoints for no newer session")]
+#[should_panic(expected = "released what the former copy had applied")]
 fn known_issue_a_new_copy_releases_what_the_former_has_just_applied() {
-    assert_recovers_with_witnesses("former-copy-applies", 70, Profile::Field, 4);
+    for seed in 0..100 {
+        let (case, options) = read("former-copy-applies", with_witnesses(70, Profile::Field, 4, seed));
+        let releases = crate::passed(&case, &options).summary.fault_times.unaware_releases;
+        assert!(releases.is_empty(), "it has released what the former copy had applied");
+    }
+}
+
+fn with_witnesses(period_s: u64, links: Profile, machines: usize, seed: u64) -> Options {
+    let (period, machines) = (Duration::from_secs(period_s), Some(machines));
+    Options { period, links, seed, machines, witnesses: true, ..Options::default() }
+}
+
+/// The former copy is heard while its successor has yet to boot, finishes a changeover under its own lease, or reports
+/// while its successor has not caught up.
+#[test]
+fn the_checks_tell_a_former_copy_from_its_successor() {
+    for (name, options) in [
+        ("paused-successor", with_witnesses(20, Profile::Bursty, 3, 1084)),
+        ("former-copy-has-the-lease", with_witnesses(150, Profile::Bursty, 18, 720000114)),
+        ("former-copy-catches-up", with_witnesses(2, Profile::Bursty, 2, 720002133)),
+    ] {
+        let (case, options) = read(name, options);
+        checked(&case, &options);
+    }
+}
+
+/// A host is replaced while its wall clock is behind, and its neighbour loses its disk.
+#[test]
+#[should_panic(expected = "took in an iterate that a newer one had replaced")]
+fn known_issue_a_neighbour_without_its_disk_believes_a_former_copy() {
+    assert_recovers("former-copy-beside-a-wiped-bus", with_witnesses(70, Profile::Lan, 3, 837));
+}
+
+/// A device has come to bus 4 and left it again, and its neighbour is down.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_bus_that_has_had_a_moved_device_doubts_a_session_without_a_vote() {
+    assert_recovers("doubt-after-a-move", with_witnesses(300, Profile::Field, 6, 7096));
 }
 
 /// For cases that only some timings used to show.
