@@ -58,7 +58,7 @@ Most of the seeds that then failed had a second copy. In three ways the checks h
 Seed 5056 is real. The former copy applies a session under its lease, after the successor's disk was copied. The successor then releases that session and applies it again, as after a start from an old disk.
 It could only be mended by applying without a release. The contract allows no second copy, so the sweeps now excuse just that one release, and `known_issue_a_new_copy_releases_what_the_former_has_just_applied` still shows it.
 
-After that, 3 of the 1,500 seeds from 20,000 failed, one of them with a second copy.
+After that, 3 of the 1,500 seeds from 20,000 failed, one of them with a second copy. In that one, 20824, the former copy voted on its provisional forecast, and the check did not know that the real one never reaches it. Now it does.
 
 ## Can the new checks fail?
 

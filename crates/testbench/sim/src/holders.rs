@@ -33,8 +33,10 @@ pub(crate) struct Holders {
     former_until: Instant,
     /// The session that it has applied since, unless its successor has moved too. That one's disk is from before.
     applied_by_former: Option<Session>,
-    /// When a successor has released such a session.
+    /// When its successor has released such a session.
     pub unaware_releases: Vec<Instant>,
+    /// The sessions in which it has voted on a provisional forecast. No real one reaches a former copy.
+    pub held_up_at_former: Vec<Session>,
 }
 
 impl Holders {
@@ -62,7 +64,7 @@ impl Holders {
             Standing::Overruled if is_order => return None,
             standing => standing,
         };
-        self.note_move(entry);
+        self.note_report(entry);
         Some(standing)
     }
 
@@ -70,8 +72,11 @@ impl Holders {
         entry.host.is_some() && entry.host == self.former_copy
     }
 
-    fn note_move(&mut self, entry: &Entry) {
+    fn note_report(&mut self, entry: &Entry) {
         let HostEvent::Report(event) = &entry.what else { return };
+        if event.is_provisional && self.is_of_former_copy(entry) {
+            self.held_up_at_former.push(event.session);
+        }
         if !matches!(event.kind, EventKind::Apply | EventKind::Release) {
             return;
         }

@@ -100,6 +100,7 @@ impl<'a, S: Sink> Observer<'a, S> {
         let spells = self.deliveries.spells();
         let mut fault_times = fault_times(&spells, self.case.sites(), &self.machine_of, &self.groups);
         for (site, holders) in self.case.sites().iter().zip(&self.holders) {
+            fault_times.held_up.extend(holders.held_up_at_former.iter().map(|&session| (session, site.bus)));
             fault_times
                 .unaware_releases
                 .extend(holders.unaware_releases.iter().map(|at| (site.bus, at.as_secs_f64())));

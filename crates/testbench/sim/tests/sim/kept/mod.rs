@@ -148,13 +148,14 @@ fn with_witnesses(period_s: u64, links: Profile, machines: usize, seed: u64) -> 
     Options { period, links, seed, machines, witnesses: true, ..Options::default() }
 }
 
-/// The former copy is heard while its successor has yet to boot, finishes a changeover under its own lease, or reports
-/// while its successor has not caught up.
+/// The former copy is heard while its successor has yet to boot, finishes a changeover under its own lease, votes on its
+/// provisional forecast, or reports while its successor has not caught up.
 #[test]
 fn the_checks_tell_a_former_copy_from_its_successor() {
     for (name, options) in [
         ("paused-successor", with_witnesses(20, Profile::Bursty, 3, 1084)),
         ("former-copy-has-the-lease", with_witnesses(150, Profile::Bursty, 18, 720000114)),
+        ("former-copy-lacks-the-forecast", with_witnesses(70, Profile::Radio, 2, 20824)),
         ("former-copy-catches-up", with_witnesses(2, Profile::Bursty, 2, 720002133)),
     ] {
         let (case, options) = read(name, options);
