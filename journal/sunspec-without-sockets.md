@@ -53,3 +53,9 @@ The next reading shows it, and the setpoint is written again. Modbus has no cond
 
 Two findings were mistakes of the simulated device. A meter that gave no number was shown as 0 W, so healthy devices were judged to deliver nothing, in 18 of 30 seeds with meters. I first blamed the real driver's slower visits.
 And a cap that was left from shedding was shown as another setpoint.
+
+**A lease can end between two writes.** On fleets with witnesses, a witness that dies or pauses during a slow device's changeover stops the driver halfway. What is left is not renewed, so the device falls back by its timer, although its own host is up.
+That is half a setpoint, as after a kill, and has a test that is expected to fail. The imitation could not show it, since it made a release in one write.
+
+At 200 ms a request, 1 of 300 plain seeds failed, and 5 of 160 with `--curves --caps --meters`. None of 60 with steppers did, nor of 40 with `--failover`.
+Four of the six (128 in both, 140 and 153) are that fault. In 104, a switched-out inverter with a curve took longer to read and release than the 10 s that the check allows. In 137 a load that answers again stays left out, which is not traced.

@@ -85,6 +85,7 @@ struct Served {
     rule: Box<dyn FnMut(Range<usize>) -> bool + Send>,
     objection: Objection,
     requests: usize,
+    write_time: Duration,
     /// After this many writes, something else changes this register.
     overwrite: Option<(usize, usize)>,
     /// The registers after each write that was taken.
@@ -121,7 +122,7 @@ impl Served {
     }
 }
 
-/// A device that answers at once, and a line to it.
+/// A device, and a line to it.
 #[derive(Clone)]
 struct Rig(Arc<Mutex<Served>>);
 
@@ -135,7 +136,11 @@ impl Line for Rig {
     }
 
     fn call(&self, call: Call) -> Pending<'_, Result<Vec<u16>, CallError>> {
-        Box::pin(async move { self.served().respond(call) })
+        let takes = if matches!(call, Call::Read { .. }) { Duration::ZERO } else { self.served().write_time };
+        Box::pin(async move {
+            self.wait(takes);
+            self.served().respond(call)
+        })
     }
 
     fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault> {
@@ -150,6 +155,7 @@ impl Rig {
             rule: Box::new(|_| true),
             objection: Box::new(|_| None),
             requests: 0,
+            write_time: Duration::ZERO,
             overwrite: None,
             history: Vec::new(),
             now: Now { instant: Instant::default(), wall: UnixTime::from_micros(0) },

@@ -181,3 +181,19 @@ fn known_issue_a_renewal_that_lands_as_the_timer_runs_out_switches_the_revert_va
     let renewed = unit.visit(Change::Renew).contents;
     assert!(!renewed.is_in_force || renewed == held, "its revert value is in force");
 }
+
+/// What is left is not renewed, so the device falls back when its timer runs out.
+#[test]
+#[should_panic(expected = "half of it is released")]
+fn known_issue_a_lease_that_ends_between_two_writes_leaves_half_a_release() {
+    let rig = Rig::new();
+    let mut unit = rig.unit(CURVED);
+    unit.visit(Change::Claim(Claim(30)));
+    unit.visit(hold());
+    rig.served().write_time = Duration::from_millis(200);
+    let until = rig.now().instant + Duration::from_millis(100);
+    let answer = unit.answer(Request::Write { change: Change::Release, holder: Claim(30), until });
+    assert_eq!(answer.unwrap_err().cause, Cause::Outdated);
+    let contents = unit.read().unwrap().contents;
+    assert!(contents.is_whole || !contents.is_in_force, "half of it is released");
+}
