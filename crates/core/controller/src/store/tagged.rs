@@ -8,7 +8,7 @@ pub use ciborium::Value;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// What can be part of a record. [`tagged!`](crate::tagged) implements it from a list of tags.
+/// What can be part of a record. [`tagged!`](crate::tagged!) implements it from a list of tags.
 pub trait Tagged: Sized {
     /// Its form, which is null only if it is empty.
     fn write(&self) -> Value;
