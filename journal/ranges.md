@@ -69,6 +69,8 @@ phase, and so takes room from the upper limits too, which on a balanced feeder i
 - **Solving a limited load at its limit.** It may also be dead, and the 5 kW between the two cost over 1%. A doubtful device is now solved at the end of its range.
 - **Expecting a battery at the end of its forecast range,** where it prefers more. Such sessions used to fail. They were then marked, and the plant, whose battery gave
   what it preferred, was 25% over a rating. The test had stopped running `verify`. That fallback now counts as doubtful too.
+- **Assuming the case's cap after any session that was not proved.** A new inverter that had never been given its cap then took a bus to 1.065 pu, marked, where
+  curtailing the others would have held 1.05. It is now assumed only when the prices have run away.
 - **The errors of the wider region in the unbalanced cost.** They count only away from the expected point, and are now part of the spread. That was guessed to be why a
   session with wide limits was marked, and was not: the source allowed for no spread in what its feeders draw.
 

@@ -32,8 +32,10 @@ pub(super) enum Doubt {
     /// The one at which it injects most.
     #[default]
     Higher,
-    /// The other. If the session then assumes a point, it counts on the case's cap.
+    /// The other.
     Lower,
+    /// No setpoints keep the limits otherwise, so the point that the session assumes counts on the case's cap.
+    CaseCap,
 }
 
 impl Devices {
@@ -52,9 +54,9 @@ impl Devices {
         let p = match (state.doubt, self.is_assuming) {
             _ if !is_doubtful => unhindered_mw,
             (Doubt::Higher, false) => range.p_mw[1],
-            (Doubt::Lower, false) => range.p_mw[0],
-            (Doubt::Higher, true) => limited_mw,
-            (Doubt::Lower, true) => capped_mw,
+            (Doubt::Lower | Doubt::CaseCap, false) => range.p_mw[0],
+            (Doubt::Higher | Doubt::Lower, true) => limited_mw,
+            (Doubt::CaseCap, true) => capped_mw,
         };
         let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
@@ -64,6 +66,11 @@ impl Devices {
     /// For the rest of the session, solves for the lower end of a device whose fallback is doubtful.
     pub fn solve_for_lower_point(&mut self, device: usize) {
         self.states[device].doubt = Doubt::Lower;
+    }
+
+    /// For the rest of the session, assumes that a device keeps the cap that its case gives it, if none has been read back.
+    pub fn assume_case_cap(&mut self, device: usize) {
+        self.states[device].doubt = Doubt::CaseCap;
     }
 
     /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
@@ -187,6 +194,17 @@ mod tests {
         assert_eq!((late.kilowatts(), late.left_out().is_assumed), ([0.0, 0.0, 30.0], false));
         assuming.devices.is_assuming = true;
         assert_eq!((assuming.kilowatts(), assuming.left_out().is_assumed), ([0.0, 0.0, 30.0], true));
+    }
+
+    /// The inverter may never have been given that cap.
+    #[test]
+    fn a_late_session_assumes_the_case_s_cap_only_if_nothing_else_keeps_the_limits() {
+        let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
+        bus.devices.solve_for_lower_point(0);
+        bus.devices.is_assuming = true;
+        assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
+        bus.devices.assume_case_cap(0);
+        assert_eq!(bus.kilowatts(), [0.0, 8.0, 30.0]);
     }
 
     #[test]

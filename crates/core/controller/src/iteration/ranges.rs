@@ -37,8 +37,9 @@ impl Iteration {
         }
         let left_out =
             Vec::from_iter(self.problem.iter().flat_map(|problem| &problem.left_out).map(|one| one.device));
-        if is_assuming && (self.solver.has_run_away() || self.fruitless > 0) {
-            left_out.iter().for_each(|&device| self.devices.solve_for_lower_point(device));
+        let was_infeasible = self.fruitless > 0 && self.unproved == 0;
+        if is_assuming && (self.solver.has_run_away() || was_infeasible) {
+            left_out.iter().for_each(|&device| self.devices.assume_case_cap(device));
         }
         if !left_out.is_empty() {
             self.pose_again(site);
