@@ -36,6 +36,9 @@ A whole day on 40 buses with 30 devices is 2,592,000 device seconds. `nor_do_the
 | curves | broken | 2,580,059 | 0 |
 | curves | fronts | 2,580,644 | 0 |
 | curves | dull | 2,580,235 | 0 |
+| fixed | broken | 2,578,920 | 0 |
+| fixed | fronts | 2,577,663 | 0 |
+| fixed | dull | 2,575,272 | 0 |
 
 The rest were changeovers and settling. No simulated cloud takes over 75% of the sun, so this does not test the threshold for a dead inverter. A test with 3% of the sun does.
 
@@ -53,6 +56,11 @@ The cost is that wait: with rests that double, it is at most about as long as th
 **A device that gives too much cannot be narrowed,** since each range holds 0 and it is already beyond its order. It is left out, without its cap, and its range is widened to what it was measured to do.
 
 **A restart keeps what was learnt,** and begins a rest of ten minutes. Forgetting would void a commit at each restart, and keeping a rest of a day would leave an operator no way to say that the device is mended.
+
+## Measured limits
+
+`beyond_limit` first held each device's voltage against its site's band. Behind a tap, an imported case has that band multiplied by the bus's `referral`, and a device measures the real voltage. With a referral of 1.05, a healthy 0.981 pu raised the alarm for good, and 1.09 pu raised none.
+The bundle now has the referrals beside its sites, so that no fingerprint changes. An earlier bundle has none. There the middle of the band may be the referral, and a voltage must be beyond the limits on both readings.
 
 ## What it costs
 

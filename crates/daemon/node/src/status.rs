@@ -126,7 +126,7 @@ impl Deref for BusStatus {
 impl BusStatus {
     /// From what a site's controller says, and what its supervisor says of the `devices`, if it has one.
     pub fn new(site: &Site, controller: Status, devices: Vec<DeviceStatus>) -> Self {
-        let beyond_limit = beyond_limit(site, controller.measured, &devices);
+        let beyond_limit = beyond_limit(site, Some(1.0), controller.measured, &devices);
         let mut status = Self {
             controller,
             proof_void: None,
@@ -158,6 +158,11 @@ impl BusStatus {
         status
     }
 
+    /// The same at a site whose voltages are `referral` times the real ones, if that is known.
+    pub(crate) fn referred(self, site: &Site, referral: Option<f64>) -> Self {
+        Self { beyond_limit: beyond_limit(site, referral, self.measured, &self.devices), ..self }
+    }
+
     /// The limits that the setpoints in force exceed, in words, if there are any.
     pub fn exceeded(&self) -> Option<String> {
         let words = |one: &Exceeded| format!("{:#}", Violation::new(self.bus, one.limit, one.excess));
@@ -181,22 +186,37 @@ const CURRENT_ALLOWANCE_SHARE: f64 = 0.01;
 const CONNECTED_PU: RangeInclusive<f64> = 0.65..=1.5;
 
 /// Says so if the bus's meter or one of its devices measures a limit to be broken. A source has no limits.
-fn beyond_limit(site: &Site, meter: Option<Measured>, devices: &[DeviceStatus]) -> Option<String> {
+///
+/// A meter gives the case's voltage, and a device the real one. Without a `referral`, the middle of the band may be that.
+fn beyond_limit(
+    site: &Site,
+    referral: Option<f64>,
+    meter: Option<Measured>,
+    devices: &[DeviceStatus],
+) -> Option<String> {
     site.line?;
-    let of_voltage = |v_pu: f64| {
-        let limit = v_pu.max(site.v_min_pu).min(site.v_max_pu);
+    // The room for loads that jump is there to be used.
+    let room = site
+        .jumps
+        .as_ref()
+        .map_or([0.0; 2], |jumps| jumps.pushes_pu.map(|push| (1.0 + jumps.headroom) * push));
+    let band @ [low, high] = [site.v_min_pu - room[0], site.v_max_pu + room[1]];
+    let [one, other] = referral.map_or([1.0, (low + high) / 2.0], |referral| [referral; 2]);
+    let real_band = [low / one.max(other), high / one.min(other)];
+    let of_voltage = |v_pu: f64, [low, high]: [f64; 2]| {
+        let limit = v_pu.max(low).min(high);
         let is_beyond = CONNECTED_PU.contains(&v_pu) && (v_pu - limit).abs() > VOLTAGE_ALLOWANCE_PU;
-        is_beyond.then(|| format!("measures a voltage of {v_pu:.3} pu, where the limit is {limit}"))
+        is_beyond.then(|| format!("measures a voltage of {v_pu:.3} pu, where the limit is {limit:.3}"))
     };
     let overload =
         meter.and_then(|meter| meter.loading_share).filter(|&share| share > 1.0 + CURRENT_ALLOWANCE_SHARE);
     let current =
         overload.map(|share| format!("its meter measures a current of {:.0}% of the rating", 100.0 * share));
     let voltage =
-        meter.and_then(|meter| Some(format!("its meter {}", of_voltage(meter.v_pu)?))).or_else(|| {
-            devices
-                .iter()
-                .find_map(|status| Some(format!("device {} {}", status.device, of_voltage(status.v_pu?)?)))
+        meter.and_then(|meter| Some(format!("its meter {}", of_voltage(meter.v_pu, band)?))).or_else(|| {
+            devices.iter().find_map(|status| {
+                Some(format!("device {} {}", status.device, of_voltage(status.v_pu?, real_band)?))
+            })
         });
     voltage.into_iter().chain(current).reduce(|voltage, current| format!("{voltage}, and {current}"))
 }
@@ -286,21 +306,45 @@ impl Powers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{BusId, Line};
+    use feederwide_model::{BusId, Jumps, Line};
+
+    #[test]
+    fn a_device_s_voltage_is_held_against_the_real_band() {
+        let line = Some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: None });
+        let site = |[v_min_pu, v_max_pu]: [f64; 2]| Site { line, v_min_pu, v_max_pu, ..Site::new(BusId(1)) };
+        let are_beyond = |site: &Site, referral| {
+            let device = |v_pu| [DeviceStatus { v_pu: Some(v_pu), ..Default::default() }];
+            [0.94, 0.955, 1.045, 1.09, 1.12]
+                .map(|v_pu| beyond_limit(site, referral, None, &device(v_pu)).is_some())
+        };
+        let (real, behind_a_tap) = ([true, false, false, true, true], site([0.9975, 1.1025]));
+        assert_eq!(are_beyond(&behind_a_tap, Some(1.05)), real);
+        assert_eq!(are_beyond(&behind_a_tap, None), [true, false, false, false, true]);
+        assert_eq!(are_beyond(&site([0.95, 1.05]), None), real);
+        let jumps =
+            Jumps { peaks: None, own_mva: 0.0, pushes_pu: [0.005; 2], headroom: 1.0, current_pu: 0.0 };
+        assert_eq!(are_beyond(&Site { jumps: Some(Box::new(jumps)), ..site([0.96, 1.04]) }, Some(1.0)), real);
+    }
 
     #[test]
     fn a_measurement_is_beyond_a_limit_unless_it_is_near_it_or_of_a_disconnected_device() {
         let line = Some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(1.0) });
         let site = Site { line, v_min_pu: 0.95, v_max_pu: 1.05, ..Site::new(BusId(1)) };
-        let of_device =
-            |v_pu| beyond_limit(&site, None, &[DeviceStatus { v_pu: Some(v_pu), ..Default::default() }]);
+        let of_device = |v_pu| {
+            beyond_limit(&site, Some(1.0), None, &[DeviceStatus { v_pu: Some(v_pu), ..Default::default() }])
+        };
         assert_eq!([0.0, 0.58, 0.948, 1.052].map(of_device), [None, None, None, None]);
         assert_eq!(
             of_device(1.12).unwrap(),
-            "device 0 measures a voltage of 1.120 pu, where the limit is 1.05"
+            "device 0 measures a voltage of 1.120 pu, where the limit is 1.050"
         );
         let of_meter = |v_pu, i_pu| {
-            beyond_limit(&site, Some(Measured { v_pu, i_pu, p_kw: 0.0, loading_share: Some(i_pu) }), &[])
+            beyond_limit(
+                &site,
+                Some(1.0),
+                Some(Measured { v_pu, i_pu, p_kw: 0.0, loading_share: Some(i_pu) }),
+                &[],
+            )
         };
         assert_eq!(of_meter(1.0, 1.005), None);
         assert!(

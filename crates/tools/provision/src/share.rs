@@ -198,6 +198,10 @@ impl Division<'_> {
             revision: 0,
             differs_in: self.case.differs_in().map(str::to_owned),
             registered: self.tables.get(&HostId(host as u32)).cloned(),
+            referrals: own
+                .clone()
+                .filter_map(|site| Some((site.bus, self.case.referral(site.bus)?)))
+                .collect(),
             sites: own.collect(),
             revisions: BTreeMap::new(),
             first_parents: BTreeMap::new(),

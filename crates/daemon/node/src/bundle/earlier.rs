@@ -3,7 +3,7 @@
 //! | version | differs from the next in that |
 //! | --- | --- |
 //! | 2 | its fleet has the number 0, its trees' fingerprints leave out the shards, hosts without standbys have no keys of their own, and the history's `file` starts at the bundle |
-//! | 3 | `sites.json` has fields that nothing reads any more |
+//! | 3 | `sites.json` has fields that nothing reads any more, and no `referrals` |
 
 use super::{Bundle, BundleError, Keyring, Part, files};
 use feederwide_model::{BusId, HostId, Site};
@@ -53,6 +53,11 @@ impl Part {
 }
 
 impl Bundle {
+    /// The case's voltage at a bus over the real one, unless the bundle is too old to say.
+    pub(crate) fn referral(&self, bus: BusId) -> Option<f64> {
+        self.part.referrals.get(&bus).copied().or((self.config.version > 3).then_some(1.0))
+    }
+
     /// Where the `file` of its history starts.
     pub(super) fn history_base(&self) -> &Path {
         let has_file = self.config.history.as_ref().is_some_and(|history| history.file.is_some());

@@ -81,6 +81,9 @@ pub struct Part {
     pub differs_in: Option<String>,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
+    /// For those of them that lie behind a tap, the case's voltage over the real one, which devices measure.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub referrals: BTreeMap<BusId, f64>,
     /// For those of them that have been altered since the fleet was provisioned, the time of the last such change in Unix milliseconds.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub revisions: BTreeMap<BusId, u64>,

@@ -10,7 +10,12 @@ impl Engine {
     /// The status of one bus, if its controller is running here, or of all that are.
     pub fn bus_statuses(&self, only: Option<BusId>) -> Vec<BusStatus> {
         let buses = self.host.bus_statuses(only, clock::now());
-        buses.map(|bus| BusStatus::new(bus.site, bus.controller, bus.devices)).collect()
+        buses
+            .map(|bus| {
+                BusStatus::new(bus.site, bus.controller, bus.devices)
+                    .referred(bus.site, self.bundle.referral(bus.site.bus))
+            })
+            .collect()
     }
 
     pub fn status(&self) -> NodeStatus {

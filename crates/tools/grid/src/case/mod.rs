@@ -98,6 +98,7 @@ pub struct Case {
     unsupplied_devices: BTreeMap<DeviceId, BusId>,
     unsupplied_parents: BTreeMap<BusId, BusId>,
     differs_in: Option<String>,
+    referrals: BTreeMap<BusId, f64>,
 }
 
 impl Case {
@@ -126,6 +127,11 @@ impl Case {
     /// How it is known to differ from the network that it was imported from, if it does.
     pub fn differs_in(&self) -> Option<&str> {
         self.differs_in.as_deref()
+    }
+
+    /// Its voltage at a bus over the real one, unless they are the same.
+    pub fn referral(&self, bus: BusId) -> Option<f64> {
+        self.referrals.get(&bus).copied()
     }
 
     /// Whether any battery has a capacity.

@@ -13,7 +13,7 @@ use feederwide_model::{
     BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Forecast, KW_PER_MW, Line,
     PhaseLoad, Power, Session,
 };
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 /// Each bus, with the row of `buses.csv` that it came from.
@@ -58,7 +58,12 @@ impl Case {
         let case = Self { switches, ..Self::new(network, Vec::new()) }.without_supply_at(unsupplied);
         let placed =
             charges.into_iter().filter_map(|(id, charge)| Some((case.network.device_index(id)?, charge)));
-        let case = Self { charges: placed.collect(), differs_in: super::differences::read(folder)?, ..case };
+        let case = Self {
+            charges: placed.collect(),
+            differs_in: super::differences::read(folder)?,
+            referrals: read_referred(&folder.join(BUSES.0))?,
+            ..case
+        };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 
@@ -181,13 +186,14 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
     Ok(buses)
 }
 
-/// The buses whose voltages an importer has referred through a ratio, so that they are not the real ones.
-fn read_referred(path: &Path) -> Result<BTreeSet<BusId>, InputError> {
+/// The buses whose voltages an importer has referred through a ratio, so that they are this many times the real ones.
+fn read_referred(path: &Path) -> Result<BTreeMap<BusId, f64>, InputError> {
     let mut table = open(path, &["bus"], &["referral"])?;
-    let mut referred = BTreeSet::new();
+    let mut referred = BTreeMap::new();
     while let Some([bus, referral]) = table.next_row()? {
-        if referral.optional(Cell::positive)?.is_some_and(|factor| (factor - 1.0).abs() > 1e-4) {
-            referred.insert(BusId(bus.integer()?));
+        if let Some(factor) = referral.optional(Cell::positive)?.filter(|factor| (factor - 1.0).abs() > 1e-4)
+        {
+            referred.insert(BusId(bus.integer()?), factor);
         }
     }
     Ok(referred)
@@ -226,7 +232,7 @@ fn read_q_limit(cell: Cell, side: f64, q_per_p: Cell) -> Result<Option<f64>, Inp
 fn read_devices(
     path: &Path,
     buses: &mut Buses,
-    referred: &BTreeSet<BusId>,
+    referred: &BTreeMap<BusId, f64>,
 ) -> Result<Vec<(DeviceId, Charge)>, InputError> {
     let mut table: Table<15> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
@@ -264,7 +270,7 @@ fn read_devices(
             return Err(repeated(id, earlier));
         }
         let (_, spec) = buses.get_mut(&BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
-        if device.has_curve() && referred.contains(&spec.bus) {
+        if device.has_curve() && referred.contains_key(&spec.bus) {
             return Err(
                 control.error("but its bus has a referral, so an inverter would measure other voltages")
             );
