@@ -48,6 +48,12 @@ The rest were changeovers and settling. No simulated cloud takes over 75% of the
 That had been tried with the state bits, and had stopped a tree whose full battery was needed for discharging. So the directions that were not tested are only *presumed*, and open again when a session finds no solution. The old setpoints are then breaking limits anyway, so trying costs nothing more.
 The same rule lets a sleeping inverter be asked for reactive power. Both cost one failed session.
 
+That went too far at first. A full battery that is told to charge gives nothing too, so it was told 0 when energy had become dear, where it used to discharge 20 kW. Each trial at noon then doubled its wait towards the evening peak.
+So real power the other way now stays open, and a dead battery can void one more commit if a session wants that. A battery that delivers again is tried at once.
+
+Two more healthy devices were blamed. One that ramps by 1.5% a second was still on the wrong side 60 s into a reversal, and stayed left out after it had arrived. Arriving now ends that.
+And a miss that went on under one old setpoint, as at sunset while sessions fail, doubled the rest without any trial. Only a new miss does now.
+
 An inverter that gives no reactive power at night also gives nothing at all. Presuming its real power away would cap it at 0 at dawn, for a rest that had doubled all night. So its sun is closed only by a miss of its sun.
 
 **A full retry would void a commit with the full error.** A trial asks for 15% of the rating more than was delivered, which is three times the tolerance. In `a_dead_battery_is_tried_with_little...` a battery of 40 kVA is told 6 kW in sessions 4, 9 and 18, and has its whole setpoint again from session 19, having been mended in session 10.

@@ -3,7 +3,7 @@
 //! | it has been measured | sessions then |
 //! | --- | --- |
 //! | to give less than it was told | tell it no more than it gave |
-//! | to give nothing at all | tell it 0 in every direction |
+//! | to give nothing at all | tell it 0, except for real power the other way, since a battery may only be full or empty |
 //! | to give reactive power the wrong way | tell it no reactive power |
 //! | to give more than it was told, or real power the wrong way | leave it out, and are proved for what it was seen to do too |
 //!
@@ -81,14 +81,38 @@ impl Ability {
         for (reach, given) in learnt.reach.iter_mut().zip(directions(power)) {
             was_beyond |= reach.take_if(|reach| given > *reach + tolerance).is_some();
         }
-        learnt.gave_nothing &= power.p.hypot(power.q) <= tolerance;
+        if learnt.gave_nothing && power.p.hypot(power.q) > tolerance {
+            learnt.gave_nothing = false;
+            // A battery that was full has room again.
+            self.rests_until.take_if(|_| device.kind == DeviceKind::Battery && learnt.seen.is_none());
+        }
         learnt.seen = learnt.seen.map(|seen| enclosing(seen, unforeseen(device, power), tolerance / 2.0));
-        if was_beyond && learnt.reach == [None; 4] && learnt.seen.is_none() {
-            (learnt.rest_s, self.rests_until) = (0, None);
+        if was_beyond {
+            self.end_rest_if_cleared();
         }
     }
 
-    pub fn note_miss(&mut self, device: &Device, miss: Miss, now: Instant) {
+    /// It has come to the setpoint that it had missed, so it was only slow.
+    pub fn note_arrived(&mut self, device: &Device, told_mw: f64) {
+        let Some(power) = self.measured.map(Measured::power) else { return };
+        // An inverter that ignores its cap is below it under a cloud.
+        if (power.p - told_mw).abs() <= ACCURACY_SHARE * device.s_max_mva {
+            for (reach, given) in self.learnt.reach.iter_mut().zip(directions(power)) {
+                reach.take_if(|reach| given > *reach + ACCURACY_SHARE / 2.0 * device.s_max_mva);
+            }
+            self.learnt.seen = None;
+            self.end_rest_if_cleared();
+        }
+    }
+
+    fn end_rest_if_cleared(&mut self) {
+        if self.learnt.reach == [None; 4] && self.learnt.seen.is_none() {
+            (self.learnt.rest_s, self.rests_until) = (0, None);
+        }
+    }
+
+    /// A miss that only goes on under the same setpoint is no trial, so only one that `is_new` doubles the rest.
+    pub fn note_miss(&mut self, device: &Device, miss: Miss, is_new: bool, now: Instant) {
         let (learnt, tolerance) = (&mut self.learnt, ACCURACY_SHARE * device.s_max_mva);
         let Miss { measured, due_p, due_q } = miss;
         let mut limit = |nth: usize, given: f64| {
@@ -116,7 +140,8 @@ impl Ability {
         learnt.seen = learnt.seen.or(is_beyond.then_some([power; 2]));
         learnt.gave_nothing = measured.p.hypot(measured.q) <= tolerance;
         if self.rests_until.is_none() {
-            let rest = next_rest(Duration::from_secs(learnt.rest_s.into()), FIRST_REST);
+            let last = Duration::from_secs(learnt.rest_s.into());
+            let rest = if is_new { next_rest(last, FIRST_REST) } else { last.max(FIRST_REST) };
             (learnt.rest_s, self.rests_until) = (rest.as_secs() as u32, Some(now + rest));
             self.is_needed = false;
         }
@@ -147,7 +172,11 @@ impl Ability {
         let trial = if self.rests_until.is_some() { 0.0 } else { TRIAL_SHARE * device.s_max_mva };
         // An inverter that gives no reactive power at night must not be capped at dawn.
         let is_presumed = |nth: usize| {
-            let is_spared = if nth < 2 { device.kind == DeviceKind::Solar } else { device.q_per_p.is_some() };
+            let is_spared = if nth < 2 {
+                device.kind == DeviceKind::Solar || self.learnt.reach[1 - nth].is_some()
+            } else {
+                device.q_per_p.is_some()
+            };
             self.learnt.gave_nothing && !self.is_needed && !is_spared
         };
         let reach = |nth: usize| Some(self.learnt.reach[nth].or(is_presumed(nth).then_some(0.0))? + trial);

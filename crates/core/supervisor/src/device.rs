@@ -783,8 +783,12 @@ impl DeviceVisits {
             Goal::Adopt | Goal::Leave | Goal::Release => None,
         };
         let (device, measured) = (&self.device, self.ability.measured);
+        let had_missed = self.judge.delivery() == Delivery::Missed;
         let miss = self.judge.see(device, told.zip(measured), now);
-        miss.into_iter().for_each(|miss| self.ability.note_miss(device, miss, now));
+        miss.into_iter().for_each(|miss| self.ability.note_miss(device, miss, !had_missed, now));
+        if let Some(told) = told.filter(|_| had_missed && self.judge.delivery() == Delivery::Verified) {
+            self.ability.note_arrived(device, told.values.p);
+        }
         let is_measured = measured.is_some_and(|at| at.q.is_some() || device.q_per_p.is_some());
         self.reporter.status.delivery = match self.judge.delivery() {
             Delivery::Verified if !is_measured => Some(Delivery::Unverified),

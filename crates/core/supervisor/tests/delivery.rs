@@ -142,10 +142,37 @@ fn a_battery_that_is_off_or_stuck_on_standby_voids_one_commit_whatever_it_shows(
             bench.tell(-0.3, 0.0).status().problem.unwrap(),
             "it is measured at 0.0 kW in place of -300.0"
         );
-        assert_eq!(bench.range(), [0.0; 4]);
+        assert_eq!(bench.range(), [0.0, 1.0, 0.0, 0.0]);
         assert!(!bench.tell(0.0, 0.0).has_problem() && bench.status().delivery_problem.is_some());
-        assert_eq!(bench.restart().run(500).range(), [0.0; 4]);
+        assert_eq!(bench.restart().run(500).range(), [0.0, 1.0, 0.0, 0.0]);
+        assert_eq!(bench.tell(0.3, 0.0).range(), [0.0; 4]);
     }
+}
+
+#[test]
+fn a_full_battery_can_be_told_to_discharge_and_is_then_tried_for_charging() {
+    let mut bench =
+        Bench::new(DeviceKind::Battery, |told, _| Some(if told.p < 0.0 { NOTHING } else { told }));
+    assert_eq!(bench.tell(-0.5, 0.0).range()[..2], [0.0, 1.0]);
+    assert!(!bench.tell(0.5, 0.0).has_problem() && bench.range()[0] < -0.1);
+}
+
+#[test]
+fn a_battery_that_is_slow_to_reverse_is_counted_on_again_once_it_has_arrived() {
+    let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
+        Some(Power { p: told.p.max(1.0 - 0.015 * time_s), ..told })
+    });
+    assert!(bench.tell(-1.0, 0.0).run(40).has_problem() && bench.facts.seen.is_some());
+    assert_eq!(bench.run(90).range(), WHOLE);
+    assert_eq!((bench.facts.seen, bench.status().delivery_problem), (None, None));
+}
+
+/// As at sunset, while sessions fail.
+#[test]
+fn a_miss_that_goes_on_under_one_setpoint_does_not_lengthen_the_rest() {
+    let mut bench = Bench::new(DeviceKind::Solar, is_dead);
+    assert!(bench.tell(SUN_MW, 0.0).run(5000).has_problem());
+    assert!(bench.tell(0.0, 0.0).run(600).range()[1] > 0.1);
 }
 
 #[test]
