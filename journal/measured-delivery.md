@@ -61,6 +61,8 @@ The cost is that wait: with rests that double, it is at most about as long as th
 
 **A device that gives too much cannot be narrowed,** since each range holds 0 and it is already beyond its order. It is left out, without its cap, and its range is widened to what it was measured to do.
 
+**So is what a device does without a setpoint.** At first only a miss widened the range. A battery that refused writes and ran its own 18 kW was proved for 0 in three sessions, at 1.061 pu. Now each reading from 20 s after its last setpoint counts, if it is over 5% outside the range.
+
 **A restart keeps what was learnt,** and begins a rest of ten minutes. Forgetting would void a commit at each restart, and keeping a rest of a day would leave an operator no way to say that the device is mended.
 
 ## Measured limits
@@ -75,6 +77,8 @@ The bundle now has the referrals beside its sites, so that no fingerprint change
 - **A device that is switched off, and has shown only zeros since its driver started,** is counted on until it misses, unless its record says that it was off.
 
 ## Not mended
+
+A device that hunts between 0 and its setpoint every 8 s stays `settling`, since each good or missing reading ends the count. Counting the share of bad readings would find it, and was not tried against clouds and curves.
 
 A healthy device that answers two writes too late is still rested for 30 minutes. It gives the same answers as one that hangs whenever it is switched on, and no measurement is taken of a setpoint that never lands.
 A shorter first rest would only trade this for more void commits with the second kind.

@@ -1,4 +1,4 @@
-//! What meters read. No session rests on any of it.
+//! What meters read.
 
 use crate::{Instant, Power};
 use serde::{Deserialize, Serialize};
@@ -6,6 +6,9 @@ use std::time::Duration;
 
 /// How often a bus's meter is to be read.
 pub const METER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How far a device's own measurement of power may be off, as a share of its rating: the accuracy that IEEE 1547 demands.
+pub const ACCURACY_SHARE: f64 = 0.05;
 
 /// One reading of the meter at a bus, on the line that feeds it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

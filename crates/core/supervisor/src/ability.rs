@@ -13,10 +13,10 @@
 //! Some limits are only *presumed*: those of a sleeping inverter, and the directions that a device which gave nothing was
 //! not told. They are dropped when a session cannot be solved, since the limits of the network are then broken anyway.
 
-use crate::Service;
-use crate::delivery::{ACCURACY_SHARE, Measured, Miss};
+use crate::delivery::{Measured, Miss, SETTLING};
 use crate::fitness::next_rest;
-use feederwide_model::{Capability, Device, DeviceKind, Instant, Power};
+use crate::{Reading, Service};
+use feederwide_model::{ACCURACY_SHARE, Capability, Device, DeviceKind, Instant, Power};
 use std::time::Duration;
 
 /// Enough that a miss shows, and that a solar inverter which gives none of it counts as dead.
@@ -52,6 +52,42 @@ pub(crate) struct Ability {
     is_needed: bool,
     /// At the last reading.
     pub measured: Option<Measured>,
+}
+
+/// What a device injects without a setpoint. A session that leaves it out allows for that, whatever its forecast prefers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Unordered {
+    /// From when it has had the time to leave its last setpoint.
+    settled_at: Instant,
+    power: Option<Power>,
+    /// Whether it is above the cap that it reads back.
+    pub ignores_cap: bool,
+}
+
+impl Unordered {
+    pub fn note(&mut self, device: &Device, reading: &Reading, at: Option<Measured>, now: Instant) {
+        if reading.contents.is_in_force {
+            self.settled_at = now + SETTLING;
+        }
+        let tolerance = ACCURACY_SHARE * device.s_max_mva;
+        let power = at.filter(|_| self.settled_at <= now).map(Measured::power);
+        self.ignores_cap =
+            power.zip(reading.cap_mw).is_some_and(|(power, cap_mw)| power.p > cap_mw + tolerance);
+        // It wavers, and a commit is void once the device is beyond what that was proved for.
+        self.power = power.map(|power| unforeseen(device, power)).map(|power| {
+            self.power
+                .filter(|last| (last.p - power.p).hypot(last.q - power.q) <= tolerance / 2.0)
+                .unwrap_or(power)
+        });
+    }
+
+    pub fn note_lost(&mut self) {
+        (self.power, self.ignores_cap) = (None, false);
+    }
+
+    pub fn seen(&self) -> Option<[Power; 2]> {
+        self.power.map(|power| [power; 2])
+    }
 }
 
 /// How far a power goes in each direction of [`Learnt::reach`].

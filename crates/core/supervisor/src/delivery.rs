@@ -7,16 +7,15 @@
 //! Too little solar power may be a cloud, so it counts only if next to nothing comes of a good share of the rating.
 
 use crate::Values;
-use feederwide_model::{Device, DeviceKind, Instant, KW_PER_MW, Power, Terminals};
+use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, Instant, KW_PER_MW, Power, Terminals};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use strum::{IntoStaticStr, VariantArray};
 
-/// How far a measured power may be off, as a share of the rating, and a measured voltage: the accuracy that IEEE 1547 demands.
-pub(crate) const ACCURACY_SHARE: f64 = 0.05;
+/// How far IEEE 1547 lets a measured voltage be off.
 const ACCURACY_PU: f64 = 0.01;
 
-const SETTLING: Duration = Duration::from_secs(20);
+pub(crate) const SETTLING: Duration = Duration::from_secs(20);
 const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 
 /// A miss takes this many readings, so that no single one can make it.

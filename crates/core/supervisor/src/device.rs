@@ -401,6 +401,9 @@ impl DeviceVisits {
             self.reporter.status.set_measured(reading.terminals);
             let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
+            self.reporter.unordered.note(&self.device, &reading, measured, turn.now);
+        } else if contents.is_in_force {
+            self.reporter.unordered.note(&self.device, &reading, None, turn.now);
         }
         self.conflict.clone_from(&reading.conflict);
         let limits = Some(self.counted_on().capability);
@@ -682,6 +685,7 @@ impl DeviceVisits {
                     self.reporter.status.set_measured(None);
                     self.reporter.status.delivery = None;
                     self.reporter.record.set_age(self.recalled_age + (turn.now - self.read_at));
+                    self.reporter.unordered.note_lost();
                     self.permit.lost();
                     self.fitness.note_lost();
                 }

@@ -1,5 +1,6 @@
 //! What is known of each device, and when the controller and the log are told of it.
 
+use crate::ability::Unordered;
 use crate::{Delivery, DeviceRecord, Output};
 use feederwide_controller::{DeviceCondition, DeviceFacts};
 use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Terminals};
@@ -101,6 +102,7 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
+    pub unordered: Unordered,
     /// As the host last got it.
     saved: DeviceRecord,
     visited_at: Instant,
@@ -113,6 +115,7 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             record: DeviceRecord::default(),
+            unordered: Unordered::default(),
             saved: DeviceRecord::default(),
             visited_at: now,
         }
@@ -125,7 +128,8 @@ impl Reporter {
     /// One that has gone beyond its setpoint may go beyond its cap too.
     pub fn facts(&self, condition: DeviceCondition) -> DeviceFacts {
         let (seen, limits) = (self.record.learnt.seen, self.record.limits.unwrap_or_default());
-        DeviceFacts { condition, cap_mw: self.record.cap_mw.filter(|_| seen.is_none()), limits, seen }
+        let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.unordered.ignores_cap);
+        DeviceFacts { condition, cap_mw, limits, seen: seen.or(self.unordered.seen()) }
     }
 
     pub fn tell(&mut self, condition: DeviceCondition, out: &mut Vec<Output>) {

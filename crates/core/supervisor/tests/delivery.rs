@@ -167,6 +167,33 @@ fn a_battery_that_is_slow_to_reverse_is_counted_on_again_once_it_has_arrived() {
     assert_eq!((bench.facts.seen, bench.status().delivery_problem), (None, None));
 }
 
+/// As one that refuses writes does, in a local mode of its own.
+#[test]
+fn what_a_device_does_without_a_setpoint_is_told_once_it_has_had_time_to_leave_the_last() {
+    const OWN: Power = Power { p: 0.45, q: 0.0 };
+    let mut battery = Bench::new(DeviceKind::Battery, |_, _| Some(OWN));
+    assert_eq!(battery.run(2).facts.seen, Some([OWN; 2]));
+    assert_eq!(battery.tell(OWN.p, 0.0).facts.seen, None);
+    battery.supervisor.command(Ticket(0), &Order::Release, &[]);
+    assert_eq!([10, 20].map(|seconds| battery.run(seconds).facts.seen), [None, Some([OWN; 2])]);
+
+    let mut inverter = Bench::new(DeviceKind::Solar, |_, _| Some(OWN));
+    for (cap_mw, counted_on) in [(0.44, Some(0.44)), (0.2, None)] {
+        inverter.registers.cap_mw = Some(cap_mw);
+        assert_eq!(inverter.run(9).facts.cap_mw, counted_on);
+    }
+}
+
+#[test]
+#[should_panic(expected = "half of the time")]
+fn known_issue_a_device_that_misses_only_now_and_then_is_never_a_problem() {
+    let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
+        Some(if time_s % 16.0 < 8.0 { NOTHING } else { told })
+    });
+    bench.tell(0.5, 0.0);
+    assert!((0..300).any(|_| bench.run(1).has_problem()), "it delivers nothing half of the time");
+}
+
 /// As at sunset, while sessions fail.
 #[test]
 fn a_miss_that_goes_on_under_one_setpoint_does_not_lengthen_the_rest() {

@@ -10,7 +10,9 @@
 //! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
 
 use super::{Devices, State};
-use feederwide_model::{Device, DeviceRange, InjectionRange, Power, Site, tolerance};
+use feederwide_model::{
+    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Power, Site, tolerance,
+};
 use serde::{Deserialize, Serialize};
 
 /// A device that a vote gives no setpoint.
@@ -47,8 +49,9 @@ impl Devices {
         }
         let unhindered_mw = Device { fallback_mw: state.cap_mw, ..*device }.farthest_fallback_p(forecast);
         let case_cap_mw = device.fallback_mw.filter(|_| state.cap_mw.is_none());
-        let [limited_mw, capped_mw] = [None, case_cap_mw]
-            .map(|cap_mw| state.within_limits(device, unhindered_mw.min(cap_mw.unwrap_or(f64::MAX))));
+        let [limited_mw, capped_mw] = [None, case_cap_mw].map(|cap_mw| {
+            state.within_limits(device, forecast, unhindered_mw.min(cap_mw.unwrap_or(f64::MAX)))
+        });
         let is_doubtful =
             [capped_mw, range.expected.p].iter().any(|p| (p - unhindered_mw).abs() > tolerance::DEVICE_MW);
         let p = match (state.doubt, self.is_assuming) {
@@ -86,12 +89,28 @@ impl State {
             [least, most, Power { p: least.p, q: most.q }, Power { p: most.p, q: least.q }]
         };
         let unmeasured = InjectionRange::without_setpoint(device, forecast, self.cap_mw);
-        self.seen.into_iter().flat_map(corners).fold(unmeasured, InjectionRange::including)
+        self.seen_beyond(device, forecast)
+            .into_iter()
+            .flat_map(corners)
+            .fold(unmeasured, InjectionRange::including)
+    }
+
+    /// What it was measured to inject, unless its meter's error could explain that.
+    fn seen_beyond(&self, device: &Device, forecast: DeviceRange) -> Option<[Power; 2]> {
+        let mut explained = InjectionRange::without_setpoint(device, forecast, self.cap_mw);
+        let error = ACCURACY_SHARE * device.s_max_mva;
+        for [least, most] in [&mut explained.p_mw, &mut explained.q_mvar] {
+            (*least, *most) = (*least - error, *most + error);
+        }
+        self.seen.filter(|ends| !ends.iter().all(|&end| explained.contains(end)))
     }
 
     /// The nearest to the real power `p` that the device was last measured or said to give.
-    fn within_limits(&self, device: &Device, p: f64) -> f64 {
-        if let Some([least, most]) = self.seen {
+    fn within_limits(&self, device: &Device, forecast: DeviceRange, p: f64) -> f64 {
+        // What an inverter was seen to give says nothing of its sun now.
+        if let Some([least, most]) =
+            self.seen_beyond(device, forecast).filter(|_| device.kind != DeviceKind::Solar)
+        {
             return p.min(most.p).max(least.p);
         }
         let fixed = Device { q_per_p: device.q_per_p.or(Some(0.0)), ..*device };
@@ -221,6 +240,12 @@ mod tests {
         bus.devices.states[0].seen = Some(stuck);
         assert_eq!(bus.kilowatts(), [-25.0, 10.0, 10.0]);
         assert!(stuck.iter().all(|&power| bus.left_out().range.contains(power)));
+        bus.devices.states[0].seen = Some([Power { p: 0.0005, q: -0.0005 }; 2]);
+        assert_eq!(
+            (bus.left_out().range.p_mw[1], bus.left_out().range.q_mvar),
+            (0.0, [0.0; 2]),
+            "that is noise"
+        );
     }
 
     #[test]
