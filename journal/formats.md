@@ -80,3 +80,7 @@ That second build had a field `since 7` in the middle of the announcement and an
 
 The first scripted upgrade in the simulator lost a session in three runs of eight, and we blamed the versions. It also happened without them, and in the release before. Each bus had a host of its own there,
 and the script restarted the centre with all its neighbours. With hosts as `provision` makes them, none was lost.
+
+The test on real processes then lost a session in three runs of five with standbys. It restarts the next host some 50 ms after that has handed a shard back. The new lease had been won with that host's grant.
+The third member's came a moment later, and such a grant counts only after the next renewal, which waited up to 500 ms for a heartbeat. So the lease ran out, and the centre restarted together with its neighbour.
+The holder now renews at once, which leaves a window of one round trip. Six runs of six then passed.

@@ -29,6 +29,8 @@ pub(crate) struct Seat {
     revised_at: Instant,
     /// The stage of the claim at the last poll.
     told: Option<Stage>,
+    /// Whether a member's grants did not count then.
+    had_waiting_grantor: bool,
     /// The last claim of another candidate that was heard in its second round, and when it first was.
     rival: Option<((Process, u32), Instant)>,
     /// When one was last heard that had lasted for [`RIVAL_LASTS`], and whose host was no longer marking the devices.
@@ -61,6 +63,7 @@ impl Seat {
             revision,
             revised_at: now,
             told: None,
+            had_waiting_grantor: false,
             rival: None,
             rival_at: None,
             has_handed_over: false,
@@ -174,6 +177,13 @@ impl Seat {
         let stage = self.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut self.told, stage) != stage && stage.is_some() {
             self.hurry(peers, now);
+        }
+        // Until the next renewal, the lease would not outlast the loss of any other member. So that does not wait for a
+        // heartbeat. Its stamp must be later than the grant.
+        let is_waiting = self.member.has_waiting_grantor();
+        if !std::mem::replace(&mut self.had_waiting_grantor, is_waiting) && is_waiting {
+            let members = peers.iter_mut().filter(|peer| self.member.group().includes(peer.host));
+            members.for_each(|peer| peer.send_by(now + Duration::from_millis(1)));
         }
         started.is_some()
     }

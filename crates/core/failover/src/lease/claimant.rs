@@ -95,6 +95,11 @@ impl Claimant {
             .any(|&(known, since)| known == from && since.is_none_or(|since| since < self.stamp))
     }
 
+    /// Whether some process that has granted it does not [count](Self::counts) yet.
+    pub fn has_waiting_grantor(&self) -> bool {
+        self.grantors.iter().any(|&(_, since)| since >= Some(self.stamp))
+    }
+
     /// The lease, if it has been won. It may have expired since.
     pub fn lease(&self, term: Duration) -> Option<Lease> {
         (self.granted == Some(Round::Second)).then(|| Lease { epoch: self.epoch, expires: self.ends(term) })

@@ -99,6 +99,11 @@ impl Member {
         self.claimant.as_ref()?.lease(self.timing.lease).filter(|lease| now < lease.expires)
     }
 
+    /// Whether a member's grants will count only after the next renewal.
+    pub fn has_waiting_grantor(&self) -> bool {
+        self.claimant.as_ref().is_some_and(Claimant::has_waiting_grantor)
+    }
+
     /// The host that holds the lease, as far as this one can tell.
     pub fn holder(&self, now: Instant) -> Option<HostId> {
         let rival = self.rival.filter(|&(_, heard_at)| now < heard_at + self.timing.lease);
