@@ -74,6 +74,7 @@ On real processes, with 24 buses, a broker and SunSpec devices, on a loaded mach
 | --- | --- | --- |
 | 0.2.0, and the release after it | four hosts without standbys, all down for 5 s | no device moved or fell back, and every record was read |
 | the same two | seven hosts with standbys, one every 8 s, with no session meanwhile | the same |
+| the same two | with standbys all down for 5 s, and without them one every 5 s | the same |
 | a second build with wire 7 | a host restarted in every session | 8 of 8 sessions applied without standbys and 14 of 14 with, after 6.7 to 18.6 s |
 
 That second build had a field `since 7` in the middle of the announcement and another at the start of a host's state, and a new tag in every vote and iterate. Its trees went over to 7 with their last host.
