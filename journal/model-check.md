@@ -124,3 +124,8 @@ Each of these is planted around the shipped code by a test, which demands that t
 | a ballot counts for whatever session the receiver is in | 4 |
 | a former life's messages are accepted after the handshake | recovery |
 | learning a session's age is no reason to send | recovery |
+
+## A planted bug that was no longer planted
+`finds_an_age_that_is_never_sent` drops each message whose only news is that its sender has learnt the session's age. It stopped failing when messages gained
+`first_fresh`, which changes at that same moment in a tree's first session. So no message was dropped, and the search had nothing to find. The first guess was that the
+protocol had come to need the age less, but four wider scenarios found nothing either. The plant now overlooks both fields, and the same scenario breaks recovery again.

@@ -400,8 +400,8 @@ impl World {
         }
         for (port, neighbour) in self.buses[index].network(scenario).neighbours(index).enumerate() {
             let message = self.buses[index].agreement.message(port);
-            let is_overlooked = scenario.bug == Some(Bug::AgeIsNoNews)
-                && *message == Message { dated: message.dated, ..before.agreement.message(port).clone() };
+            let is_overlooked =
+                scenario.bug == Some(Bug::AgeIsNoNews) && only_dates(message, before.agreement.message(port));
             if ports.contains(&port) && !is_overlooked && !self.is_former(index, neighbour) {
                 self.send(scenario, index, neighbour);
             }
@@ -531,4 +531,11 @@ impl World {
             }
         }
     }
+}
+
+/// Whether all that is new in a `message` follows from knowing when the session began.
+fn only_dates(message: &Message<Plan, ()>, before: &Message<Plan, ()>) -> bool {
+    let mut before = before.clone();
+    (before.dated, before.versions.first_fresh) = (message.dated, message.versions.first_fresh);
+    *message == before
 }
