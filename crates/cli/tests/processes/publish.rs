@@ -496,7 +496,7 @@ fn a_repeat_is_the_first_plan_for_the_sun_although_the_readings_have_grown() {
 
 #[test]
 fn a_roster_whose_folder_has_no_room_for_the_memory_costs_no_session() {
-    let bench = Bench::new(2);
+    let bench = Bench::new(3);
     let hosts = bench.fleet(1, "--links lan");
     bench.write("bundles/.published", "not a folder");
     let publish_with = |session, state: &str| {
