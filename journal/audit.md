@@ -314,3 +314,13 @@ At 9f4e943 a pause of 0.8 s between the same two writes cost 0.033 pu meanwhile.
 - It demanded that a joining bus at once show a forecast that came after its deadline. That now waits for the tree's time, for 3 s at most, and only if the bus has not shown it before.
 - It forbade the renewals of a host that holds over. They are now allowed for six minutes, while that host may be cut off. With these two bounds, 64 of the records above still pass both checks.
 - It forbade such a host's `in_doubt`. That is allowed only while the host has been cut off ever since its successor gained the lease.
+
+## The outside audit of 0.3.0
+
+| commit, seed | pass, fail | what failed |
+| --- | --- | --- |
+| b130dc31, 669500 | 120, 3 | `changeover_restart` twice, since the lull is deleted. `gale 669509` on 1,500 buses lost 55 leases with up to 300 runnable threads on 32 cores. It passed at a load of 70, as f51b563a did beside it, so starvation is likely but not proved |
+| a5a24a4a, 103600 | 119, 4 | `changeover_restart` twice. `gale 103612` missed a commit that the next forecast overtook after 36 ms. In `paused_vm_commits_late` the shell that had started the round ended, and its orphaned processes got SIGCONT. Start a round under `setsid` |
+
+Neither had an X17. Trials as a new user would make them found eight more bugs in the new code or beside it, all mended: three wrong answers (a left-out battery that was measured outside its range, `beyond_limit` behind a tap,
+and a stray quote in a table), two healthy batteries that were not used, a lost timer in the register, a wait that doubled without a trial, and a folder for the publisher's memory that stopped sessions.
