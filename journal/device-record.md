@@ -14,6 +14,9 @@ A host has one map from a device's number to its record. A reload only drops the
 **How old is a cap?** It counts for 15 minutes after it was read. Saving the time of each reading would write to the disk every 7.5 s for each device. So the record has only the minutes for which the device has been silent, which is 0 for a healthy one.
 At a start the host adds the time since its last supervisor ran, or since the last commit was issued. That can be too much, which only makes a cap unknown. A cap lapses only as a session begins, or it would void a commit in force although nothing had happened.
 
+The minutes were at first rounded down, so each restart lost up to one, and a node that restarted every 40 s kept a cap for ever. The record now has the last second of the minute, which bounds the age until the next write.
+Saving exact seconds would have cost a write for each failed reading. A restart can now only shorten a cap's life, by up to two minutes, and a device that falls silent costs one write at once.
+
 ## Steppers
 
 Each step is saved before it is sent, which costs a write and one more reading. The doubt and its step back are saved too.

@@ -15,7 +15,7 @@ pub struct DeviceRecord {
     pub serial: Option<String>,
     /// The most that it injects without a setpoint, as that was last read back.
     pub cap_mw: Option<f64>,
-    /// For how long it had not answered since, in whole minutes.
+    /// For how long it had not answered since, at the most.
     pub cap_age_s: u32,
     /// When its host saved this.
     pub saved_at: Option<UnixTime>,
@@ -72,13 +72,15 @@ impl DeviceRecord {
 
     /// The device has not been read for this much longer. Someone may have changed its cap meanwhile.
     pub fn age_by(&mut self, time: Duration) {
-        self.set_age(time.saturating_add(Duration::from_secs(self.cap_age_s.into())));
+        let seconds = time.as_secs_f64().ceil() as u32;
+        self.cap_age_s = self.cap_mw.map_or(0, |_| self.cap_age_s.saturating_add(seconds));
         self.drop_old_cap();
     }
 
+    /// Each change is saved. So this notes the last second of the minute, which holds until the next change.
     pub(crate) fn set_age(&mut self, age: Duration) {
         let seconds = age.min(InjectionRange::CAP_LIFETIME).as_secs() as u32;
-        self.cap_age_s = self.cap_mw.map_or(0, |_| seconds - seconds % 60);
+        self.cap_age_s = self.cap_mw.map_or(0, |_| seconds - seconds % 60 + 59);
     }
 
     /// Returns whether it was too old.
