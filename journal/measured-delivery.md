@@ -76,9 +76,18 @@ The bundle now has the referrals beside its sites, so that no fingerprint change
 - **The first commit is still wrong,** for 20 s unseen, and then until the next.
 - **A device that is switched off, and has shown only zeros since its driver started,** is counted on until it misses, unless its record says that it was off.
 
-## Not mended
+## A device that misses only now and then
 
-A device that hunts between 0 and its setpoint every 8 s stays `settling`, since each good or missing reading ends the count. Counting the share of bad readings would find it, and was not tried against clouds and curves.
+A device that hunted between 0 and its setpoint every 8 s stayed `settling` for ever, since each good or missing reading ended the count. So did one that swung from one side of its band to the other.
+The time outside the band is now a leaky bucket: a second of being right takes off a ninth. By arithmetic, it fills to 20 s within a period if the device is wrong for 16% of it.
+
+- **The first arrival empties the bucket.** Otherwise a device that takes 18 s to wake would have 2 s left for the rest of the period.
+- **A miss that has come back outlasts the next right reading.** Otherwise each right reading would end the limit that was learnt, and the next session would count on the device again.
+- **Its rest doubles although it delivers in each trial.** A right reading ends a limit, and with it the count of rests, so an erratic miss takes that count up again.
+
+An inverter that is over its cap for 3 s in every 45 s raises no alarm in 50 minutes, and nor do the twenty minutes under clouds. A device that is wrong for under a tenth of the time is never found.
+
+## Not mended
 
 A healthy device that answers two writes too late is still rested for 30 minutes. It gives the same answers as one that hangs whenever it is switched on, and no measurement is taken of a setpoint that never lands.
 A shorter first rest would only trade this for more void commits with the second kind.

@@ -48,6 +48,8 @@ pub(crate) struct Ability {
     pub learnt: Learnt,
     /// `None` while it is on trial, or has nothing to be tried for.
     rests_until: Option<Instant>,
+    /// The length of the rest that it has last ended by delivering, in seconds. An erratic device goes on from there.
+    ended_rest_s: u32,
     /// Whether a session could not be solved within the presumed limits, and it has not missed since.
     is_needed: bool,
     /// At the last reading.
@@ -143,14 +145,14 @@ impl Ability {
 
     fn end_rest_if_cleared(&mut self) {
         if self.learnt.reach == [None; 4] && self.learnt.seen.is_none() {
-            (self.learnt.rest_s, self.rests_until) = (0, None);
+            (self.ended_rest_s, self.rests_until) = (std::mem::take(&mut self.learnt.rest_s), None);
         }
     }
 
     /// A miss that only goes on under the same setpoint is no trial, so only one that `is_new` doubles the rest.
     pub fn note_miss(&mut self, device: &Device, miss: Miss, is_new: bool, now: Instant) {
         let (learnt, tolerance) = (&mut self.learnt, ACCURACY_SHARE * device.s_max_mva);
-        let Miss { measured, due_p, due_q } = miss;
+        let Miss { measured, due_p, due_q, is_erratic } = miss;
         let mut limit = |nth: usize, given: f64| {
             let given = if given < tolerance / 2.0 { 0.0 } else { given };
             // It wavers, and each new limit makes the bus solve again.
@@ -176,7 +178,8 @@ impl Ability {
         learnt.seen = learnt.seen.or(is_beyond.then_some([power; 2]));
         learnt.gave_nothing = measured.p.hypot(measured.q) <= tolerance;
         if self.rests_until.is_none() {
-            let last = Duration::from_secs(learnt.rest_s.into());
+            let last_s = if is_erratic { learnt.rest_s.max(self.ended_rest_s) } else { learnt.rest_s };
+            let last = Duration::from_secs(last_s.into());
             let rest = if is_new { next_rest(last, FIRST_REST) } else { last.max(FIRST_REST) };
             (learnt.rest_s, self.rests_until) = (rest.as_secs() as u32, Some(now + rest));
             self.is_needed = false;

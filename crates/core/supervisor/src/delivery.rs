@@ -1,8 +1,11 @@
 //! Whether a device is measured to do as it is told.
 //!
 //! Each reading is held against a band of real power and one of reactive power. A device has *missed* its setpoint once
-//! it has stayed on one side of a band for [`SETTLING`], without closing in. That is long enough for a device to wake,
-//! and a ramp gets [`LONGEST_SETTLING`].
+//! it has spent [`SETTLING`] outside a band, without closing in. That is long enough for a device to wake, and a ramp
+//! gets [`LONGEST_SETTLING`].
+//!
+//! That time is forgotten when the device first arrives. Later it only leaks away while the device is right, so one
+//! that keeps straying misses too, however short each stray is.
 //!
 //! Too little solar power may be a cloud, so it counts only if next to nothing comes of a good share of the rating.
 
@@ -17,6 +20,9 @@ const ACCURACY_PU: f64 = 0.01;
 
 pub(crate) const SETTLING: Duration = Duration::from_secs(20);
 const LONGEST_SETTLING: Duration = Duration::from_secs(60);
+
+/// Being right for this many seconds makes up for being wrong for one.
+const AMENDS: u32 = 9;
 
 /// A miss takes this many readings, so that no single one can make it.
 const READINGS: u32 = 3;
@@ -78,6 +84,8 @@ pub(crate) struct Miss {
     /// The nearest that would have been right.
     pub due_p: Option<f64>,
     pub due_q: Option<f64>,
+    /// Whether it has been right in between, so that being right again does not show it to be mended.
+    pub is_erratic: bool,
 }
 
 impl std::fmt::Display for Miss {
@@ -88,7 +96,8 @@ impl std::fmt::Display for Miss {
         let both = [(self.measured.p, self.due_p, "kW"), (self.measured.q, self.due_q, "kvar")];
         write!(
             formatter,
-            "it is measured at {}",
+            "it is {}measured at {}",
+            if self.is_erratic { "again and again " } else { "" },
             Vec::from_iter(both.into_iter().filter_map(words)).join(", and ")
         )
     }
@@ -99,58 +108,117 @@ impl std::fmt::Display for Miss {
 pub(crate) struct Judge {
     /// Of real and of reactive power.
     runs: [Option<Run>; 2],
+    /// Whether each has been within its band, or has crossed it.
+    has_arrived: [bool; 2],
+    last_miss: Option<Miss>,
 }
 
-/// Readings in a row that lie on one side of a band.
-#[derive(Clone, Copy, Debug)]
+/// What one reading shows of one power.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Finding {
+    Unmeasured,
+    Right,
+    /// It is beyond its band by this much.
+    Wrong(f64),
+}
+
+/// The wrong readings that have not been made up for. Each reading counts until the next.
+#[derive(Clone, Copy, Debug, Default)]
 struct Run {
     readings: u32,
     /// How far beyond the band it was when it last closed in.
     excess: f64,
-    /// From when a reading makes it a miss, and the latest that this can be.
-    due: Instant,
-    latest: Instant,
+    /// For how long it has been wrong since then, and in all.
+    stalled: Duration,
+    total: Duration,
+    read_at: Instant,
+    was_wrong: bool,
+    /// Whether a wrong reading has followed one that was not.
+    is_erratic: bool,
     is_missed: bool,
 }
 
 impl Run {
-    fn after(last: Option<Self>, excess: f64, rating_mva: f64, now: Instant) -> Self {
-        let (due, latest) = (now + SETTLING, now + LONGEST_SETTLING);
-        let first = Self { readings: 0, excess, due, latest, is_missed: false };
-        let mut run = last.filter(|last| last.excess * excess > 0.0).unwrap_or(first);
-        if excess.abs() < run.excess.abs() - PROGRESS_SHARE * rating_mva {
-            (run.excess, run.due) = (excess, due.min(run.latest));
+    const READING_INTERVAL: Duration = Duration::from_secs(SETTLING.as_secs() / (READINGS as u64 - 1));
+
+    fn begin(excess: f64, now: Instant) -> Self {
+        Self { readings: 1, excess, read_at: now, was_wrong: true, ..Self::default() }
+    }
+
+    /// Nothing once it has been made up for.
+    fn after(mut self, finding: Finding, rating_mva: f64, now: Instant) -> Option<Self> {
+        let (passed, is_wrong) = (now - self.read_at, matches!(finding, Finding::Wrong(_)));
+        for time in [&mut self.stalled, &mut self.total] {
+            *time = match (self.was_wrong, is_wrong) {
+                (true, true) => *time + passed,
+                (true, false) => (*time + passed.min(Self::READING_INTERVAL)).min(SETTLING),
+                (false, _) => time.saturating_sub(passed / AMENDS),
+            };
         }
-        run.readings = run.readings.saturating_add(1);
-        run.is_missed |= run.readings >= READINGS && run.due <= now;
-        run
+        if let Finding::Wrong(excess) = finding {
+            if excess.abs() < self.excess.abs() - PROGRESS_SHARE * rating_mva {
+                (self.excess, self.stalled) = (excess, Duration::ZERO);
+            }
+            self.readings = self.readings.saturating_add(1);
+            self.is_erratic |= !self.was_wrong;
+            self.is_missed |= self.readings >= READINGS && self.time_left().is_zero();
+        } else {
+            self.is_missed &= self.is_erratic;
+        }
+        (self.read_at, self.was_wrong) = (now, is_wrong);
+        (is_wrong || !self.total.is_zero()).then_some(self)
+    }
+
+    fn time_left(&self) -> Duration {
+        SETTLING.saturating_sub(self.stalled).min(LONGEST_SETTLING.saturating_sub(self.total))
     }
 }
 
 impl Judge {
-    /// Takes a reading, unless there is none or no setpoint. Returns the miss for as long as there is one.
-    pub fn see(&mut self, device: &Device, reading: Option<(Told, Measured)>, now: Instant) -> Option<Miss> {
-        let Some((told, at)) = reading else {
+    /// Takes a reading, unless there is no setpoint. Returns the miss for as long as there is one.
+    pub fn see(
+        &mut self,
+        device: &Device,
+        told: Option<Told>,
+        at: Option<Measured>,
+        now: Instant,
+    ) -> Option<Miss> {
+        let Some(told) = told else {
             *self = Self::default();
             return None;
         };
-        let tolerance = ACCURACY_SHARE * device.s_max_mva;
-        let beyond = |value: f64, [least, most]: [f64; 2]| {
-            Some(value.clamp(least, most)).filter(|due| (value - due).abs() > tolerance)
-        };
-        let due_q = at.q.and_then(|q| beyond(q, reactive_band(device, told.values, at)));
-        let due = [beyond(at.p, real_band(device, told, at)), due_q];
-        let measured = at.power();
-        for ((run, due), value) in self.runs.iter_mut().zip(due).zip([measured.p, measured.q]) {
-            *run = due.map(|due| Run::after(*run, value - due, device.s_max_mva, now));
+        let findings = findings(device, told, at);
+        for ((run, has_arrived), finding) in self.runs.iter_mut().zip(&mut self.has_arrived).zip(findings) {
+            let arrives = match finding {
+                Finding::Wrong(excess) => run.is_some_and(|run| run.excess * excess < 0.0),
+                _ => finding == Finding::Right,
+            };
+            if arrives && !*has_arrived {
+                (*run, *has_arrived) = (None, true);
+            }
+            *run = match (*run, finding) {
+                (Some(run), _) => run.after(finding, device.s_max_mva, now),
+                (None, Finding::Wrong(excess)) => Some(Run::begin(excess, now)),
+                (None, _) => None,
+            };
         }
-        let [due_p, due_q] =
-            [0, 1].map(|nth| due[nth].filter(|_| self.runs[nth].is_some_and(|run| run.is_missed)));
-        due_p.or(due_q).map(|_| Miss { measured, due_p, due_q })
+        let missed = self.runs.map(|run| run.filter(|run| run.is_missed));
+        let shown = at.map(Measured::power).and_then(|measured| {
+            let due = |nth: usize, value: f64| match findings[nth] {
+                Finding::Wrong(excess) => missed[nth].map(|_| value - excess),
+                _ => None,
+            };
+            let (due_p, due_q) = (due(0, measured.p), due(1, measured.q));
+            let is_erratic = missed.iter().flatten().any(|run| run.is_erratic);
+            due_p.or(due_q).map(|_| Miss { measured, due_p, due_q, is_erratic })
+        });
+        self.last_miss = shown.or(self.last_miss).filter(|_| self.delivery() == Delivery::Missed);
+        self.last_miss
     }
 
     pub fn delivery(&self) -> Delivery {
-        match self.runs.iter().flatten().map(|run| run.is_missed).max() {
+        let open = self.runs.iter().flatten().filter(|run| run.was_wrong || run.is_missed);
+        match open.map(|run| run.is_missed).max() {
             Some(true) => Delivery::Missed,
             Some(false) => Delivery::Settling,
             None => Delivery::Verified,
@@ -159,9 +227,20 @@ impl Judge {
 
     /// When the next reading is needed, if the device is settling.
     pub fn reading_due(&self, now: Instant) -> Option<Instant> {
-        let open = self.runs.iter().flatten().filter(|run| !run.is_missed);
-        open.map(|run| run.due.min(now + SETTLING / (READINGS - 1)).max(now + Duration::from_secs(1))).min()
+        let open = self.runs.iter().flatten().filter(|run| run.was_wrong && !run.is_missed);
+        open.map(|run| now + run.time_left().clamp(Duration::from_secs(1), Run::READING_INTERVAL)).min()
     }
+}
+
+/// Of real and of reactive power.
+fn findings(device: &Device, told: Told, at: Option<Measured>) -> [Finding; 2] {
+    let Some(at) = at else { return [Finding::Unmeasured; 2] };
+    let find = |value: f64, [least, most]: [f64; 2]| match value - value.clamp(least, most) {
+        excess if excess.abs() > ACCURACY_SHARE * device.s_max_mva => Finding::Wrong(excess),
+        _ => Finding::Right,
+    };
+    let reactive = at.q.map_or(Finding::Unmeasured, |q| find(q, reactive_band(device, told.values, at)));
+    [find(at.p, real_band(device, told, at)), reactive]
 }
 
 fn real_band(device: &Device, Told { values, proved_mw }: Told, at: Measured) -> [f64; 2] {

@@ -788,7 +788,7 @@ impl DeviceVisits {
         };
         let (device, measured) = (&self.device, self.ability.measured);
         let had_missed = self.judge.delivery() == Delivery::Missed;
-        let miss = self.judge.see(device, told.zip(measured), now);
+        let miss = self.judge.see(device, told, measured, now);
         miss.into_iter().for_each(|miss| self.ability.note_miss(device, miss, !had_missed, now));
         if let Some(told) = told.filter(|_| had_missed && self.judge.delivery() == Delivery::Verified) {
             self.ability.note_arrived(device, told.values.p);

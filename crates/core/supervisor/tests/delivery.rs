@@ -4,7 +4,7 @@ use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
 use feederwide_model::{Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session, Terminals};
 use feederwide_plant::Registers;
 use feederwide_supervisor::{
-    Delivery, DeviceRecord, DeviceStatus, Output, Reading, Service, Supervisor, Terms,
+    Cause, Delivery, DeviceRecord, DeviceStatus, Failure, Output, Reading, Service, Supervisor, Terms,
 };
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ struct Bench {
     told_at: Instant,
     /// What else it says of itself.
     says: Reading,
+    is_silent: bool,
     facts: DeviceFacts,
     record: DeviceRecord,
 }
@@ -39,6 +40,7 @@ impl Bench {
             response,
             told_at: now,
             says: Reading::default(),
+            is_silent: false,
             facts: DeviceCondition::Unknown.into(),
             record: DeviceRecord::default(),
         }
@@ -62,6 +64,10 @@ impl Bench {
 
     fn take(&mut self, output: Output) {
         match output {
+            Output::Request(..) if self.is_silent => {
+                let cause = Cause::Faulty("it does not answer".into());
+                self.supervisor.on_answer(0, Err(Failure { cause, writes: Default::default() }))
+            }
             Output::Request(_, request) => {
                 let Reading { contents, resolution, cap_mw, .. } =
                     self.registers.serve(self.now, request).unwrap().unwrap();
@@ -184,14 +190,65 @@ fn what_a_device_does_without_a_setpoint_is_told_once_it_has_had_time_to_leave_t
     }
 }
 
+fn hunts(told: Power, time_s: f64) -> Option<Power> {
+    Some(if time_s % 16.0 < 8.0 { NOTHING } else { told })
+}
+
 #[test]
-#[should_panic(expected = "half of the time")]
-fn known_issue_a_device_that_misses_only_now_and_then_is_never_a_problem() {
-    let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
-        Some(if time_s % 16.0 < 8.0 { NOTHING } else { told })
+fn a_device_that_misses_only_now_and_then_is_a_problem_even_while_it_is_right() {
+    let responses: [fn(Power, f64) -> Option<Power>; 3] = [
+        hunts,
+        |_, time_s| (time_s % 16.0 < 8.0).then_some(NOTHING),
+        |told, time_s| Some(Power { p: told.p + if time_s % 16.0 < 8.0 { 0.2 } else { -0.2 }, ..told }),
+    ];
+    for (nth, response) in responses.into_iter().enumerate() {
+        let mut bench = Bench::new(DeviceKind::Battery, response);
+        bench.tell(0.5, 0.0).run(70);
+        assert!((0..200).all(|_| bench.run(1).has_problem()), "response {nth}");
+        bench.response = obeys;
+        assert_eq!(bench.run(200).status().delivery, Some(Delivery::Verified), "response {nth}");
+    }
+}
+
+#[test]
+fn a_device_that_hunts_is_not_counted_on_and_rests_longer_after_each_trial() {
+    let mut bench = Bench::new(DeviceKind::Battery, hunts);
+    assert_eq!(bench.tell(0.5, 0.0).run(270).range()[1], 0.0);
+    let trial_mw = bench.tell(0.0, 0.0).run(600).range()[1];
+    assert!(trial_mw > 0.1 && bench.tell(trial_mw, 0.0).run(270).has_problem());
+    assert_eq!(bench.tell(0.0, 0.0).run(900).range()[1], 0.0);
+    assert_eq!(bench.run(300).range()[1], trial_mw);
+}
+
+/// As when the edge of a cloud takes an inverter over its cap until its control has caught up.
+#[test]
+fn a_stray_reading_every_minute_or_two_is_no_miss_even_after_a_late_start() {
+    let mut bench = Bench::new(DeviceKind::Solar, |told, time_s| {
+        Some(Power { p: if time_s < 18.0 || time_s % 45.0 < 3.0 { SUN_MW } else { told.p }, ..told })
     });
-    bench.tell(0.5, 0.0);
-    assert!((0..300).any(|_| bench.run(1).has_problem()), "it delivers nothing half of the time");
+    bench.tell(0.4, 0.0);
+    assert!((0..3000).all(|_| !bench.run(1).has_problem()));
+}
+
+#[test]
+fn restarts_do_not_lengthen_the_life_of_a_silent_inverter_s_cap() {
+    for (run_s, least_s) in [(900, 900), (100, 500), (40, 500)] {
+        let mut bench = Bench::new(DeviceKind::Solar, obeys);
+        bench.registers.cap_mw = Some(0.4);
+        bench.run(9).is_silent = true;
+        let forgotten_s = (1..2000).find(|second| {
+            if second % run_s == 0 {
+                bench.supervisor = Supervisor::new(&[bench.device], &[], DeviceTiming::default(), bench.now);
+                bench.supervisor.recall(0, bench.record.clone(), bench.now);
+            }
+            bench.supervisor.probe();
+            bench.run(1).facts.cap_mw.is_none()
+        });
+        assert!(
+            forgotten_s.is_some_and(|time_s| (least_s..=905).contains(&time_s)),
+            "{run_s}: {forgotten_s:?}"
+        );
+    }
 }
 
 /// As at sunset, while sessions fail.
