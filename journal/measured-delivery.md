@@ -72,7 +72,7 @@ The bundle now has the referrals beside its sites, so that no fingerprint change
 
 ## What it costs
 
-- **A meter that lies is believed.** A device that obeys and measures 0 is told 0. Registers cannot tell it from a dead one, and this side is safe. The sweeps' erratic meters would have lost healthy devices their places in this way, so their readings of devices now fail for 12 s in every 24.
+- **A meter that lies is believed.** A device that obeys and measures 0 is told 0. Registers cannot tell it from a dead one, and this side is safe. The sweeps' erratic meters would have lost healthy devices their places in this way, so each lies about its device for only 12 s in every 144. At first that was 12 s in every 24, which passed only because a missing reading ended the count.
 - **The first commit is still wrong,** for 20 s unseen, and then until the next.
 - **A device that is switched off, and has shown only zeros since its driver started,** is counted on until it misses, unless its record says that it was off.
 

@@ -26,8 +26,10 @@ pub enum Meters {
 /// The chance at each reading that a meter changes its behaviour.
 const CHANGE_CHANCE: f64 = 0.05;
 
-/// The devices' own meters fail for this many readings in turn. One that lied for longer would rightly lose its device its place.
-const SILENT_READINGS: u32 = 12;
+/// Each device's own meter lies for this many readings in its turn, and fails through the other turns. One that lied for
+/// longer or more often would rightly lose its device its place.
+const LYING_READINGS: u32 = 12;
+const TURNS: u64 = 12;
 
 #[derive(Clone, Copy)]
 enum Behaviour {
@@ -81,7 +83,8 @@ impl<'a> Erratic<'a> {
         }
         for ((_, device), terminals) in case.network().devices().iter().zip(&mut readings.devices) {
             let p = [device.s_max_mva * random.random_range(-0.1..1.1), f64::NAN][random.random_range(0..2)];
-            let p = if (*count / SILENT_READINGS).is_multiple_of(2) { p } else { f64::NAN };
+            let has_turn = u64::from(*count / LYING_READINGS) % TURNS == device.id.0 % TURNS;
+            let p = if has_turn { p } else { f64::NAN };
             *terminals = Some(Terminals { power: Power { p, q: 0.0 }, v_pu: None });
         }
         readings
