@@ -9,7 +9,7 @@ use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_grid::Names;
-use feederwide_node::{Bundle, Endpoint, mqtt};
+use feederwide_node::{Bundle, Endpoint, ZonedHost, describe_zone_losses, mqtt};
 use feederwide_provision::{
     Division, Host, Numbering, Past, REGISTER_FILE, Register, Settings, provision_broker,
 };
@@ -151,6 +151,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let wrote =
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
+    report.extend(describe_zone_losses(&Vec::from_iter(bundles.iter().filter_map(ZonedHost::of))));
     report.extend(describe_refed_buses(args, &bundles));
     report.extend(numbering.warnings(&names, &[]));
     if let Some(register) = &register {
@@ -215,5 +216,9 @@ fn describe_exposure(division: &Division) -> String {
 
 pub fn warning_of_exposure(division: &Division) -> Option<String> {
     let (Host { name, .. }, buses) = division.most_exposed();
-    (buses == division.case().sites().len()).then(|| format!("warning: {name} sees the whole network."))
+    if buses == division.case().sites().len() {
+        return Some(format!("warning: {name} sees the whole network."));
+    }
+    let (Host { name, .. }, source) = division.seeing_a_whole_tree()?;
+    Some(format!("warning: {name} sees the whole tree that bus {source} feeds."))
 }

@@ -7,16 +7,14 @@ use std::collections::BTreeSet;
 /// A majority of seven outlives three hosts, and so must a candidate. A smaller group has lost its majority by then, so
 /// it does with two standbys, and shows each host less of the network.
 const fn standbys_among(members: usize) -> usize {
-    if members >= 7 { 3 } else { 2 }
+    if members >= SIZE { 3 } else { 2 }
 }
 
-/// The other members of a group, as steps from its home in the list of hosts, with the standbys first.
-///
-/// Half lie on each side, so a cut through the network leaves every home with a majority on its own side.
-const STEPS: [isize; 6] = [1, -2, 3, -3, -1, 2];
+/// The members of a group, in a fleet that has as many hosts.
+const SIZE: usize = 7;
 
-/// Adjacent machines often fail together, so in a large enough fleet a step skips one.
-const STRIDE: isize = 2;
+/// The other members of a group, in sevenths of the way round its set from its home, with the standbys first.
+const STEPS: [isize; SIZE - 1] = [1, -2, 3, -3, -1, 2];
 
 /// The hosts that decide among themselves who runs one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,24 +51,36 @@ impl Group {
     /// With fewer hosts than this, the loss of one leaves no majority.
     pub const LEAST_HOSTS: usize = 3;
 
-    /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
+    /// One group for each of `hosts`, which must be listed so that those that tend to fail together are adjacent.
     ///
-    /// For example, in a list of 100 the standbys of host 50 are hosts 52, 46 and 56, and its witnesses are 44, 48
-    /// and 54. A step that would leave the list goes on at its other end, so that even the first host keeps a majority when
-    /// the feeder after it loses power. Such a member is far away, and so only a witness.
+    /// The list is dealt into sets of seven, and a group stays within its home's set. So its members lie a seventh of the
+    /// list apart, and yet a host renews leases with only six others. For example, in a list of 70 the standbys of host 30
+    /// are hosts 40, 10 and 60, and its witnesses are 0, 20 and 50. The hosts that are left over make some sets larger.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
-        let count = hosts.len().cast_signed();
-        let stride = if count >= STRIDE * (STEPS.len().cast_signed() + 1) { STRIDE } else { 1 };
-        let group = |(place, &home): (usize, &HostId)| {
-            let mut places = STEPS.map(|step| place.cast_signed() + step * stride);
-            places.sort_by_key(|place| !(0..count).contains(place));
+        let sets = (hosts.len() / SIZE).max(1);
+        let group = |(index, &home): (usize, &HostId)| {
+            let set = Vec::from_iter(hosts.iter().copied().skip(index % sets).step_by(sets));
+            let (place, count) = ((index / sets).cast_signed(), set.len().cast_signed());
+            let distance = |sevenths: usize| (sevenths * set.len().max(SIZE) + SIZE / 2) / SIZE;
+            let mut places =
+                STEPS.map(|step| place + step.signum() * distance(step.unsigned_abs()).cast_signed());
+            if sets == 1 {
+                // A step round the end of the list leads furthest from the home's devices.
+                places.sort_by_key(|place| !(0..count).contains(place));
+            }
             let mut seen = BTreeSet::from([home]);
-            let others = places.map(|place| hosts[place.rem_euclid(count).cast_unsigned()]);
+            let others = places.map(|place| set[place.rem_euclid(count).cast_unsigned()]);
             let mut standbys = Vec::from_iter(others.into_iter().filter(|&host| seen.insert(host)));
             let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
             Self { home, standbys, witnesses, vacant: 0, refill: None }
         };
         hosts.iter().enumerate().map(group).collect()
+    }
+
+    /// Whether some host can run the shard while only these are up.
+    pub fn survives(&self, is_up: impl Fn(HostId) -> bool) -> bool {
+        self.members().filter(|&host| is_up(host)).count() >= self.quorums().to_gain
+            && self.candidates().any(is_up)
     }
 
     /// The hosts that can run the shard, in order of preference.
@@ -153,39 +163,38 @@ mod tests {
         }
     }
 
-    fn survives(group: &Group, is_up: impl Fn(&HostId) -> bool) -> bool {
-        group.members().filter(&is_up).count() >= group.quorums().to_gain
-            && group.candidates().any(|host| is_up(&host))
-    }
-
     #[test]
     fn any_three_hosts_may_fail_together() {
         for count in 7..20 {
             let groups = plan(count);
             for draw in 0..count.pow(3) {
                 let down = [draw % count, draw / count % count, draw / count / count];
-                let is_up = |host: &HostId| !down.contains(&host.0);
-                assert!(groups.iter().all(|group| survives(group, is_up)), "{down:?} of {count}");
+                let is_up = |host: HostId| !down.contains(&host.0);
+                assert!(groups.iter().all(|group| group.survives(is_up)), "{down:?} of {count}");
             }
         }
     }
 
     #[test]
-    fn a_section_of_any_length_may_lose_power_if_twelve_hosts_remain() {
-        let groups = plan(40);
-        for (first, length) in (0..40).flat_map(|first| (1..=28).map(move |length| (first, length))) {
-            let is_up = |host: &HostId| !(first..first + length).contains(&host.0);
-            let mut supplied = groups.iter().filter(|group| is_up(&group.home));
-            assert!(supplied.all(|group| survives(group, is_up)), "{length} from {first}");
+    fn any_run_of_three_sevenths_of_the_fleet_may_fail_together() {
+        for count in (7..60).chain([100, 333]) {
+            let (groups, length) = (plan(count), if count < 14 { count * 3 / 7 } else { count / 7 * 3 });
+            for first in 0..=count - length {
+                let is_up = |host: HostId| !(first..first + length).contains(&host.0);
+                assert!(groups.iter().all(|group| group.survives(is_up)), "{length} of {count} from {first}");
+            }
         }
     }
 
     #[test]
-    fn any_six_adjacent_hosts_may_fail_together() {
-        for first in 0..=94 {
-            let is_up = |host: &HostId| !(first..first + 6).contains(&host.0);
-            for group in plan(100) {
-                assert!(survives(&group, is_up), "{first}: {group:?}");
+    fn in_a_large_fleet_a_host_has_six_or_seven_peers_and_four_shards() {
+        for count in [42, 48, 333, 1000] {
+            let groups = plan(count);
+            for host in (0..count).map(HostId) {
+                let own = Vec::from_iter(groups.iter().filter(|group| group.includes(host)));
+                let known = BTreeSet::from_iter(own.iter().flat_map(|group| group.members()));
+                assert!(known.len() <= if count % 7 == 0 { 7 } else { 8 }, "{host} of {count}: {known:?}");
+                assert_eq!(own.iter().filter(|group| group.rank_of(host).is_some()).count(), 4);
             }
         }
     }

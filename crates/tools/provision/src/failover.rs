@@ -1,6 +1,6 @@
 //! Giving each host its groups, with standbys or only with witnesses.
 
-use crate::partition::groups_among;
+use crate::spread::groups_among;
 use crate::{Division, Host};
 use anyhow::{Result, ensure};
 use feederwide_failover::Group;
@@ -9,7 +9,7 @@ use feederwide_node::FailoverPlan;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Division<'_> {
-    /// Lets a few hosts near each host run its buses in its place. Hosts are numbered in the order of their list.
+    /// Lets a few hosts far from each host run its buses in its place. Hosts are numbered in the order of their list.
     pub fn with_standbys(self) -> Result<Self> {
         let (least, hosts) = (Group::LEAST_HOSTS, self.hosts.len());
         ensure!(
@@ -24,7 +24,13 @@ impl Division<'_> {
     /// The groups that a new fleet would get, by the numbers of their homes. A retired host has none.
     pub(crate) fn planned_groups(&self) -> Vec<Group> {
         let idle = Vec::from_iter((0..self.hosts.len()).filter(|&host| self.is_unsupplied(host)));
-        groups_among(self.case.network(), &self.host_of, &idle)
+        let zones = Vec::from_iter(self.hosts.iter().map(|host| host.zone.clone()));
+        groups_among(self.case.network(), &self.host_of, &idle, &zones)
+    }
+
+    /// The group of each host, or none at all in a fleet without standbys.
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
     }
 
     /// Whether all of a host's own buses are without supply, so that it may well be without power too.
@@ -95,7 +101,8 @@ impl Division<'_> {
             groups.iter().flat_map(Group::members).chain(candidates.values().flatten().copied()).collect();
         let others = named.into_iter().filter(|&other| other != host);
         let addresses = others.map(|other| (other, self.hosts[other.0 as usize].address.clone())).collect();
-        Some(FailoverPlan { host, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
+        let zone = self.hosts[index].zone.clone();
+        Some(FailoverPlan { host, zone, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
     }
 }
 

@@ -17,6 +17,8 @@ pub struct Host {
     pub links: SocketAddr,
     /// What its HTTP API binds, which is always on loopback.
     pub http: SocketAddr,
+    /// What it shares with the hosts that go dark with it, widest first, as in `north/mast-3`. It may be empty.
+    pub zone: String,
     /// The buses that it must control, as when it is wired to their devices. If no host has any, they are shared out.
     pub buses: Vec<BusId>,
 }
@@ -25,7 +27,14 @@ impl Host {
     /// Keeps the place of a retired host in a list, because a host's place is its number, and no number is used twice.
     pub(crate) fn retired() -> Self {
         let nowhere = (Ipv4Addr::UNSPECIFIED, 0).into();
-        Self { name: String::new(), address: String::new(), links: nowhere, http: nowhere, buses: Vec::new() }
+        Self {
+            name: String::new(),
+            address: String::new(),
+            links: nowhere,
+            http: nowhere,
+            zone: String::new(),
+            buses: Vec::new(),
+        }
     }
 
     /// Whether it only keeps the place of a retired host.
@@ -33,7 +42,7 @@ impl Host {
         self.address.is_empty()
     }
 
-    /// Reads one `host` or `host:port` a line, and any buses after it. Blank lines, and whatever follows a `#`, are ignored.
+    /// Reads one `host` or `host:port` a line, and any `zone=NAME` and buses after it. Blank lines, and whatever follows a `#`, are ignored.
     pub fn parse_list(text: &str) -> Result<Vec<Self>> {
         let (mut hosts, mut addresses) = (Vec::new(), BTreeSet::new());
         for (index, line) in text.lines().enumerate() {
@@ -60,6 +69,7 @@ impl Host {
                 address: address.to_string(),
                 links: address,
                 http: address,
+                zone: String::new(),
                 buses: Vec::new(),
             }
         };
@@ -70,7 +80,10 @@ impl Host {
     pub fn parse(line: &str) -> Result<Self> {
         let mut words = line.split_whitespace();
         let entry = words.next().unwrap_or_default();
-        let buses = words.map(|word| word.parse().map(BusId).with_context(|| format!("`{word}` is no bus")));
+        let (settings, buses): (Vec<_>, Vec<_>) = words.partition(|word| word.contains('='));
+        let buses = buses.into_iter().map(|word| {
+            word.parse().map(BusId).with_context(|| format!("`{word}` is no bus, and no zone=NAME"))
+        });
         let Endpoint { host, port } = entry.parse()?;
         let any: IpAddr =
             if host.starts_with('[') { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
@@ -81,8 +94,25 @@ impl Host {
             links: (loopback.unwrap_or(any), port).into(),
             http: (loopback.unwrap_or(Ipv4Addr::LOCALHOST.into()), port).into(),
             buses: buses.collect::<Result<_>>()?,
+            zone: zone_in(&settings)?,
         })
     }
+}
+
+/// In lower case, since `North` and `north` are one place.
+fn zone_in(settings: &[&str]) -> Result<String> {
+    let [setting, rest @ ..] = settings else { return Ok(String::new()) };
+    let lower = setting.to_lowercase();
+    let zone = lower.strip_prefix("zone=").with_context(|| format!("`{setting}` is no zone=NAME"))?;
+    ensure!(rest.is_empty(), "a host has one zone. Write one within another as zone=north/mast-3");
+    let zone = zone.trim_matches(['"', '\'']);
+    let is_name =
+        |name: &str| !name.is_empty() && name.chars().all(|c| c.is_alphanumeric() || "-_.".contains(c));
+    ensure!(
+        zone.split('/').all(is_name),
+        "a zone's name has letters, digits, `-`, `_` and `.`, as in zone=north/mast-3"
+    );
+    Ok(zone.to_owned())
 }
 
 #[cfg(test)]
@@ -101,6 +131,20 @@ mod tests {
             "127.0.0.9-81 127.0.0.9:81 127.0.0.9:81 127.0.0.9:81",
         ];
         assert_eq!(shown, expected);
+    }
+
+    #[test]
+    fn a_zone_may_stand_anywhere_after_the_address() {
+        for line in ["ash zone=north/m3 4 5", "ash\t4 5 Zone=\"North/M3\""] {
+            let host = Host::parse(line).unwrap();
+            assert_eq!((&*host.zone, host.buses), ("north/m3", vec![BusId(4), BusId(5)]));
+        }
+        for bad in ["zone=", "zone=a zone=b", "area=a", "zone=a//b", "zone = a", "zone=a,b"] {
+            assert!(
+                format!("{:#}", Host::parse(&format!("ash {bad}")).unwrap_err()).contains("zone"),
+                "{bad}"
+            );
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ mod regroup;
 mod roster;
 mod rotation;
 mod share;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod update;
@@ -28,18 +29,19 @@ pub use hosts::Host;
 pub use inquiry::Inquiry;
 pub use numbering::Numbering;
 pub use occasion::Occasion;
-pub use partition::{failover_groups, partition};
+pub use partition::partition;
 pub use past::Past;
 pub use register::{Draft, REGISTER_FILE, Register, draft_register};
 pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
+pub use spread::{failover_groups, failover_groups_in_zones};
 pub use update::{Effect, Request, Update};
 
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, HttpConfig, LinksConfig,
     NodeConfig, Row, Submission,
@@ -241,6 +243,17 @@ impl<'a> Division<'a> {
     pub fn most_exposed(&self) -> (&Host, usize) {
         let told = self.hosts.iter().zip(self.runnable_on.iter().map(Vec::len));
         told.max_by_key(|&(_, buses)| buses).expect("there is a host")
+    }
+
+    /// A host that is told of every bus of some tree, if there is one, with that tree's source.
+    pub fn seeing_a_whole_tree(&self) -> Option<(&Host, BusId)> {
+        let network = self.case.network();
+        network.trees().iter().find_map(|tree| {
+            let can_run_all =
+                |host: &usize| tree.buses.clone().all(|bus| self.candidates_of(bus).contains(host));
+            let host = self.candidates_of(tree.buses.start).into_iter().find(can_run_all)?;
+            Some((&self.hosts[host], network.sites()[tree.buses.start].bus))
+        })
     }
 
     /// The case.

@@ -4,10 +4,7 @@
 //! runs of equal expected traffic. A run is a stretch of a main line with the laterals that hang from it, so few
 //! links join different nodes, and any number of nodes from one to one for each bus can be balanced.
 
-use feederwide_failover::Group;
 use feederwide_grid::Network;
-use feederwide_model::HostId;
-use std::collections::BTreeSet;
 
 /// A bus on a path of at least this share of its tree's diameter is taken to be urgent.
 const URGENT_PATH_SHARE: f64 = 0.75;
@@ -38,23 +35,6 @@ pub fn partition(network: &Network, nodes: usize) -> Vec<usize> {
     assignment
 }
 
-/// The failover group of each node, given the node of each bus. Node `k` is `HostId(k)`.
-///
-/// Groups are made of nodes that are close in depth-first order, and so nearly always close in the tree.
-pub fn failover_groups(network: &Network, node_of: &[usize]) -> Vec<Group> {
-    groups_among(network, node_of, &[])
-}
-
-/// The same, with these further nodes at the end of the order, which have no bus.
-pub(crate) fn groups_among(network: &Network, node_of: &[usize], idle: &[usize]) -> Vec<Group> {
-    let mut seen = BTreeSet::new();
-    let nodes = largest_last(network).into_iter().map(|bus| node_of[bus]).chain(idle.iter().copied());
-    let in_order = nodes.map(|node| HostId(node as u32));
-    let mut groups = Group::plan(&Vec::from_iter(in_order.filter(|&host| seen.insert(host))));
-    groups.sort_by_key(|group| group.home);
-    groups
-}
-
 /// A bus's traffic grows with its links, and with the repeats that a long path through it calls for.
 fn weights(network: &Network) -> Vec<u64> {
     let mut heights = vec![0; network.sites().len()];
@@ -75,7 +55,7 @@ fn weights(network: &Network) -> Vec<u64> {
     weights
 }
 
-fn largest_last(network: &Network) -> Vec<usize> {
+pub(crate) fn largest_last(network: &Network) -> Vec<usize> {
     let mut sizes = vec![1_usize; network.sites().len()];
     for bus in (0..sizes.len()).rev() {
         if let Some(parent) = network.parent(bus) {

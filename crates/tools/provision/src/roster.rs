@@ -46,6 +46,9 @@ pub struct Recipient {
     pub address: String,
     /// Its number.
     pub number: HostId,
+    /// Its zone, if the list of hosts gave it one.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// The hosts that can run its buses in its place.
     pub standbys: Vec<HostId>,
     /// Its own buses, with supply or without.
@@ -72,8 +75,10 @@ impl Roster {
 /// The hosts of the roster in `dir` in the order of their numbers, each with its own buses.
 pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
     let host = |listed: Option<Recipient>| {
-        let Some(Recipient { name, address, own_buses, .. }) = listed else { return Ok(Host::retired()) };
-        Ok(Host { name, buses: Vec::from_iter(own_buses), ..Host::parse(&address)? })
+        let Some(Recipient { name, address, zone, own_buses, .. }) = listed else {
+            return Ok(Host::retired());
+        };
+        Ok(Host { name, zone, buses: Vec::from_iter(own_buses), ..Host::parse(&address)? })
     };
     Roster::read(dir)?.hosts.into_iter().map(host).collect()
 }
@@ -111,6 +116,7 @@ impl Division<'_> {
             name: self.hosts[host].name.clone(),
             address: self.hosts[host].address.clone(),
             number: HostId(host as u32),
+            zone: self.hosts[host].zone.clone(),
             standbys: self.groups.get(host).map(|group| group.standbys.clone()).unwrap_or_default(),
             own_buses: self.buses_of[host].iter().map(id).chain(named).collect(),
             buses: buses.iter().map(id).collect(),

@@ -3,7 +3,7 @@
 use super::Load;
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
-use feederwide_node::{DevicesConfig, StoreError, read_store};
+use feederwide_node::{DevicesConfig, StoreError, ZonedHost, describe_zone_losses, read_store};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -26,6 +26,7 @@ pub struct Args {
 pub fn run(args: &Args, load: Load) -> Result<Exit> {
     let mut exit = Exit::Success;
     let (mut drivers, mut advisers) = (BTreeSet::new(), Vec::new());
+    let mut zoned = Vec::new();
     for dir in &args.bundles {
         let (mut bundle, _) = load(dir).map_err(bad_input)?;
         feederwide_node::validate(&bundle).map_err(bad_input)?;
@@ -43,6 +44,7 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
                 _ => drivers.extend([(bundle.part.fleet, plan.host)]),
             }
         }
+        zoned.extend(ZonedHost::of(&bundle));
         let sites = &bundle.part.sites;
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;
@@ -87,5 +89,6 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
             writeln!(io::stdout(), "{} {problem}{missing}.", dir.display())?;
         }
     }
+    describe_zone_losses(&zoned).iter().try_for_each(|line| writeln!(io::stdout(), "{line}"))?;
     Ok(exit)
 }

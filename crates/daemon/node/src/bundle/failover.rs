@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct FailoverPlan {
     /// This host's number.
     pub host: HostId,
+    /// Its zone, if it has one and standbys. Only the tools read it.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// Every group that it is a member of. Without standbys, a shard's witnesses are the hosts of the buses next to it, and
     /// each of them is told only of itself.
     pub groups: Vec<Group>,

@@ -16,6 +16,7 @@ mod earlier;
 mod endpoint;
 mod failover;
 pub mod files;
+mod zones;
 
 pub use config::*;
 pub use devices::*;
@@ -23,6 +24,7 @@ pub use earlier::OLDEST_BUNDLE_VERSION;
 pub use endpoint::Endpoint;
 pub use failover::FailoverPlan;
 pub use files::BundleError;
+pub use zones::{ZonedHost, describe_zone_losses, enclosing_zones};
 
 use crate::StoreOwner;
 use crate::mqtt::{self, Broker};

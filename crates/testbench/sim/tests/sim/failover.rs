@@ -191,7 +191,7 @@ fn a_machine_whose_disk_fails_hands_over_within_the_session_and_gets_its_buses_b
 fn a_standby_whose_disk_is_full_leaves_a_takeover_to_the_next() {
     let script = fault(9, "session = 1\nafter_s = 200", "'disk_full'")
         + &fault(7, "session = 2\nafter_s = 100", "'kill'");
-    assert_eq!(takeovers_and_verdicts(&script), (vec![(9, 11), (7, 3)], vec![Applied; 3]));
+    assert_eq!(takeovers_and_verdicts(&script), (vec![(9, 11), (7, 1)], vec![Applied; 3]));
 }
 
 #[test]
@@ -211,7 +211,7 @@ fn a_home_gets_its_buses_back_only_once_it_hears_a_majority() {
     let cut = |machine| {
         fault(7, "session = 1; after_s = 50; for_s = 200", &format!("'cut_path', machine = {machine}"))
     };
-    let script = [1, 5, 11, 13].map(cut).concat();
+    let script = [5, 13, 15, 19].map(cut).concat();
     assert_eq!(takeovers_and_verdicts(&script), (vec![(7, 9), (7, 7)], vec![Applied; 3]));
 }
 
