@@ -66,7 +66,7 @@ pub(super) struct Entry<O> {
     pub passed_over: bool,
     /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
     pub has_namesake: bool,
-    /// Whether one is known to be.
+    /// Whether one is known to be, or may lie hidden behind a later commit.
     pub has_committed_namesake: bool,
     pub origin: Origin,
 }
@@ -115,6 +115,16 @@ impl<O: Copy> Entry<O> {
 
     pub fn may_be_committed_elsewhere(&self) -> bool {
         self.has_namesake || self.origin.foreign_due.is_some()
+    }
+
+    /// Neighbours tell a restarted bus only of the newest commit. If that has counted past this number, an earlier commit
+    /// from before the boot may have had it.
+    fn may_repeat_forgotten_commit(&self, &Known { calendar, committed, .. }: &Known<O>) -> bool {
+        let is_recent = |time: UnixTime| self.session.issued() - time < DEADLINE;
+        committed < self.session
+            && self.session.number() < committed.number()
+            && is_recent(committed.issued())
+            && calendar.booted.is_some_and(is_recent)
     }
 
     pub fn ends_at(&self) -> Instant {
@@ -210,7 +220,7 @@ impl<O: Copy> Entry<O> {
         self.opened.get_or_insert(Start::at(now));
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, known, issued);
-        self.has_committed_namesake |= session.is_namesake_of(committed);
+        self.has_committed_namesake |= session.is_namesake_of(committed) || self.may_repeat_forgotten_commit(known);
         self.has_namesake =
             self.has_committed_namesake || known.open_vote.is_some_and(|other| session.is_namesake_of(other));
         let awaits_view = self.review_tree(now, past, calendar, issued.unwrap_or(session.issued()));

@@ -110,8 +110,7 @@ fn a_number_that_has_skipped_one_is_not_free_once_the_client_has_counted_on() {
 }
 
 #[test]
-#[should_panic(expected = "is disowned")]
-fn known_issue_a_bus_with_an_empty_disk_disowns_the_commit_before_the_newest() {
+fn a_bus_with_an_empty_disk_does_not_disown_the_commit_before_the_newest() {
     for bus in 0..BUSES {
         let mut feeder = Feeder::after(1);
         assert!(feeder.commits(2) && feeder.commits(3));
@@ -120,6 +119,8 @@ fn known_issue_a_bus_with_an_empty_disk_disowns_the_commit_before_the_newest() {
         assert_eq!(takers(&mut feeder, 2, 2), 1);
         feeder.run(130.0);
         assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "it is disowned by bus {bus}");
+        assert_eq!(feeder.reporters(EventKind::InDoubt, 2), [bus]);
+        assert!(feeder.commits(4));
     }
 }
 
