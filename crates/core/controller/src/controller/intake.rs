@@ -226,15 +226,7 @@ impl Controller {
             {
                 Ok(())
             }
-            Intake::Repeated => {
-                // Other buses may have taken the second table. Only those that have seen both may commit together.
-                if let Some(own) = self.tree_wide.header().filter(|own| own.edition == Default::default()) {
-                    let edition = feederwide_model::Edition(u64::MAX);
-                    self.tree_wide.set_header(SessionHeader { edition, ..own }, now);
-                    self.voting.agreement.on_setpoints_changed();
-                }
-                Err(ForecastError::Conflicting(forecast.session))
-            }
+            Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
             Intake::Outdated => Err(ForecastError::Stale {
                 given: forecast.session,
                 current: self.iteration.session().number(),
