@@ -47,6 +47,26 @@ A plant at its cap is normally planned for a clear sky, so this cap would have b
 
 In the test, a plant of 40 kW with 3 kW of sun is planned for 4.6 kW, where it was planned for 40. The cost is curtailment while the cap doubles. Neither that nor the effect on voltages was measured on a network.
 
-**Left.** A plant with no reading at all is still planned for a clear sky, as at a first start. That now takes a takeover and a lost memory together, and lasts until the standby has a reading.
+**A plant with no reading at all** gets the same cap, 4% above the most that it gave while released, or above nothing. Its `p_kw` stays at the clear sky and only `p_max_kw` falls.
+The first idea was to lower both, as for the others. But the likeliest reason for no reading is that the plant is out of reach, and a session proves such a plant from 0 to its `p_kw`.
+A plant that follows a setpoint without measuring keeps the clear sky, since no reading would ever raise its cap. The roster now lists the solar plants, because a table does not say which they are.
 
 Of each plant, the highest reading in each five minutes is kept. The user's own `--readings` are not, so a corrected file leaves no trace of the wrong one.
+
+## Clients that send no edition
+
+**A retry with a new time: mended.** Neighbours tell a restarted bus only of the newest commit, so it could not know that the one before had its number.
+It now reports doubt, and not failure, for a number below that of a commit of the last minute, if it has booted in that minute. Sending the last minute's commits to a restarted neighbour would also cover numbers that go down and up again, but needs a list in every recovery reply. That was not built.
+
+**Two tables under one number and time: tried, and it cannot be mended.** The only evidence is a post with other rows at a host that has the first table.
+In "Try failing a session whose forecast comes in two versions", such a bus changes its edition, and so commits only with others that have seen both. One bus of six has the first table, and each takes that part in turn:
+
+| the second table | mixed commits before | with the attempt |
+| --- | --- | --- |
+| reaches all buses at once | 6 of 6 | 0 |
+| reaches all, 5 s later | 6 | 2 |
+| misses the bus that has the first | 6 | 6 |
+
+It also breaks a promise that clients rely on: a refused post changes nothing (`a_bad_forecast_is_refused_and_leaves_no_trace` fails).
+No rule can do better. Let host A get table 1 and refuse table 2, and let B then get its rows. If those are of table 1 the session must commit, and if of table 2 it must not, yet no host can tell which.
+So the attempt was reverted, and `known_issue_two_tables_without_editions_are_mixed` keeps the case.

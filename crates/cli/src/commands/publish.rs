@@ -241,6 +241,12 @@ impl Args {
         if plan.capped > 0 {
             say!("{} of them stay capped, since they may have had more sun than was seen.", plan.capped)?;
         }
+        if plan.unread > 0 {
+            say!(
+                "{} solar plants have no reading under a setpoint, and are capped near the sun that was seen.",
+                plan.unread
+            )?;
+        }
         Ok(self.history.then_some(plan.memory))
     }
 

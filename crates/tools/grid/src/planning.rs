@@ -77,6 +77,10 @@ pub struct SunMemory {
 struct Plant {
     /// Its highest share of a clear sky.
     highest: Option<f64>,
+    /// The highest share that it has shown without a setpoint, when something else may have held it down.
+    least: f64,
+    /// Whether it is known to give no measurement under a setpoint, so that no reading can ever raise a cap.
+    is_unmeasured: bool,
     /// A bit for each of the [`SPELLS`] in which it has a reading.
     seen: u16,
     /// Whether it may have had more sun than that, so that it must not go uncapped.
@@ -119,12 +123,17 @@ impl Plant {
 
     /// If it is to be capped as a precaution, at what share. That leaves room, so that steady sun does not count as being at the cap.
     fn precaution(&self) -> Option<f64> {
-        Some(self.highest? + 2.0 * AT_CAP_SLACK).filter(|&share| self.is_in_doubt && share < 1.0)
+        Some(self.highest.unwrap_or(self.least) + 2.0 * AT_CAP_SLACK)
+            .filter(|&share| self.is_in_doubt && share < 1.0)
     }
 
-    /// Unless it has no reading.
+    /// Unless it has neither a reading nor a cap.
     fn range(&self, clear: DeviceRange) -> Option<DeviceRange> {
         Some(match self.precaution() {
+            // It may be out of reach, and must then be proved for all the sun that it can have.
+            Some(share) if self.highest.is_none() => {
+                DeviceRange { p_ref: clear.p_ref, ..capped_at(clear, share) }
+            }
             Some(share) => capped_at(clear, share),
             None if self.is_in_doubt => self.highest.and(Some(clear))?,
             None => planned_for(clear, self.highest?),
@@ -204,15 +213,22 @@ impl HighSun {
         let mut table = Table::from_reader(name, csv, columns, &columns[3..])?;
         let since_unix_s = self.since_unix_s();
         while let Some([unix_s, device, p_kw, told_kw, clear_sky_kw, kind, state]) = table.next_row()? {
-            // What holds down a device that follows no setpoint is not in the table.
-            let counts = kind.optional(Cell::text)?.is_none_or(|kind| kind == "solar")
-                && state.optional(Cell::text)?.is_none_or(|state| state == "following");
+            let counts = kind.optional(Cell::text)?.is_none_or(|kind| kind == "solar");
+            let is_following = state.optional(Cell::text)?.is_none_or(|state| state == "following");
             let Some(unix_s) = counts.then(|| unix_s.number()).transpose()? else { continue };
             let is_misdated = unix_s > self.now_unix_s.max(self.until_unix_s) + STAMP_LEAD_S;
             let counts = is_misdated || self.is_in_span(unix_s);
-            let Some(p_kw) = p_kw.optional(Cell::number)?.filter(|_| counts) else { continue };
-            let id = DeviceId(device.integer()?);
+            let Some(id) = counts.then(|| device.integer()).transpose()?.map(DeviceId) else { continue };
             let Some((clear, plant)) = self.plants.get_mut(&id).filter(|_| may_speak(id)) else { continue };
+            let Some(p_kw) = p_kw.optional(Cell::number)? else {
+                plant.is_unmeasured |= is_following;
+                continue;
+            };
+            // What holds down a device that follows no setpoint is not in the table.
+            if !is_following {
+                plant.least = plant.least.max(p_kw / clear.p_ref);
+                continue;
+            }
             let (told_kw, clear_sky_kw) =
                 (told_kw.optional(Cell::number)?, clear_sky_kw.optional(Cell::number)?);
             let sample = Sample { unix_s, p_kw, told_kw, clear_sky_kw };
@@ -234,7 +250,21 @@ impl HighSun {
         }
     }
 
-    /// The ranges to plan for, of the devices that have a reading.
+    /// Caps those of these `solar` plants that have no reading under a setpoint, so that no session counts on sun which
+    /// nobody has seen. The cap rises with their first readings.
+    pub fn cap_unread(&mut self, solar: &BTreeSet<DeviceId>) {
+        for (device, (clear, plant)) in &mut self.plants {
+            let is_unread = plant.highest.is_none() && !plant.is_unmeasured;
+            plant.is_in_doubt |= is_unread && clear.p_ref > 0.0 && solar.contains(device);
+        }
+    }
+
+    /// How many plants have a reading under a setpoint.
+    pub fn read_plants(&self) -> usize {
+        self.plants.values().filter(|(_, plant)| plant.highest.is_some()).count()
+    }
+
+    /// The ranges to plan for, of the devices that have a reading or a cap.
     pub fn ranges(&self) -> BTreeMap<DeviceId, DeviceRange> {
         self.plants
             .iter()
@@ -242,9 +272,11 @@ impl HighSun {
             .collect()
     }
 
-    /// How many of those are capped as a precaution.
-    pub fn capped(&self) -> usize {
-        self.plants.values().filter_map(|(_, plant)| plant.precaution()).count()
+    /// How many plants are capped as a precaution: of those with readings, and of those without.
+    pub fn capped(&self) -> [usize; 2] {
+        let capped = self.plants.values().filter(|(_, plant)| plant.precaution().is_some());
+        [true, false]
+            .map(|is_read| capped.clone().filter(|(_, plant)| plant.highest.is_some() == is_read).count())
     }
 
     /// What the next plan should [recall](Self::recall), if this one is published.
@@ -395,6 +427,24 @@ mod tests {
             assert!(plans[5].p_max >= later_kw, "{plans:?}");
             assert_eq!(plans[19], DeviceRange { p_ref: later_kw, p_min: 0.0, p_max: later_kw });
         }
+    }
+
+    #[test]
+    fn no_session_counts_on_the_sun_of_a_plant_without_a_reading() {
+        let (device, clear) = (DeviceId(7), DeviceRange { p_ref: 50.0, p_min: 0.0, p_max: 50.0 });
+        let plan = |rows: &str, memory| {
+            let mut sun = HighSun::new(BTreeMap::from([(device, clear)]), 0.0, 0.0);
+            sun.recall(memory);
+            let csv = format!("unix_s,device,state,told_kw,p_kw\n{rows}");
+            sun.read_history(Path::new("history.csv"), csv.as_bytes(), |_| true).unwrap();
+            sun.cap_unread(&[device].into());
+            (sun.ranges().get(&device).copied().unwrap_or(clear), sun.into_memory())
+        };
+        let (unread, memory) = plan("", SunMemory::default());
+        assert_eq!(unread, DeviceRange { p_max: 2.0, ..clear });
+        assert_eq!(plan("0,7,following,2,2", memory).0.p_max, 6.0);
+        let first = |rows| plan(rows, SunMemory::default()).0.p_max.round();
+        assert_eq!(["0,7,released,,20", "0,7,lapsed,,", "0,7,following,2,"].map(first), [22.0, 2.0, 50.0]);
     }
 
     #[test]

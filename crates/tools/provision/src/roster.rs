@@ -10,7 +10,7 @@
 use crate::{Division, Host};
 use anyhow::Result;
 use feederwide_grid::transaction::hold_still;
-use feederwide_model::{BusId, DeviceId, Fingerprint, HostId};
+use feederwide_model::{BusId, DeviceId, DeviceKind, Fingerprint, HostId};
 use feederwide_node::files::{self, PUBLIC, SECRET};
 use feederwide_node::{Bundle, READ_TOKENS_FILE, Role, RowsWanted};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub struct Roster {
     /// The batteries that have a capacity.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
+    /// The solar plants.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub solar: BTreeSet<DeviceId>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -92,7 +95,10 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied().clone();
         let all = Vec::from_iter(0..self.host_of.len());
         let batteries = self.batteries_at(&all);
-        let roster = Roster { hosts, buses, unsupplied, batteries };
+        let devices = self.case.sites().iter().flat_map(|site| &site.devices);
+        let solar =
+            devices.filter(|device| device.kind == DeviceKind::Solar).map(|device| device.id).collect();
+        let roster = Roster { hosts, buses, unsupplied, batteries, solar };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());

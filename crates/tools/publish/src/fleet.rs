@@ -17,6 +17,8 @@ pub struct Fleet {
     unsupplied: BTreeSet<BusId>,
     /// As in the [`Roster`].
     pub batteries: BTreeSet<DeviceId>,
+    /// Likewise.
+    pub solar: BTreeSet<DeviceId>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -32,10 +34,10 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied, batteries } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, batteries, solar } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
-        Ok(Self { places, hosts, buses, unsupplied, batteries })
+        Ok(Self { places, hosts, buses, unsupplied, batteries, solar })
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.

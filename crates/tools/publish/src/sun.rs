@@ -22,10 +22,12 @@ pub struct SunSources<'a> {
 
 /// What came of planning.
 pub struct SunPlan {
-    /// How many plants have a plan. The others keep the clear sky.
+    /// How many plants are planned from their readings.
     pub planned: usize,
     /// How many of those stay capped, since some of their sun may not have been seen.
     pub capped: usize,
+    /// How many others are capped until they have a reading.
+    pub unread: usize,
     /// Each host that gave no history, with the reason.
     pub problems: Vec<String>,
     /// For the next session.
@@ -59,14 +61,15 @@ pub fn plan_for_high_sun(
                 unseen.extend(own);
             }
         }
+        sun.cap_unread(&fleet.solar);
     }
     // A standby's readings begin at its takeover, and the silent home may have seen more sun before that.
     sun.doubt(&unseen);
-    let (ranges, capped) = (sun.ranges(), sun.capped());
+    let (ranges, [capped, unread]) = (sun.ranges(), sun.capped());
     for row in &mut table.rows {
         if let Some(range) = row.device.and_then(|device| ranges.get(&device)) {
             (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));
         }
     }
-    Ok(SunPlan { planned: ranges.len(), capped, problems, memory: sun.into_memory() })
+    Ok(SunPlan { planned: sun.read_plants(), capped, unread, problems, memory: sun.into_memory() })
 }

@@ -220,7 +220,8 @@ impl<O: Copy> Entry<O> {
         self.opened.get_or_insert(Start::at(now));
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, known, issued);
-        self.has_committed_namesake |= session.is_namesake_of(committed) || self.may_repeat_forgotten_commit(known);
+        self.has_committed_namesake |=
+            session.is_namesake_of(committed) || self.may_repeat_forgotten_commit(known);
         self.has_namesake =
             self.has_committed_namesake || known.open_vote.is_some_and(|other| session.is_namesake_of(other));
         let awaits_view = self.review_tree(now, past, calendar, issued.unwrap_or(session.issued()));
