@@ -159,6 +159,8 @@ class Case:
         out: str | PathLike[str] | None = None,
         *,
         links: Links = "field",
+        # For what "real" gains and when to choose it, see `Options::layout` of the simulator, and journal/measuring-a-region.md.
+        layout: str = "slow",
         seed: int = 1,
         period_s: float = 300.0,
         # For its gain and when to give it, see `Options::faults` of the simulator, and journal/faults.md.
@@ -178,6 +180,7 @@ class Case:
         Args:
             out: The folder for the record's files. By default it is a temporary one, which is deleted with the `Record`.
             links: How the links between controllers lose and delay datagrams. `field` loses 2% and takes 50 ms to 2 s.
+            layout: "slow" for every link to be like that, or "real" for only those between machines.
             seed: The seed of every random choice.
             period_s: The time from one forecast to the next.
             faults: The path of a fault script (docs/study/simulation.md), or "random" to draw faults from the seed.
@@ -188,7 +191,7 @@ class Case:
             threads: By default, one for each core.
             progress: Whether to show a progress bar. By default, terminals and notebooks get one.
         """
-        settings = in_range(links=links, seed=seed, period_s=period_s, faults=faults, machines=machines, failover=failover, policy=policy)
+        settings = in_range(links=links, layout=layout, seed=seed, period_s=period_s, faults=faults, machines=machines, failover=failover, policy=policy)
         checked, folder = self._checked(), RecordFolder(out)
         with long_work("simulating", threads, progress) as job:
             checked.simulate(folder.path, settings, weather, job)

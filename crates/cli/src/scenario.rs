@@ -2,7 +2,7 @@
 
 use crate::exit::bad_input;
 use anyhow::{Result, anyhow};
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
 use feederwide_faults::Script;
 use feederwide_grid::Case;
@@ -21,6 +21,10 @@ pub struct Scenario {
     /// The profile of every link: lan, field, uniform, bursty or radio.
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
+    /// Which links have that profile: slow, for all of them, or real, for only those between machines.
+    // For its gain and when to give it, see `Options::layout` of the simulator, and journal/measuring-a-region.md.
+    #[arg(long, value_name = "NAME", default_value_t)]
+    layout: LinkLayout,
     /// The controllers' solver: curvature or plain.
     #[arg(long, value_name = "NAME", default_value_t)]
     solver: Method,
@@ -81,6 +85,7 @@ impl Scenario {
         let timing = DeviceTiming { revert: Duration::from_secs(self.revert_s), ..DeviceTiming::default() };
         let options = Options {
             links: self.links,
+            layout: self.layout,
             method: self.solver,
             policy: self.policy.level(),
             period: self.period_s,

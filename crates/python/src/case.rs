@@ -171,6 +171,7 @@ fn options(settings: &Bound<PyDict>) -> PyResult<Options> {
     for (name, value) in settings {
         match name.extract()? {
             "links" => options.links = parse("links", value.extract()?)?,
+            "layout" => options.layout = parse("layout", value.extract()?)?,
             "seed" => options.seed = value.extract()?,
             "period_s" => options.period = Duration::from_secs_f64(value.extract()?),
             "faults" => options.faults = faults(value.extract()?)?,

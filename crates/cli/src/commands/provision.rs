@@ -141,7 +141,11 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
     Numbering::write(&names, &transaction.aside(&args.out)?)?;
-    let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
+    let emulation = args.emulate.then_some(EmulationConfig {
+        profile: args.links,
+        layout: Default::default(),
+        seed: args.seed,
+    });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };
     fit_for_bench(&bundles, args.bench.then_some(&plants), emulation)?;

@@ -7,9 +7,9 @@ use anyhow::Result;
 use feederwide_grid::statistics::percentile;
 use feederwide_model::Resolution;
 use feederwide_plant::Sky;
-use feederwide_sim::{Error, Meters, Options, Summary};
+use feederwide_sim::{Error, HostCost, Meters, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,7 +61,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }
-    options.devices.request_time = std::time::Duration::from_millis(args.device_request_ms.into());
+    options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let span = options.period * sessions as u32;
@@ -85,6 +85,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     if options.failover {
         print_failover(&summary, case.sites().len())?;
     }
+    print_hosts(&summary.hosts, span)?;
     let each_s = started.elapsed().as_secs_f64() / sessions as f64;
     say!("Simulated in {each_s:.2} s a session. The record is in {}.", out.display())?;
     Ok(exit_of(&summary))
@@ -120,6 +121,26 @@ fn print(summary: &Summary) -> Result<()> {
     let (settled, settled_busiest) = (traffic.settled_mean_bytes_s, traffic.settled_busiest_bytes_s);
     say!("A link carried {mean_kb:.0} kB a session on average, and the busiest {busiest_kb:.0} kB.")?;
     Ok(say!("Once settled, it carried {settled:.0} bytes a second, and the busiest {settled_busiest:.0}.")?)
+}
+
+/// What the machines would use if they went on as in the `span` that was simulated.
+fn print_hosts(hosts: &[HostCost], span: Duration) -> Result<()> {
+    let days = span.as_secs_f64() / 86_400.0;
+    let Some(busiest) = hosts.iter().map(HostCost::data_bytes).max() else { return Ok(()) };
+    let daily =
+        |of: fn(&HostCost) -> u64| hosts.iter().map(of).sum::<u64>() as f64 / hosts.len() as f64 / days;
+    let [all, links, failover, busiest] = [
+        daily(HostCost::data_bytes),
+        daily(|host| host.links_in_bytes + host.links_out_bytes),
+        daily(|host| host.failover_in_bytes + host.failover_out_bytes),
+        busiest as f64 / days,
+    ]
+    .map(|bytes| 30.0 * bytes / 1e9);
+    say!(
+        "A machine's data, in and out, comes to {all:.2} GB a month: {links:.2} for links, and {failover:.2} for leases and copies. The busiest has {busiest:.2}."
+    )?;
+    let (written_mb, syncs) = (daily(|host| host.written_bytes) / 1e6, daily(|host| host.syncs));
+    Ok(say!("It saves {written_mb:.0} MB of records a day, in {syncs:.0} syncs.")?)
 }
 
 fn print_failover(summary: &Summary, buses: usize) -> Result<()> {

@@ -3,7 +3,7 @@
 use crate::exit::Exit;
 use crate::output::{self, Format};
 use anyhow::Result;
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Policy;
@@ -31,6 +31,10 @@ pub struct Args {
     /// The profile of every link of the case.
     #[arg(long, value_name = "PROFILE", default_value_t, requires = "case")]
     links: Profile,
+    /// Which links lose and delay datagrams: slow, for all of them, or real, for only those between machines.
+    // For its gain and when to give it, see `Options::layout` of the simulator, and journal/measuring-a-region.md.
+    #[arg(long, value_name = "NAME", default_value_t, conflicts_with = "bare")]
+    layout: LinkLayout,
     /// Make each seed's small network unbalanced.
     // This switch and those down to `failover` each gain a sweep of code that the plain one leaves out. They are off so
     // that the plain sweep tests the default settings. Turn each on after a change to what it covers. This one covers
@@ -115,7 +119,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             options.meters = Meters::Erratic;
         }
         options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
-        options.upgrades = args.upgrades;
+        (options.upgrades, options.layout) = (args.upgrades, args.layout);
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
             let lines: String =
@@ -163,6 +167,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
         machine_flags(options.machines, options.failover)
             + if options.witnesses { " --witnesses" } else { "" }
             + &device_flag(options.devices.request_time.as_millis())
+            + layout_flag(options.layout)
             + if options.upgrades { " --upgrades" } else { "" }
     );
     Ok(())
@@ -179,7 +184,9 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));
     let strained = if args.strained { " --strained" } else { "" };
     let bare = if args.bare { " --bare" } else { "" };
-    let machines = machine_flags(args.machines, args.failover) + &device_flag(args.device_request_ms.into());
+    let machines = machine_flags(args.machines, args.failover)
+        + &device_flag(args.device_request_ms.into())
+        + layout_flag(args.layout);
     format!(
         "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{bare}{machines} --from {seed} --seeds 1 --keep failures",
         case.unwrap_or_default()
@@ -189,6 +196,10 @@ fn replay_command(args: &Args, seed: u64) -> String {
 fn machine_flags(machines: Option<usize>, failover: bool) -> String {
     machines.map(|count| format!(" --machines {count}")).unwrap_or_default()
         + if failover { " --failover" } else { "" }
+}
+
+fn layout_flag(layout: LinkLayout) -> &'static str {
+    if layout == LinkLayout::Real { " --layout real" } else { "" }
 }
 
 fn device_flag(request_ms: u128) -> String {

@@ -5,8 +5,10 @@
 //! The simulator and the test node's link emulation share this code, and a seed decides every draw.
 
 mod channel;
+mod layout;
 mod profile;
 mod spells;
 
 pub use channel::Channel;
+pub use layout::{LinkLayout, UnknownLayout};
 pub use profile::{Profile, UnknownProfile};

@@ -1,6 +1,9 @@
 //! What a session costs the links and the controllers, counted so that it does not depend on the machine.
 
+use crate::machine::Link;
+use feederwide_model::HostId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The bytes on a link in one session's period: both directions, every copy, and their headers.
@@ -66,5 +69,60 @@ impl Work {
             datagrams: all.datagrams + one.datagrams,
             failover_bytes: all.failover_bytes + one.failover_bytes,
         })
+    }
+}
+
+/// What one machine's modem and disk carried. Datagrams count with every copy and their IP and UDP headers, and at both
+/// ends even if they are lost on the way. Forecasts, monitoring and requests to devices are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct HostCost {
+    /// Sent by its buses to those of other machines.
+    pub links_out_bytes: u64,
+    /// Sent to its buses from other machines.
+    pub links_in_bytes: u64,
+    /// Sent to other hosts: leases, copies, and what a standby is to pass on.
+    pub failover_out_bytes: u64,
+    /// The same, from other hosts.
+    pub failover_in_bytes: u64,
+    /// The syncs of its disk.
+    pub syncs: u64,
+    /// The records that it saved, without what the store and the file system add.
+    pub written_bytes: u64,
+}
+
+/// What a machine counts of that by itself.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Usage {
+    /// To each other machine: the bytes of links, and those from host to host.
+    sent: BTreeMap<HostId, [u64; 2]>,
+    pub syncs: u64,
+    pub written_bytes: u64,
+}
+
+impl Usage {
+    pub fn count_sent(&mut self, to: HostId, link: Link, bytes: u64) {
+        self.sent.entry(to).or_default()[usize::from(matches!(link, Link::Host(_)))] += bytes;
+    }
+}
+
+impl HostCost {
+    /// All its data, in and out.
+    pub fn data_bytes(&self) -> u64 {
+        self.links_out_bytes + self.links_in_bytes + self.failover_out_bytes + self.failover_in_bytes
+    }
+
+    /// Of each machine, given the usage of them all in the order of their numbers.
+    pub(crate) fn of_all(usages: &[&Usage]) -> Vec<Self> {
+        let mut costs = vec![Self::default(); usages.len()];
+        for (from, usage) in usages.iter().enumerate() {
+            (costs[from].syncs, costs[from].written_bytes) = (usage.syncs, usage.written_bytes);
+            for (to, [links, failover]) in &usage.sent {
+                costs[from].links_out_bytes += links;
+                costs[from].failover_out_bytes += failover;
+                costs[to.0 as usize].links_in_bytes += links;
+                costs[to.0 as usize].failover_in_bytes += failover;
+            }
+        }
+        costs
     }
 }

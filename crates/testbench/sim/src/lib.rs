@@ -37,7 +37,7 @@ mod trial;
 mod view;
 mod watch;
 
-pub use costs::{Traffic, Work};
+pub use costs::{HostCost, Traffic, Work};
 pub use digest::Digests;
 pub use machine::{BusStatus, DiskContents};
 pub use meters::Meters;

@@ -123,6 +123,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,
             work_by_session,
+            hosts: run.host_costs.clone().unwrap_or_default(),
             breaches: self
                 .watch
                 .breaches

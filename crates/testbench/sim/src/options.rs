@@ -2,7 +2,7 @@
 
 use crate::machine::hits_other_buses;
 use crate::{Error, Meters, changes};
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
 use feederwide_faults::{Layout, ScheduledFault, Script, write_lists};
@@ -16,8 +16,12 @@ use std::time::Duration;
 /// The settings of one run. The same settings and case give the same record.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The profile of every link.
+    /// The profile of the links.
     pub links: Profile,
+    /// Which links have it. In the real layout each machine is one host, with witnesses unless it has standbys.
+    // The real layout gains the times of a fleet whose machines run many buses each. Off since the deadline is promised
+    // with every link slow. Turn it on to size such a fleet. See journal/measuring-a-region.md.
+    pub layout: LinkLayout,
     /// The controllers' solver.
     pub method: Method,
     /// What to commit if not everything can be kept or proved. It must be the same throughout a tree.
@@ -111,6 +115,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             links: Profile::default(),
+            layout: LinkLayout::default(),
             method: Method::default(),
             policy: Policy::default(),
             period: Duration::from_secs(300),
@@ -149,7 +154,7 @@ impl Options {
             if let Some(install_s) = fault.effect.install_s() {
                 buses = changes::altered_buses(case.network(), &fault);
                 fault.lasts = fault.lasts.map(|lasts| lasts + Duration::from_secs_f64(install_s));
-            } else if self.witnesses && !self.failover && hits_other_buses(&fault) {
+            } else if self.has_witnesses() && hits_other_buses(&fault) {
                 buses = (0..host_of.len()).filter(|&bus| host_of[bus] == host_of[fault.bus]).collect();
             }
             buses.into_iter().for_each(|bus| by_bus[bus].push(ScheduledFault { bus, ..fault }));
@@ -171,7 +176,19 @@ impl Options {
 
     /// Whether a machine is one host with several buses.
     pub(crate) fn shares_hosts(&self) -> bool {
-        self.failover || self.witnesses
+        self.failover || self.witnesses || self.layout == LinkLayout::Real
+    }
+
+    fn has_witnesses(&self) -> bool {
+        self.shares_hosts() && !self.failover
+    }
+
+    /// The least delay of any link between two buses.
+    pub fn min_delay(&self) -> Duration {
+        match self.layout {
+            LinkLayout::Slow => self.links.min_delay(),
+            LinkLayout::Real => Duration::ZERO,
+        }
     }
 
     /// The host of each bus. If they share none, each has its own, and a machine in a fault script is a set of those.
@@ -207,7 +224,7 @@ impl Options {
             sites,
             machines,
             has_standbys: self.failover,
-            has_witnesses: self.witnesses && !self.failover,
+            has_witnesses: self.has_witnesses(),
             centres,
             sessions,
             period: self.period,

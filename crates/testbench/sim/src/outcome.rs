@@ -98,7 +98,7 @@ struct Bus {
 
 impl<'a> OutcomeCounter<'a> {
     pub fn new(case: &'a Case, options: &Options) -> Self {
-        let (min_delay, period) = (options.links.min_delay(), options.period);
+        let (min_delay, period) = (options.min_delay(), options.period);
         let buses = vec![Bus::default(); case.sites().len()];
         Self { case, min_delay, period, rows: BTreeMap::new(), buses }
     }

@@ -1,12 +1,13 @@
 //! The hosts of one run, a stretch of time at a time: from the first boot until the last outcome has reached every live bus.
 
 use crate::changes::{Changes, DueRelease};
+use crate::costs::Usage;
 use crate::engine::{Engine, Input};
 use crate::log::{Entry, HostEvent};
 use crate::machine::Link;
 use crate::meters::Erratic;
 use crate::view::{self, Viewer};
-use crate::{Error, Options, Traffic, Work, placement};
+use crate::{Error, HostCost, Options, Traffic, Work, placement};
 use feederwide_controller::{EventKind, Phase};
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
@@ -35,6 +36,8 @@ pub(crate) struct Run<'a> {
     pub posed: Cow<'a, Case>,
     /// What each session that has ended cost the links and the hosts.
     pub costs: Vec<(Traffic, Work)>,
+    /// What they have cost each machine, if those have several buses.
+    pub host_costs: Option<Vec<HostCost>>,
     /// Those that switching calls for.
     pub releases: Vec<DueRelease>,
     period: Duration,
@@ -66,6 +69,7 @@ impl<'a> Run<'a> {
         }
         // Finding the centres is no session's work.
         engine.take_work();
+        engine.visit(|machine, _| machine.usage = Usage::default());
         let Changes { installs, releases } = Changes::plan(case, options, bundles, engine.now())?;
         engine.visit(|_, queue| {
             let machine = queue.host;
@@ -76,6 +80,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             posed: Cow::Borrowed(case),
             costs: Vec::new(),
+            host_costs: options.shares_hosts().then(Vec::new),
             releases,
             period: options.period,
             origin: engine.now(),
@@ -158,6 +163,10 @@ impl<'a> Run<'a> {
             let bytes = self.link_bytes();
             let traffic = Traffic::between(&self.bytes_at_start, &self.bytes_at_tail, &bytes, tail);
             self.costs.push((traffic, self.engine.take_work()));
+            if let Some(costs) = &mut self.host_costs {
+                *costs =
+                    HostCost::of_all(&Vec::from_iter(self.engine.machines().map(|machine| &machine.usage)));
+            }
         }
         Stretch { from, begins, log }
     }

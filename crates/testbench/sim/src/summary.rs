@@ -1,6 +1,6 @@
 //! The figures of a whole run.
 
-use crate::{Faults, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
+use crate::{Faults, HostCost, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{BusId, Policy};
 use feederwide_plant::{Score, Totals};
@@ -19,6 +19,8 @@ pub struct Summary {
     pub traffic: Traffic,
     /// What each session cost the controllers.
     pub work_by_session: Vec<Work>,
+    /// What the sessions together cost each machine. Empty if each bus has a host to itself.
+    pub hosts: Vec<HostCost>,
     /// Promises broken in ways that the record cannot show. `verify` finds the others.
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
@@ -62,7 +64,7 @@ impl Summary {
             disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
-            min_delay_s: options.links.min_delay().as_secs_f64(),
+            min_delay_s: options.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),

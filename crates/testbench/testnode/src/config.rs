@@ -1,7 +1,7 @@
 //! The settings that a test bench adds to a bundle's `node.toml`.
 
 use crate::plant::PlantConfig;
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_node::{Bundle, BundleError, CONFIG_FILE, files};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
@@ -29,12 +29,15 @@ pub struct BenchConfig {
     pub next_release: bool,
 }
 
-/// Loss and delay to add to every link, also between two controllers of one node.
+/// Loss and delay to add to the links.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EmulationConfig {
     /// The link profile.
     pub profile: Profile,
+    /// Whether links between two controllers of one node have it too.
+    #[serde(default)]
+    pub layout: LinkLayout,
     /// The seed of its losses and delays.
     pub seed: u64,
 }
@@ -120,7 +123,7 @@ mod tests {
             next_release: true,
             record_dir: Some("record".into()),
             plant: Some(PlantConfig { address: "ash:8400".into(), revert_s: 40, elsewhere }),
-            emulation: Some(EmulationConfig { profile: Profile::Field, seed: 7 }),
+            emulation: Some(EmulationConfig { profile: Profile::Field, layout: LinkLayout::Real, seed: 7 }),
         };
         for config in [config, BenchConfig::default()] {
             let (read, rest) = BenchConfig::split(&config.join(PLAIN).unwrap()).unwrap();

@@ -9,7 +9,7 @@
 //! rely on that difference, so between hosts the sender only draws the losses, and the *receiver* adds the delay.
 
 use crate::EmulationConfig;
-use feederwide_channel::Channel;
+use feederwide_channel::{Channel, LinkLayout, Profile};
 use feederwide_controller::Address;
 use feederwide_model::{BusId, HostId, Instant, Train};
 use feederwide_node::extensions::{Outgoing, Scheduler};
@@ -75,7 +75,7 @@ pub(crate) struct EmulatedLinks {
     host: HostId,
     losses: Vec<LinkLoss>,
     /// Each gets its channel when it is first used.
-    channels: HashMap<Way, Channel>,
+    channels: HashMap<(Way, Profile), Channel>,
     /// From each other host. They lose nothing.
     arrivals: HashMap<HostId, Channel>,
 }
@@ -93,9 +93,10 @@ impl EmulatedLinks {
         })
     }
 
-    fn channel(&mut self, way: Way) -> &mut Channel {
-        let EmulationConfig { profile, seed } = self.config;
-        self.channels.entry(way).or_insert_with(|| {
+    fn channel(&mut self, way: Way, is_internal: bool) -> &mut Channel {
+        let EmulationConfig { profile, layout, seed } = self.config;
+        let profile = if is_internal && layout == LinkLayout::Real { Profile::Lan } else { profile };
+        self.channels.entry((way, profile)).or_insert_with(|| {
             let mut channel = match way {
                 (Some(address), _) => Channel::new(profile, seed, address.from, address.to),
                 (None, to) => Channel::between_hosts(profile, seed, self.host, to.unwrap_or_default()),
@@ -113,7 +114,8 @@ fn loss_on(way: Way, losses: &[LinkLoss]) -> Option<f64> {
 
 impl Scheduler for EmulatedLinks {
     fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16)) {
-        let channel = self.channel((outgoing.address, outgoing.host.filter(|_| !outgoing.is_internal)));
+        let way = (outgoing.address, outgoing.host.filter(|_| !outgoing.is_internal));
+        let channel = self.channel(way, outgoing.is_internal);
         if outgoing.is_internal {
             if let Some(first) = channel.send(now, outgoing.train) {
                 send(first, 1);
@@ -143,8 +145,8 @@ impl Scheduler for EmulatedLinks {
     /// Gives the listed directions their losses, and all others the profile's.
     fn reload(&mut self) -> Result<(), BundleError> {
         self.losses = LinkLoss::read_all(&self.bundle_dir)?;
-        for (&way, channel) in &mut self.channels {
-            channel.set_loss(loss_on(way, &self.losses).unwrap_or(self.config.profile.loss()));
+        for (&(way, profile), channel) in &mut self.channels {
+            channel.set_loss(loss_on(way, &self.losses).unwrap_or(profile.loss()));
         }
         Ok(())
     }
@@ -171,8 +173,12 @@ mod tests {
     #[test]
     fn the_profile_delays_links_inside_the_process_too() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
-        let mut links =
-            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
+        let mut links = EmulatedLinks::new(
+            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
+            dir.path(),
+            HostId(0),
+        )
+        .unwrap();
         let (internal, external) = (departures(&mut links, 2, 1, true), departures(&mut links, 2, 3, false));
         let expected = START + profile.min_delay()..=START + Duration::from_secs(3);
         assert!(internal.iter().chain(&external).all(|time| expected.contains(time)));
@@ -181,10 +187,23 @@ mod tests {
     }
 
     #[test]
+    fn in_the_real_layout_it_delays_only_those_to_other_processes() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = EmulationConfig { profile: Profile::Field, layout: LinkLayout::Real, seed: 1 };
+        let mut links = EmulatedLinks::new(config, dir.path(), HostId(0)).unwrap();
+        assert_eq!(departures(&mut links, 2, 1, true), [START]);
+        assert!(departures(&mut links, 2, 3, false)[0] >= START + Profile::Field.min_delay());
+    }
+
+    #[test]
     fn between_hosts_the_sender_draws_the_losses_and_the_receiver_adds_the_delay() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
-        let mut links =
-            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
+        let mut links = EmulatedLinks::new(
+            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
+            dir.path(),
+            HostId(0),
+        )
+        .unwrap();
         let (train, mut delays) = (Train::single(1), Vec::new());
         for now in (0..2000).map(|second| START + Duration::from_secs(second)) {
             let mut left = None;
@@ -202,8 +221,12 @@ mod tests {
     #[test]
     fn a_cut_direction_carries_nothing_until_it_is_mended() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Lan);
-        let mut links =
-            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
+        let mut links = EmulatedLinks::new(
+            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
+            dir.path(),
+            HostId(0),
+        )
+        .unwrap();
         for (losses, expected) in
             [(vec![LinkLoss::Link { from: BusId(2), to: BusId(1), share: 1.0 }], 0), (vec![], 1)]
         {

@@ -111,7 +111,7 @@ impl<'a> Run<'a> {
             strict: self.options.policy == Policy::Strict,
             faults: !self.scheduled_faults.is_empty(),
             fault_times: (!self.scheduled_faults.is_empty()).then_some(fault_times),
-            min_delay_s: self.options.links.min_delay().as_secs_f64(),
+            min_delay_s: self.options.min_delay().as_secs_f64(),
             period_s: self.options.period.as_secs_f64(),
             ..Allowances::default()
         };

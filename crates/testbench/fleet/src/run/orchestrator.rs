@@ -58,14 +58,14 @@ pub(super) struct Orchestrator<'a> {
 impl<'a> Orchestrator<'a> {
     /// Starts the plant, and writes the nodes' bundles into `dir`.
     pub fn new(run: &'a Run, dir: &Path, say: &'a dyn Fn(&str)) -> Result<Self> {
-        let Options { links, method: solver, policy, period, seed, devices, .. } = run.options;
+        let Options { links, layout, method: solver, policy, period, seed, devices, .. } = run.options;
         let (division, case) = (&run.division, run.division.case());
         let (gateway, address) = gateway::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
         let settings = Settings { solver, policy, rate_bit_s: links.rate_bit_s(), broker: None };
         let bundles = division.write_bundles(dir, &settings)?;
         let revert_s = devices.timing.revert.as_secs() as u16;
         let plants = Plants { addresses: vec![address.to_string()], revert_s };
-        fit_for_bench(&bundles, Some(&plants), Some(EmulationConfig { profile: links, seed }))?;
+        fit_for_bench(&bundles, Some(&plants), Some(EmulationConfig { profile: links, layout, seed }))?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
         Ok(Self {

@@ -125,7 +125,7 @@ impl Faults {
     /// its own bus, and the other bus.
     pub fn impair(&self, wire: &mut Wire, ends: Option<(usize, BusId)>, links: Profile) {
         let other = ends.map(|(_, other)| other);
-        let (mut loss, mut impairment) = (links.loss(), Impairment::default());
+        let (mut loss, mut impairment) = (0.0_f64, Impairment::default());
         let is_hit = |scheduled: &ScheduledFault| {
             scheduled.is_machine_wide() || ends.is_some_and(|(own, _)| own == scheduled.bus)
         };
@@ -149,8 +149,8 @@ impl Faults {
         if self.is_isolated && !wire.is_internal {
             (impairment.is_deaf, loss) = (true, 1.0);
         }
-        wire.impairment = impairment;
-        wire.channel.set_loss(loss);
+        wire.impairment = Impairment { loss, ..impairment };
+        wire.channel.set_loss(loss.max(links.loss()));
     }
 
     pub fn forces_old_bundle(&self) -> bool {

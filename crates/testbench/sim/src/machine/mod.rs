@@ -26,6 +26,7 @@ pub(crate) use faults::hits_other_buses;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use wire::Link;
 
+use crate::costs::Usage;
 use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Observation, Outage};
 use crate::{Bug, Digests, Options, Plight};
@@ -33,7 +34,7 @@ use client::Client;
 use clock::Clock;
 use disk::Disk;
 use faults::{EARLIER_CHANGE, Faults, meant};
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
@@ -72,6 +73,7 @@ pub(crate) struct Machine {
     atlas: Arc<Atlas>,
     pub world: World,
     pub digests: Digests,
+    pub usage: Usage,
     /// `None` while it is dead.
     process: Option<Process>,
     /// Counts the times that its drivers have ended, with the process or at a reload.
@@ -111,6 +113,7 @@ struct Process {
 #[derive(Clone, Copy)]
 pub(crate) struct World {
     pub links: Profile,
+    pub layout: LinkLayout,
     /// What is added to the delay of each link.
     pub delay: Duration,
     pub seed: u64,
@@ -127,6 +130,7 @@ impl World {
     pub fn of(options: &Options) -> Self {
         Self {
             links: options.links,
+            layout: options.layout,
             delay: Duration::ZERO,
             seed: options.seed,
             has_upgrades: options.upgrades,
@@ -226,6 +230,7 @@ impl Machine {
             atlas,
             world,
             digests: Digests::default(),
+            usage: Usage::default(),
             process: None,
             incarnation: 0,
             deaths: 0,
@@ -548,6 +553,7 @@ impl Machine {
         let Some(process) = self.process.as_mut().filter(|_| !self.faults.now.disk_full) else { return };
         if process.syncing == 0 && !process.unsynced.is_empty() {
             process.syncing = process.unsynced.len();
+            self.usage.syncs += 1;
             let healthy = Duration::from_micros(self.random.random_range(SYNC_MICROS));
             let takes = self.faults.slowed(healthy).max(self.faults.now.sync);
             queue.schedule(queue.now + takes, Input::Synced { deaths: self.deaths });

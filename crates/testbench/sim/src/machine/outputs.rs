@@ -52,6 +52,7 @@ impl Machine {
                 let place = self.place_of(bus);
                 let process = self.process.as_mut().expect("only a live process writes");
                 process.unsynced.push_back(place);
+                self.usage.written_bytes += record.len() as u64;
                 self.buses[place].disk.write(slot, record);
             }
             Output::Request { asker, device, request } => {

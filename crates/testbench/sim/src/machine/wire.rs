@@ -2,7 +2,7 @@
 
 use super::{HANDLING, Machine};
 use crate::engine::{EventQueue, Input};
-use feederwide_channel::Channel;
+use feederwide_channel::{Channel, LinkLayout};
 use feederwide_model::{BusId, HostId, Train};
 use rand::Rng;
 use std::time::Duration;
@@ -33,11 +33,13 @@ pub(crate) struct End {
     pub link: Link,
 }
 
-/// What the active faults do to a wire, apart from its loss.
+/// What the active faults do to a wire.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Impairment {
     /// Whether nothing arrives.
     pub is_deaf: bool,
+    /// The share that they lose of what this machine sends.
+    pub loss: f64,
     /// The least that is added to the delay of the direction away from this machine.
     pub delay_s: f64,
     pub jitter_s: f64,
@@ -110,6 +112,10 @@ impl Machine {
     /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
     fn send(&mut self, link: Link, to: End, bytes: Vec<u8>, train: Train, queue: &mut EventQueue) {
         self.wire(link).sent_bytes += train.wire_bytes();
+        let is_local = to.machine == queue.host;
+        if !is_local {
+            self.usage.count_sent(to.machine, link, train.wire_bytes());
+        }
         let Wire { channel, impairment, is_internal, .. } =
             self.wires.get_mut(&link).expect("it has been laid");
         let handling =
@@ -128,7 +134,11 @@ impl Machine {
             }
             queue.post(at, to.machine, Input::Datagram { link: to.link, bytes });
         };
-        if impairment.is_duplicating {
+        if is_local && self.world.layout == LinkLayout::Real {
+            if impairment.loss == 0.0 || !self.random.random_bool(impairment.loss) {
+                post(now + handling, bytes);
+            }
+        } else if impairment.is_duplicating {
             channel.send_each(now, train, |at| {
                 for delay in [handling, handling + Duration::from_millis(self.random.random_range(0..3000))] {
                     post(at + delay, bytes.clone());

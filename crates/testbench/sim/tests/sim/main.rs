@@ -18,6 +18,7 @@ mod planted_bugs;
 mod policy;
 mod power_factor;
 mod provisional;
+mod real_layout;
 mod restarts;
 mod scenarios;
 mod scripted;
