@@ -89,5 +89,13 @@ It allowed for such a loss only *before* the misdated forecast, although the cli
 
 **A session in no log: 720001513, `switched-out-while-joining`.** This is open. The only bus to get a forecast is still joining, and is switched out and in again, which costs it its records as [a lost disk does](a-joining-bus-leaves-a-session-unreported.md).
 
-**A release that waits for a lease: `release-without-a-witness`.** This is open, and the product [can do no better](a-reload-cost-the-lease-just-as-a-commit-came.md). The check was left as it is. A record does not show that a bus has a commit before its devices confirm,
-so an excuse for this would also excuse a bus that is cut off from the commit and drops its setpoints.
+**A release that waits for a lease: 1266, 20889, 21355 and 720000584, `release-without-a-witness`.** A host learns of a commit just as its only witness dies. It may not change its devices, and
+[must not renew them](a-reload-cost-the-lease-just-as-a-commit-came.md), so their timers did the release up to 30 s later. We had taken those for the only choices. But taking back one's own setpoint only forestalls the timer, so it needs no
+more than a renewal does: the device must be just as this incarnation left it. The devices are now released at once. The *confirmation* still waits for the lease, so they are under local control until the witness is back, and that now begins sooner.
+77074 with `--curves --caps` no longer failed before this change, with or without `--meters`, so its cause is not known.
+
+**A pause that only one bus of a host noticed: 810003781, `pause-beside-a-dead-host`.** Of three hosts in a row, the first is dead and the clocks of the second stand still for 63 s. Its bus next to the third host noticed, and asked for the clocks again.
+Its other bus answered with the dead host's clock, as timed before the pause. That made two clocks of three behind, and every bus refused the forecast. The host now tells all its controllers of a jump that any link to another host has shown.
+
+**A revision that returns in a changeover: 820000439 with `--failover`, `revision-returns`.** A standby with a lower revision of a site votes, and hands the bus back while a lost device holds up the changeover. The tree's revision is then above the commit's,
+so the restarted centre feared that it had been in another tree since that commit. But it had cast its vote in it itself, after the restart. Such a bus is now exempt from that rule, which would not have stopped it a moment earlier either.

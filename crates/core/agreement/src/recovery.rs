@@ -47,12 +47,14 @@ impl Recovery {
     /// Whether the bus may apply the commit in `known`: neither it nor a neighbour can have applied a newer one. That takes the
     /// release of every bus next to it, so one of those that recalls no such commit rules it out.
     ///
-    /// Its tree has this highest `revision` now, and has had this [`peak`](RecoveryReply::peak).
+    /// Its tree has this highest `revision` now, and has had this [`peak`](RecoveryReply::peak). The bus's vote in
+    /// the commit `is_fresh` if this incarnation has cast it.
     pub fn may_apply<O: Copy + Ord>(
         self,
         known: &Outcomes<O>,
         revision: u64,
         peak: (SessionId, u64),
+        is_fresh: bool,
     ) -> bool {
         let Some((watermark, commit)) = self.watermark().zip(known.commit) else { return false };
         let is_newest =
@@ -62,8 +64,8 @@ impl Recovery {
         let is_overtaken =
             peak > (commit.session, commit.revision.max(revision)) && self.may_have_voted_in(commit.session);
         // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old
-        // bundles can take a revision back, and must not stop the commits that follow.
-        let may_have_been_away = watermark.joined.min(revision) > commit.revision;
+        // bundles can take a revision back, and must not stop the commits that follow, even if it then returns.
+        let may_have_been_away = !is_fresh && watermark.joined.min(revision) > commit.revision;
         is_newest && !is_overtaken && !may_have_been_away
     }
 

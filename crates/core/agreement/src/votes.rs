@@ -133,6 +133,7 @@ pub(crate) struct Votes<S, V> {
     /// Whether the last of them is on offer to the next bus inward.
     standing: bool,
     footing: Fingerprint,
+    first_id: VoteId,
     next_id: VoteId,
     change: Change,
     /// When the bus last tried to vote in this session, and whether it did.
@@ -150,6 +151,7 @@ impl<S: Clone, V> Votes<S, V> {
             standing: saved.last().is_none_or(|vote| vote.footing == footing),
             cast: saved,
             footing,
+            first_id: VoteId(entropy),
             next_id: VoteId(entropy),
             change: Change::Own,
             attempt: None,
@@ -173,6 +175,11 @@ impl<S: Clone, V> Votes<S, V> {
 
     pub fn count(&self, session: SessionId) -> usize {
         if self.session() == session { self.cast.len() } else { 0 }
+    }
+
+    /// Whether this incarnation has drawn up the vote with this `id`.
+    pub fn has_drafted(&self, id: VoteId) -> bool {
+        id.0.wrapping_sub(self.first_id.0) < self.next_id.0.wrapping_sub(self.first_id.0)
     }
 
     pub fn find(&self, session: SessionId, id: VoteId) -> Option<&Vote<S, V>> {

@@ -155,12 +155,23 @@ impl<T: Tap> Host<T> {
             let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
+            if controller.take_clock_jump() && !self.is_in_shard(from, shard) {
+                self.share_clock_jump(place, now);
+            }
             if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
                 self.doubt_lease(place, port, now);
                 self.note_incarnation(place, port, now);
             }
         }
         Ok(())
+    }
+
+    /// The other buses have timed their neighbours' clocks by the same clock. One whose neighbour is down would never
+    /// find that out, and would pass on a false reading of that neighbour's clock.
+    fn share_clock_jump(&mut self, seen_at: usize, now: Instant) {
+        for place in (0..self.buses.len()).filter(|&place| place != seen_at) {
+            self.tell_controller(place, |controller| controller.on_clock_jump(now));
+        }
     }
 
     /// This many of the writes since the boot are durable.

@@ -564,6 +564,9 @@ impl DeviceVisits {
                 self.write(change, reading, terms.change_until, turn)
             }
             Some(change @ Change::Shed(..)) if may_renew => self.write(change, reading, renew_until, turn),
+            Some(Change::Release) if may_renew && self.permit.allows_release_without_lease(terms) => {
+                self.write(Change::Release, reading, renew_until, turn)
+            }
             _ if follows && done != Some(Change::Renew) && self.renewals.due(terms) <= now && may_renew => {
                 self.write(Change::Renew, reading, renew_until, turn)
             }

@@ -10,6 +10,8 @@
 //! - **The lease has been confirmed since the device was found otherwise.** Then whatever changed it was no successor.
 //!   The device is read again before the write, in case the confirmation has itself waited out a pause.
 //!
+//! Without standbys, the first kind is enough for a release, even once the lease has ended.
+//!
 //! A pause between the evidence and the write still lets that one write through. The true holder watches for it.
 
 use crate::{Claim, Contents};
@@ -127,6 +129,11 @@ impl Permit {
         let is_explained =
             |(_, found_at): (_, Option<Instant>)| found_at.is_none_or(|at| at < terms.confirmed_at);
         now < terms.change_until && self.seen.is_some_and(is_explained)
+    }
+
+    /// Whether a host whose witnesses are silent may take back its own setpoint. That only forestalls the timer.
+    pub fn allows_release_without_lease(&self, terms: Terms) -> bool {
+        terms.former_until.is_none() && !terms.is_holdover && matches!(self.seen, Some((_, None)))
     }
 }
 

@@ -69,8 +69,9 @@ impl<P: Payload> Agreement<P> {
         } else {
             self.outcomes.only_commit()
         };
-        self.applicable_vote().is_some()
-            && self.recovery.may_apply(&known, self.highest_revision(None), self.membership.peak)
+        let Some(vote) = self.applicable_vote() else { return false };
+        let is_fresh = self.votes.has_drafted(vote.id);
+        self.recovery.may_apply(&known, self.highest_revision(None), self.membership.peak, is_fresh)
             && !self.is_unsupplied
             && self.peers.iter().all(|peer| peer.released <= known.committed())
     }

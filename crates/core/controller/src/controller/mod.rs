@@ -91,6 +91,7 @@ pub struct Controller {
     corrupt_records: u32,
     solves: u64,
     hindrance: Option<Hindrance>,
+    has_seen_clock_jump: bool,
 }
 
 impl Controller {
@@ -172,6 +173,7 @@ impl Controller {
             corrupt_records,
             solves: 0,
             hindrance: None,
+            has_seen_clock_jump: false,
         }
     }
 
@@ -183,6 +185,7 @@ impl Controller {
         if link.take_clock_jump() {
             self.tree_wide.compare_clocks_again(now);
             self.voting.agreement.on_link_jump();
+            self.has_seen_clock_jump = true;
         }
         let is_readable = match received {
             None => {
@@ -224,6 +227,17 @@ impl Controller {
         }
         self.pass_on(port, now);
         false
+    }
+
+    /// Whether a link has shown, since the last call, that the clock at one of its ends has jumped or stood still.
+    pub fn take_clock_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_seen_clock_jump)
+    }
+
+    /// Another controller with the same clock has [seen a jump](Self::take_clock_jump).
+    pub fn on_clock_jump(&mut self, now: Instant) {
+        self.tree_wide.compare_clocks_again(now);
+        self.voting.agreement.on_link_jump();
     }
 
     /// The highest epoch that a neighbour has accepted in this incarnation's place. Once there is one, it does nothing more.

@@ -125,11 +125,25 @@ fn known_issue_a_joining_bus_that_is_switched_out_leaves_a_session_unreported() 
     assert_recovers_with_witnesses("switched-out-while-joining", 70, Profile::Field, 2);
 }
 
-/// The only host next to buses 9 and 10 dies twice in a changeover, so their release waits for a lease.
+/// The only host next to buses 9 and 10 dies twice in a changeover, so they release without a lease.
 #[test]
-#[should_panic(expected = "although nothing had failed")]
-fn known_issue_the_death_of_a_witness_in_a_changeover_lets_the_timers_run_out() {
+fn the_death_of_a_witness_in_a_changeover_leaves_no_release_to_the_timers() {
     assert_recovers_with_witnesses("release-without-a-witness", 300, Profile::Bursty, 5);
+}
+
+/// The clocks of buses 3 and 4 stand still, and only bus 4 has a live neighbour on another host.
+#[test]
+fn a_pause_that_one_bus_notices_voids_what_its_whole_host_knows_of_other_clocks() {
+    assert_recovers_with_witnesses("pause-beside-a-dead-host", 70, Profile::Bursty, 3);
+}
+
+/// Bus 6 votes on a standby whose bundle has a lower revision, and goes home while a lost device holds up the changeover.
+#[test]
+fn a_revision_that_returns_in_a_changeover_does_not_stop_a_fresh_voter() {
+    assert_recovers_often("revision-returns", 70, Profile::Bursty, Some(6));
+    let (period, links, seed) = (Duration::from_secs(70), Profile::Bursty, 820000439);
+    let options = Options { period, links, seed, machines: Some(6), failover: true, ..Options::default() };
+    assert_recovers("revision-returns", options);
 }
 
 /// A host is replaced in a changeover. The former copy applies the session, and the new one releases and applies it again.
