@@ -129,6 +129,15 @@ pub enum Effect {
     Replay {},
     /// The controller cannot reach a device, which keeps its setpoint until its revert timer runs out.
     Unreachable {},
+    /// The bus's machine dies, and nobody reaches the devices of its buses. It is scheduled as those two faults.
+    SiteDead {
+        /// What it finds on its disk afterwards.
+        #[serde(default)]
+        disk: DiskDamage,
+    },
+    /// The bus's machine runs on behind a dead modem. It alone reaches the devices of its buses, and it reaches nothing
+    /// else. The newest forecasts come when the fault ends. It needs standbys or witnesses.
+    SiteCutOff {},
     /// The forecast of the fault's session reaches the bus wrongly. Only its `for_s` counts, not its trigger.
     Forecast {
         /// How.
@@ -143,6 +152,11 @@ impl Effect {
             Self::SwitchOut { install_s } | Self::MoveDevice { install_s, .. } => Some(install_s),
             _ => None,
         }
+    }
+
+    /// Whether it hits a whole site, which is a machine with the devices of its buses.
+    pub fn is_of_a_site(self) -> bool {
+        matches!(self, Self::SiteDead { .. } | Self::SiteCutOff {})
     }
 
     /// What a process that it ends leaves on the disk.

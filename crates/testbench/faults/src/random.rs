@@ -107,12 +107,6 @@ struct Draw<'a> {
     faults: Vec<Fault>,
 }
 
-/// A fault that strikes once, at the start of its session.
-fn once(session: Session, who: Who, effect: Effect, after_s: f64, for_s: f64) -> Fault {
-    let (session, for_s) = (Some(session), Some(for_s));
-    Fault { session, every: None, on: Start, after_s, spread_s: 0.0, for_s, who, effect }
-}
-
 impl Draw<'_> {
     /// Calls `add` some number of `times` for each of the `faulty` sessions, with the seconds until those are over.
     fn in_each_session(
@@ -148,7 +142,7 @@ impl Draw<'_> {
         let is_centre = on == Decide || (on == Converged && self.random.random_bool(0.7));
         let who = if is_centre { Who::Centre } else { self.who() };
         let effect = self.effect(&who, for_s);
-        let fault = Fault { on, spread_s, ..once(session, who, effect, after_s, for_s) };
+        let fault = Fault { on, spread_s, ..Fault::once(session, who, effect, after_s, for_s) };
         if effect == (Effect::Replay {}) {
             let kill = Effect::Kill { disk: self.damage() };
             let (after_s, for_s) = (after_s + for_s / 2.0, Some(for_s / 8.0));
@@ -176,7 +170,7 @@ impl Draw<'_> {
         let ahead_s = self.log_uniform(LEAST_WALL_ERROR_S, 1e5)
             * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         let (who, effect) = (Who::Buses(vec![site.bus]), Effect::WallClock { ahead_s });
-        self.faults.push(once(Session(1), who, effect, after_s, stormy_s - after_s));
+        self.faults.push(Fault::once(Session(1), who, effect, after_s, stormy_s - after_s));
     }
 
     /// How many buses are within two hops of `site`, which is three at least unless its tree is smaller. With witnesses it
@@ -203,7 +197,7 @@ impl Draw<'_> {
         let spread_s = self.pick(&[0.0, 1.0, self.layout.period.as_secs_f64()]).min(left_s / 2.0);
         let for_s = self.log_uniform(1.0, 1000.0).min(0.99 * left_s - spread_s);
         let (who, effect) = (self.who(), Effect::Unreachable {});
-        self.faults.push(Fault { on, spread_s, ..once(session, who, effect, 0.0, for_s) });
+        self.faults.push(Fault { on, spread_s, ..Fault::once(session, who, effect, 0.0, for_s) });
     }
 
     /// Pauses a virtual machine, most often the centre's. Its monotonic clock stands still, and its datagrams wait or
@@ -230,7 +224,7 @@ impl Draw<'_> {
             effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
         }
         for (effect, for_s) in effects {
-            self.faults.push(Fault { on, ..once(session, who.clone(), effect, after_s, for_s) });
+            self.faults.push(Fault { on, ..Fault::once(session, who.clone(), effect, after_s, for_s) });
         }
     }
 
@@ -241,7 +235,7 @@ impl Draw<'_> {
         let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
         let for_s = self.log_uniform(0.01, 500.0).min(left_s - after_s);
         let who = self.who();
-        self.faults.push(Fault { on, ..once(session, who, effect, after_s, for_s) });
+        self.faults.push(Fault { on, ..Fault::once(session, who, effect, after_s, for_s) });
     }
 
     /// Switches a section out or moves a device, and undoes that. Hosts install each change at once, or one after the other.
@@ -259,7 +253,7 @@ impl Draw<'_> {
         } else {
             Effect::SwitchOut { install_s }
         };
-        self.faults.push(once(session, Who::Buses(vec![from.bus]), effect, after_s, for_s));
+        self.faults.push(Fault::once(session, Who::Buses(vec![from.bus]), effect, after_s, for_s));
     }
 
     /// Nothing stops the former copy of a host that has no witness, so that is not drawn.
@@ -270,7 +264,7 @@ impl Draw<'_> {
         let heard_after_s = self.random.random_bool(0.6).then(|| self.random.random_range(0.0..for_s));
         let effect = Effect::SecondCopy { disk: self.damage(), heard_after_s };
         if !self.layout.adjacent_machines(bus).is_empty() {
-            self.faults.push(once(
+            self.faults.push(Fault::once(
                 session,
                 Who::Buses(vec![self.layout.sites[bus].bus]),
                 effect,
@@ -282,7 +276,7 @@ impl Draw<'_> {
 
     fn mistype_number(&mut self, session: Session) {
         let who = self.misinformed();
-        self.faults.push(once(session, who, Effect::MistypedNumber {}, 0.0, 1.0));
+        self.faults.push(Fault::once(session, who, Effect::MistypedNumber {}, 0.0, 1.0));
     }
 
     /// The client reads its clock anew for some buses, or its clock is so far ahead that the time never comes.
@@ -294,7 +288,7 @@ impl Draw<'_> {
             run_s + self.log_uniform(1000.0, 1e5)
         };
         let who = self.misinformed();
-        self.faults.push(once(session, who, Effect::WrongIssueTime { ahead_s }, 0.0, 1.0));
+        self.faults.push(Fault::once(session, who, Effect::WrongIssueTime { ahead_s }, 0.0, 1.0));
     }
 
     /// The buses that a client's mistake reaches, which are most often all.
@@ -313,7 +307,7 @@ impl Draw<'_> {
         let for_s = self.random.random_range(0.0..left_s - after_s);
         let who = Who::Machine(self.pick(self.layout.machines));
         let effect = Effect::CutPath { machine: None, direction };
-        self.faults.push(once(session, who, effect, after_s, for_s));
+        self.faults.push(Fault::once(session, who, effect, after_s, for_s));
     }
 
     fn who(&mut self) -> Who {

@@ -1,7 +1,7 @@
 //! From a script to what happens at each bus.
 
-use crate::{Delivery, Direction, Effect, Fault, Script, ScriptError, Trigger, Who};
-use feederwide_model::{Session, Site};
+use crate::{Delivery, Direction, DiskDamage, Effect, Fault, Flapping, Script, ScriptError, Trigger, Who};
+use feederwide_model::{BusId, DeviceId, Session, Site};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -30,6 +30,10 @@ pub struct Layout<'a> {
 }
 
 impl Layout<'_> {
+    pub(crate) fn machine_count(&self) -> usize {
+        self.machines.iter().max().map_or(1, |last| last + 1)
+    }
+
     /// The other machines that have a bus next to one on the machine of `bus`.
     pub(crate) fn adjacent_machines(&self, bus: usize) -> Vec<usize> {
         let (own, placed) = (self.machines[bus], || self.sites.iter().zip(self.machines.iter().copied()));
@@ -74,6 +78,20 @@ impl ScheduledFault {
         outward.into_iter().chain(inward)
     }
 
+    /// A dead site, as the death of the bus's host and the loss of each of its devices.
+    fn with_devices(self, disk: DiskDamage, layout: &Layout) -> impl Iterator<Item = Self> {
+        let lost = move |device| Self { device: Some(device), effect: Effect::Unreachable {}, ..self };
+        let devices = (0..layout.sites[self.bus].equipment().count()).map(lost);
+        devices.chain([Self { effect: Effect::Kill { disk }, ..self }])
+    }
+
+    /// The times that it comes back.
+    fn repeats(self, flaps: Flapping) -> impl Iterator<Item = Self> {
+        let cycle = self.lasts.map(|lasts| lasts + Duration::from_secs_f64(flaps.gap_s));
+        (1..flaps.times.get().into())
+            .filter_map(move |nth: u32| Some(Self { after: self.after + cycle? * nth, ..self }))
+    }
+
     /// Whether it delays or withholds the bus's forecast.
     pub fn holds_up_forecast(&self) -> bool {
         matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
@@ -87,7 +105,7 @@ impl ScheduledFault {
         match self.effect {
             Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
             DiskFull {} | DiskSlow { .. } | WallClock { .. } | OldBundle { .. } | CutPath { .. } => true,
-            SecondCopy { .. } => true,
+            SecondCopy { .. } | SiteDead { .. } | SiteCutOff {} => true,
             SwitchOut { .. } | MoveDevice { .. } => false,
             Cut { neighbour, .. } | Delay { neighbour, .. } => {
                 self.is_aimed_at_machine && neighbour.is_none()
@@ -102,7 +120,7 @@ impl Script {
     /// Draws the buses and waits that the script leaves open.
     pub fn scheduled_faults(&self, layout: &Layout, seed: u64) -> Result<Vec<ScheduledFault>, ScriptError> {
         let mut random = Pcg64Mcg::seed_from_u64(!seed);
-        let mut scheduled_faults = Vec::new();
+        let (mut scheduled_faults, places) = (Vec::new(), &Places::new(layout));
         let each_session = self.faults.iter().enumerate().flat_map(|(index, fault)| {
             let last = fault.session.filter(|_| fault.every.is_none()).map_or(layout.sessions, |only| only.0);
             let first = fault.session.map_or(1, |first| first.0);
@@ -110,10 +128,12 @@ impl Script {
             sessions.map(move |session| (index, fault, Session(session)))
         });
         for (index, fault, session) in each_session {
-            let targets = fault.targets(layout, &mut random);
+            let targets = fault.targets(places, &mut random);
             let targets =
                 targets.map_err(|(key, value)| ScriptError::Value { fault: index + 1, key, value })?;
-            let is_aimed_at_machine = matches!(fault.who, Who::Machine(_) | Who::MachineShare(_));
+            let is_aimed_at_machine = fault.effect.is_of_a_site()
+                || matches!(fault.who, Who::Machine(_) | Who::Machines(_) | Who::MachineShare(_));
+            let first = scheduled_faults.len();
             let (mut waits_s, mut cut_at) = (BTreeMap::new(), BTreeSet::new());
             for (bus, device) in targets {
                 let drawn_s = fault.after_s + fault.spread_s * random.random::<f64>();
@@ -137,8 +157,16 @@ impl Script {
                         );
                     }
                     Effect::CutPath { .. } => {}
+                    Effect::SiteDead { disk } => {
+                        scheduled_faults.extend(scheduled.with_devices(disk, layout))
+                    }
                     _ => scheduled_faults.push(scheduled),
                 }
+            }
+            if let Some(flaps) = fault.flaps {
+                let repeats =
+                    Vec::from_iter(scheduled_faults[first..].iter().flat_map(|one| one.repeats(flaps)));
+                scheduled_faults.extend(repeats);
             }
         }
         Ok(scheduled_faults)
@@ -164,8 +192,40 @@ type Misfit = (&'static str, String);
 /// A bus, and for a fault of one device, which of its own.
 type Target = (usize, Option<usize>);
 
+/// A layout, with what it takes to look things up in it.
+struct Places<'a> {
+    layout: &'a Layout<'a>,
+    buses: BTreeMap<BusId, usize>,
+    devices: BTreeMap<DeviceId, Target>,
+    /// The buses of each machine.
+    machines: Vec<Vec<usize>>,
+}
+
+impl<'a> Places<'a> {
+    fn new(layout: &'a Layout) -> Self {
+        let machines = vec![Vec::new(); layout.machine_count()];
+        let mut places = Self { layout, buses: BTreeMap::new(), devices: BTreeMap::new(), machines };
+        for (bus, site) in layout.sites.iter().enumerate() {
+            places.buses.insert(site.bus, bus);
+            places.devices.extend(site.equipment().enumerate().map(|(nth, id)| (id, (bus, Some(nth)))));
+            places.machines[layout.machines[bus]].push(bus);
+        }
+        places
+    }
+
+    /// In the order of the layout.
+    fn buses_of(&self, machines: impl IntoIterator<Item = usize>) -> Vec<usize> {
+        let machines = BTreeSet::from_iter(machines.into_iter().map(|machine| machine % self.machines.len()));
+        let mut buses =
+            Vec::from_iter(machines.into_iter().flat_map(|machine| &self.machines[machine]).copied());
+        buses.sort_unstable();
+        buses
+    }
+}
+
 impl Fault {
-    fn targets(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+    fn targets(&self, places: &Places, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+        let layout = places.layout;
         if let Some(session) = self.session.filter(|session| session.0 > layout.sessions) {
             return Err(("session", format!("{session}, which is not in the case")));
         }
@@ -182,22 +242,33 @@ impl Fault {
                 return Err(("kind", "second_copy, without witnesses or with `on`".into()));
             }
             Effect::SwitchOut { .. } | Effect::MoveDevice { .. } => {
-                return self.changed_buses(layout, random);
+                return self.changed_buses(places, random);
+            }
+            Effect::SiteCutOff {} if !layout.has_witnesses && !layout.has_standbys => {
+                return Err(("kind", "site_cut_off, without standbys or witnesses".into()));
+            }
+            effect if effect.is_of_a_site() && self.on != Trigger::Start => {
+                return Err(("on", "given for a fault of a site".into()));
+            }
+            effect if effect.is_of_a_site() => {
+                let machines = self.buses(places, random)?.into_iter().map(|bus| layout.machines[bus]);
+                return Ok(places.buses_of(machines).into_iter().map(|bus| (bus, None)).collect());
             }
             _ => {}
         }
         if self.effect == (Effect::Unreachable {}) {
-            return self.devices(layout, random);
+            return self.devices(places, random);
         }
-        Ok(self.buses(layout, random)?.into_iter().map(|bus| (bus, None)).collect())
+        Ok(self.buses(places, random)?.into_iter().map(|bus| (bus, None)).collect())
     }
 
     /// A source cannot be switched out, and a bus without a device has none to move.
-    fn changed_buses(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+    fn changed_buses(&self, places: &Places, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+        let layout = places.layout;
         if self.on != Trigger::Start {
             return Err(("on", "given for a change of the network".into()));
         }
-        let mut buses = self.buses(layout, random)?;
+        let mut buses = self.buses(places, random)?;
         if let Effect::MoveDevice { to, .. } = self.effect {
             if !layout.sites.iter().any(|site| site.bus == to && site.wiring.is_none()) {
                 return Err(("to", format!("{to}, which is not a balanced bus of the case")));
@@ -210,40 +281,38 @@ impl Fault {
         Ok(buses.into_iter().map(|bus| (bus, None)).collect())
     }
 
-    fn devices(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+    fn devices(&self, places: &Places, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+        let layout = places.layout;
         let at =
             |bus: usize| (0..layout.sites[bus].equipment().count()).map(move |device| (bus, Some(device)));
-        let all: Vec<_> = (0..layout.sites.len()).flat_map(at).collect();
         match &self.who {
             Who::Devices(ids) => {
-                let every_id = layout.sites.iter().flat_map(Site::equipment);
-                let by_id: BTreeMap<_, _> = every_id.zip(all).collect();
                 let missing = |id| ("devices", format!("{id}, which is not in the case"));
-                ids.iter().map(|id| by_id.get(id).copied().ok_or_else(|| missing(id))).collect()
+                ids.iter().map(|id| places.devices.get(id).copied().ok_or_else(|| missing(id))).collect()
             }
             &Who::Share(share) => {
+                let all: Vec<_> = (0..layout.sites.len()).flat_map(at).collect();
                 Ok(sample(all.len(), share, random).into_iter().map(|at| all[at]).collect())
             }
-            _ => Ok(self.buses(layout, random)?.into_iter().flat_map(at).collect()),
+            _ => Ok(self.buses(places, random)?.into_iter().flat_map(at).collect()),
         }
     }
 
-    fn buses(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<usize>, Misfit> {
-        let (count, machines) = (layout.sites.len(), layout.machines.iter().max().map_or(1, |last| last + 1));
-        let buses_of =
-            |chosen: Vec<usize>| (0..count).filter(|&bus| chosen.contains(&layout.machines[bus])).collect();
+    fn buses(&self, places: &Places, random: &mut Pcg64Mcg) -> Result<Vec<usize>, Misfit> {
+        let (layout, count) = (places.layout, places.buses.len());
         let buses: Vec<usize> = match &self.who {
             Who::All => (0..count).collect(),
             Who::Centre => layout.centres.to_vec(),
             Who::Buses(ids) => {
-                let find = |id| layout.sites.iter().position(|site| site.bus == id);
+                let find = |id| places.buses.get(&id).copied();
                 let missing = |id| ("buses", format!("{id}, which is not in the case"));
                 ids.iter().map(|&id| find(id).ok_or_else(|| missing(id))).collect::<Result<_, _>>()?
             }
             Who::Devices(_) => return Err(("who", "devices, unless the fault is `unreachable`".into())),
             &Who::Share(share) => sample(count, share, random),
-            Who::Machine(machine) => buses_of(vec![machine % machines]),
-            &Who::MachineShare(share) => buses_of(sample(machines, share, random)),
+            &Who::Machine(machine) => places.buses_of([machine]),
+            Who::Machines(machines) => places.buses_of(machines.iter().copied()),
+            &Who::MachineShare(share) => places.buses_of(sample(places.machines.len(), share, random)),
         };
         if let Effect::Cut { neighbour: Some(other), .. } | Effect::Delay { neighbour: Some(other), .. } =
             self.effect

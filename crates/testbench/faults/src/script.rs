@@ -4,7 +4,7 @@ use crate::Effect;
 use feederwide_controller::EventKind;
 use feederwide_model::{BusId, DeviceId, Session};
 use serde::{Deserialize, Serialize};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, fs, io};
@@ -40,11 +40,23 @@ pub struct Fault {
     pub spread_s: f64,
     /// How long it lasts. Without this it never ends.
     pub for_s: Option<f64>,
+    /// Whether it comes back after it has ended.
+    pub flaps: Option<Flapping>,
     /// The buses it hits.
     pub who: Who,
     /// What it does.
     #[serde(rename = "do")]
     pub effect: Effect,
+}
+
+/// How a fault that has a `for_s` comes and goes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flapping {
+    /// How often it strikes in all.
+    pub times: NonZeroU8,
+    /// The time from each end to the next beginning.
+    pub gap_s: f64,
 }
 
 /// What sets a fault off. Except for the start, it is the affected bus's own first such event in the 60 s
@@ -94,6 +106,8 @@ pub enum Who {
     Share(f64),
     /// One machine with all its buses at once, counted from 0 and round again past the last.
     Machine(usize),
+    /// These machines, each counted like that.
+    Machines(Vec<usize>),
     /// This share of all machines, rounded up, drawn from the run's seed.
     MachineShare(f64),
 }
@@ -151,6 +165,12 @@ impl fmt::Display for Script {
 }
 
 impl Fault {
+    /// One that strikes once, `after_s` from the start of its session.
+    pub(crate) fn once(session: Session, who: Who, effect: Effect, after_s: f64, for_s: f64) -> Self {
+        let (session, for_s, on) = (Some(session), Some(for_s), Trigger::Start);
+        Self { session, every: None, on, after_s, spread_s: 0.0, for_s, flaps: None, who, effect }
+    }
+
     /// Each number with its key, and the least and greatest value it may have.
     fn numbers(&self) -> Vec<(&'static str, f64, f64, f64)> {
         let mut numbers = vec![
@@ -159,6 +179,7 @@ impl Fault {
             ("spread_s", self.spread_s, 0.0, LONGEST_S),
             ("for_s", self.for_s.unwrap_or(0.0), 0.0, LONGEST_S),
         ];
+        numbers.extend(self.flaps.map(|flaps| ("gap_s", flaps.gap_s, 0.0, LONGEST_S)));
         if let Who::Share(share) | Who::MachineShare(share) = self.who {
             numbers.push(("share", share, 0.0, 1.0));
         }

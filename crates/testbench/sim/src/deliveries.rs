@@ -264,6 +264,16 @@ impl Deliveries {
         Instant::default() + self.period * (session.0 - 1)
     }
 
+    /// The first moment from `at` on in which the site of `bus` is not cut off.
+    fn reconnected(&self, bus: usize, at: Instant) -> Instant {
+        let cuts = self.scheduled_faults[bus].iter().filter(|fault| fault.effect == Effect::SiteCutOff {});
+        let mut spans = cuts.map(|cut| {
+            let began = self.issued(cut.session) + cut.after;
+            began..cut.lasts.map_or(FOR_EVER, |lasts| began + lasts)
+        });
+        spans.find(|span| span.contains(&at)).map_or(at, |span| self.reconnected(bus, span.end))
+    }
+
     /// Whether the forecast could not reach a running controller at `bus` before the next one was issued, or a fault
     /// made that controller refuse it.
     fn never_reached(&self, bus: usize, session: Session) -> bool {
@@ -281,6 +291,7 @@ impl Deliveries {
             }
         }
         wait.is_none_or(|wait| {
+            let wait = self.reconnected(bus, issued + wait) - issued;
             wait >= self.period || self.hide(&self.buses[bus].outages, session, issued + wait)
         })
     }

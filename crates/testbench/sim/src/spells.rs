@@ -20,8 +20,8 @@ pub struct Spell {
     pub(crate) effect: Effect,
     /// Whether, with standbys, it hits the bus's whole home.
     is_machine_wide: bool,
-    /// The session whose real forecast it held up.
-    held_up: Option<Session>,
+    /// The numbers of the sessions whose real forecasts it held up.
+    held_up: Range<u32>,
 }
 
 impl Spell {
@@ -36,7 +36,13 @@ impl Spell {
             (_, Trigger::Start) => from_s..from_s + lasts_s,
             _ => from_s..from_s + DEADLINE_S + lasts_s,
         };
-        let held_up = fault.holds_up_forecast().then_some(fault.session);
+        let first_from = |time_s: f64| (time_s / period.as_secs_f64()).ceil() as u32 + 1;
+        let held_up = match fault.effect {
+            Effect::SiteCutOff {} if fault.lasts.is_some() => {
+                first_from(span_s.start)..first_from(span_s.end)
+            }
+            _ => fault.session.0..fault.session.0 + u32::from(fault.holds_up_forecast()),
+        };
         Self {
             bus: fault.bus,
             span_s,
@@ -133,7 +139,10 @@ pub fn fault_times(spells: &[Spell], sites: &[Site], machine_of: &[usize], group
         if outages.last() != Some(&outage) {
             outages.push(outage);
         }
-        times.held_up.extend(spell.held_up.map(|session| (session, bus)));
+        if spell.effect == (Effect::SiteCutOff {}) && sites[spell.bus].equipment().next().is_some() {
+            outages.push(spell.outage(Hit::Device));
+        }
+        times.held_up.extend(spell.held_up.clone().map(|number| (Session(number), bus)));
         for (bus, outage) in spell.rivalries(spells, machine_of) {
             times.rivals.entry(sites[bus].bus).or_default().push(outage);
         }
@@ -242,7 +251,7 @@ mod tests {
             span_s: 0.0..period_s + 60.0,
             effect: Effect::Pause {},
             is_machine_wide: true,
-            held_up: None,
+            held_up: 0..0,
         }];
         let fault_times = Some(fault_times(&spells, case.sites(), &[], &[]));
         let allowances = Allowances { faults: true, fault_times, ..summary.allowances(&options) };

@@ -74,7 +74,7 @@ impl<'a> Run<'a> {
         }
         let (script, scheduled_faults) = options.draw_faults(case)?;
         if let Some(index) = script.faults.iter().position(|fault| !can_inject(fault.effect)) {
-            let kinds = "kill, pause, cut, loss, forecast and unreachable";
+            let kinds = "kill, pause, cut, loss, forecast, unreachable and site_dead";
             bail!("fault {} of the script: `run` has {kinds}, and the other kinds are for `sim`", index + 1);
         }
         Ok(Self { division, options, scheduled_faults })

@@ -21,10 +21,17 @@ const CROWD_NICENESS: i32 = 19;
 
 /// Whether real processes can be made to suffer this. The rest is for the simulator.
 pub(super) fn can_inject(effect: Effect) -> bool {
-    use Effect::{Cut, CutPath, Forecast, Kill, Loss, Pause, Unreachable};
+    use Effect::{Cut, CutPath, Forecast, Kill, Loss, Pause, SiteDead, Unreachable};
     matches!(
         effect,
-        Kill { .. } | Pause {} | Cut { .. } | CutPath { .. } | Loss { .. } | Forecast { .. } | Unreachable {}
+        Kill { .. }
+            | Pause {}
+            | Cut { .. }
+            | CutPath { .. }
+            | Loss { .. }
+            | Forecast { .. }
+            | Unreachable {}
+            | SiteDead { .. }
     )
 }
 

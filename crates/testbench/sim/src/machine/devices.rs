@@ -17,7 +17,7 @@ use feederwide_model::{
 };
 use feederwide_plant::{Meter, Mode, Readings, Registers};
 use feederwide_record::ChargeRow;
-use feederwide_sunspec::{Call, CallError, Target};
+use feederwide_sunspec::{Call, Target};
 use feederwide_supervisor::{Answer, Cause, Contents, Failure, Request, Writes};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -129,7 +129,8 @@ impl Machine {
                 device.terminals = readings.devices[index];
             }
             let Some(measurement) = readings.buses[bus.index] else { continue };
-            for &host in &self.atlas.candidates[&bus.id] {
+            let hosts = self.atlas.candidates[&bus.id].iter();
+            for &host in hosts.filter(|&&host| host == self.number || !self.faults.now.cut_off) {
                 queue.post(queue.now, host, Input::Measurement(bus.id, Box::new(measurement)));
             }
         }
@@ -143,6 +144,11 @@ impl Machine {
         queue: &mut EventQueue,
     ) {
         let home = self.atlas.home_of(self.atlas.devices[&device].0);
+        if self.is_cut_off_from(home) {
+            let (incarnation, reply) = (self.incarnation, Box::new((asker, question.unanswered())));
+            return queue
+                .schedule(queue.now + DeviceTiming::ANSWER_TIME, Input::Answer { incarnation, reply });
+        }
         let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, device, question)));
         self.reach(home, Input::Request { from, incarnation, call }, self.world.request_time, queue);
     }
@@ -156,22 +162,21 @@ impl Machine {
     ) {
         let (asker, device, question) = call;
         let (bus, position) = self.atlas.devices[&device];
-        let (reply, wait) = match question {
-            Question::Whole(request) => match self.equipment(bus).drive(from, position, request, queue.now) {
-                Some(answer) if request == Request::Read => (Reply::Whole(answer), Duration::ZERO),
-                Some(answer) => (Reply::Whole(answer), self.faults.slowed(WRITE_TIME)),
-                None => (Reply::Whole(Err(Failure::silence(request))), DeviceTiming::ANSWER_TIME),
-            },
+        let timeout = (question.unanswered(), DeviceTiming::ANSWER_TIME - self.world.request_time);
+        let answered = match question {
+            _ if self.is_cut_off_from(from) => None,
+            Question::Whole(request) => {
+                let wait =
+                    if request == Request::Read { Duration::ZERO } else { self.faults.slowed(WRITE_TIME) };
+                let answer = self.equipment(bus).drive(from, position, request, queue.now);
+                answer.map(|answer| (Reply::Whole(answer), wait))
+            }
             Question::Modbus(job, call, request) => {
-                match self.equipment(bus).call(position, call, request, queue.now) {
-                    Some(outcome) => (Reply::Modbus(job, outcome), Duration::ZERO),
-                    None => (
-                        Reply::Modbus(job, Err(CallError::Timeout)),
-                        DeviceTiming::ANSWER_TIME - self.world.request_time,
-                    ),
-                }
+                let outcome = self.equipment(bus).call(position, call, request, queue.now);
+                outcome.map(|outcome| (Reply::Modbus(job, outcome), Duration::ZERO))
             }
         };
+        let (reply, wait) = answered.unwrap_or(timeout);
         self.note_device_changes(self.place_of(bus), queue);
         self.reach(from, Input::Answer { incarnation, reply: Box::new((asker, reply)) }, wait, queue);
     }
@@ -185,6 +190,11 @@ impl Machine {
         if home == queue.host || scheduled.on != Trigger::Start {
             self.reach(home, Input::CutOff { bus, position, begins }, Duration::ZERO, queue);
         }
+    }
+
+    /// Whether this machine's dead modem lies between it and the `other`.
+    pub(super) fn is_cut_off_from(&self, other: HostId) -> bool {
+        self.faults.now.cut_off && other != self.number
     }
 
     /// Passes something between a supervisor and a device, after at least `wait`.

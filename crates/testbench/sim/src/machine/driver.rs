@@ -25,6 +25,15 @@ pub(crate) enum Question {
     Modbus(u64, Call, Request),
 }
 
+impl Question {
+    pub(super) fn unanswered(&self) -> Reply {
+        match *self {
+            Self::Whole(request) => Reply::Whole(Err(Failure::silence(request))),
+            Self::Modbus(job, ..) => Reply::Modbus(job, Err(CallError::Timeout)),
+        }
+    }
+}
+
 /// What comes back, or a timeout.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "it is boxed as a whole")]

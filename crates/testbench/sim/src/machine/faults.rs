@@ -67,6 +67,8 @@ pub(super) struct Conditions {
     pub disk_full: bool,
     pub sync: Duration,
     pub recording: bool,
+    /// Whether its modem is dead.
+    pub cut_off: bool,
     has_cut_path: bool,
 }
 
@@ -146,7 +148,7 @@ impl Faults {
                 _ => {}
             }
         }
-        if self.is_isolated && !wire.is_internal {
+        if (self.is_isolated || self.now.cut_off) && !wire.is_internal {
             (impairment.is_deaf, loss) = (true, 1.0);
         }
         wire.impairment = Impairment { loss, ..impairment };
@@ -197,7 +199,9 @@ impl Faults {
                 Effect::DiskSlow { sync_s } => all.sync = all.sync.max(Duration::from_secs_f64(sync_s)),
                 Effect::Replay {} => all.recording = true,
                 Effect::CutPath { .. } => all.has_cut_path = true,
+                Effect::SiteCutOff {} => all.cut_off = true,
                 Effect::ClockStep { .. }
+                | Effect::SiteDead { .. }
                 | Effect::Duplicate {}
                 | Effect::OldBundle { .. }
                 | Effect::Switch {}
@@ -295,6 +299,8 @@ impl Machine {
         }
         if self.process.is_none() && !self.faults.now.dead {
             self.boot(queue);
+        } else if self.faults.all[index].0.effect == (Effect::SiteCutOff {}) {
+            self.offer_forecasts_again(queue);
         }
     }
 
@@ -310,7 +316,9 @@ impl Machine {
         self.faults.now = self.faults.conditions();
         self.cut_off_device(scheduled, stage == Stage::Active, queue);
         self.clock.set_skew(self.faults.now.skew_ppm, queue.now);
-        self.fit_wires();
+        if scheduled.device.is_none() {
+            self.fit_wires();
+        }
         self.record_outages(queue);
         if matches!(scheduled.effect, Effect::OldBundle { .. } | Effect::Switch {}) {
             queue.schedule(queue.now, Input::Reload);

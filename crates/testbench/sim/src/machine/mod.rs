@@ -315,9 +315,13 @@ impl Machine {
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
         self.set_alarm(now + Duration::from_micros(offset), queue);
+        self.offer_forecasts_again(queue);
+    }
+
+    fn offer_forecasts_again(&self, queue: &mut EventQueue) {
         for bus in &self.buses {
             for record in bus.client.unconfirmed().cloned().map(Box::new) {
-                queue.schedule(now, Input::Forecast(bus.id, record));
+                queue.schedule(queue.now, Input::Forecast(bus.id, record));
             }
         }
     }
@@ -393,10 +397,13 @@ impl Machine {
             Input::Forecast(bus, ref record) => {
                 let place = self.place_of(bus);
                 self.buses[place].client.on_sent(record, unix_time(queue.now, 0.0));
-                self.offer(input, queue);
+                if !self.faults.now.cut_off {
+                    self.offer(input, queue);
+                }
             }
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
+            Input::Measurement(bus, _) if self.is_cut_off_from(self.atlas.home_of(bus)) => {}
             Input::Synced { deaths } if deaths != self.deaths => {
                 if self.former.is_some_and(|(_, former)| former == deaths) {
                     queue.post(queue.now, self.atlas.spares[&self.number], input);

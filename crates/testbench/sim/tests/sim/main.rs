@@ -24,6 +24,7 @@ mod scenarios;
 mod scripted;
 mod seeds;
 mod shipped;
+mod sites;
 mod steppers;
 mod three_bus;
 mod time_scale;

@@ -1,0 +1,60 @@
+//! Faults that take a machine away together with its devices.
+
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::DeviceId;
+use feederwide_record::Kind;
+use feederwide_sim::{Faults, Options, Trial, trial};
+
+/// The fault begins at this time, in the first session.
+const FROM_S: f64 = 100.0;
+
+/// A run in which machine 1 of seven has this fault, and the devices of that machine.
+fn with_fault(keys: &str) -> (Trial, Vec<DeviceId>) {
+    let recipe = Recipe { buses: 28, depth: 6, sessions: 4, start_hour: 8.0, ..Recipe::default() };
+    let case: Case = generate(&recipe).unwrap();
+    let script = format!("[[fault]]\nsession = 1\nafter_s = {FROM_S}\nwho = {{ machines = [1] }}\n{keys}");
+    let faults = Faults::Scripted(script.parse().unwrap());
+    let options = Options { faults, machines: Some(7), failover: true, ..Options::default() };
+    let machine_of = options.machine_of(&case).unwrap();
+    let own = case.network().devices().iter().filter(|(bus, _)| machine_of[*bus] == 1);
+    let (trial, own) = (trial(&case, &options).unwrap(), Vec::from_iter(own.map(|(_, device)| device.id)));
+    assert_eq!(trial.findings, []);
+    assert!(!own.is_empty());
+    (trial, own)
+}
+
+/// When the first of these devices fell back, and when one next got a setpoint.
+fn gap_s((trial, devices): &(Trial, Vec<DeviceId>)) -> (f64, f64) {
+    let fallen =
+        trial.record.fallbacks.iter().filter(|row| devices.contains(&row.device)).map(|row| row.time_s);
+    let told = trial.record.setpoints.iter().filter(|row| devices.contains(&row.device));
+    let told = told.filter_map(|row| row.time_s).filter(|&time_s| time_s > FROM_S);
+    (fallen.fold(f64::INFINITY, f64::min), told.fold(f64::INFINITY, f64::min))
+}
+
+#[test]
+fn no_standby_reaches_the_devices_of_a_dark_site_and_only_a_live_home_renews_them() {
+    let dead = gap_s(&with_fault("for_s = 600\ndo = { kind = 'site_dead' }"));
+    let cut_off = gap_s(&with_fault("for_s = 600\ndo = { kind = 'site_cut_off' }"));
+    for (fell_back_s, told_s) in [dead, cut_off] {
+        assert!(
+            fell_back_s < FROM_S + 600.0 && (FROM_S + 600.0..960.0).contains(&told_s),
+            "{dead:?} {cut_off:?}"
+        );
+    }
+    let revert_s = Options::default().devices.timing.revert.as_secs_f64();
+    assert!(dead.0 <= FROM_S + revert_s && cut_off.0 > FROM_S + revert_s, "{dead:?} {cut_off:?}");
+}
+
+#[test]
+fn a_site_that_flaps_dies_each_time() {
+    let (trial, _) =
+        with_fault("for_s = 50\nflaps = { times = 3, gap_s = 150 }\ndo = { kind = 'site_dead' }");
+    for time_s in [FROM_S, FROM_S + 200.0, FROM_S + 400.0] {
+        assert!(
+            trial.record.events.iter().any(|row| row.kind == Kind::Crash && row.time_s == time_s),
+            "{time_s}"
+        );
+    }
+}
