@@ -81,6 +81,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Seeded faults and fuzzing](faults.md): what simulations with random faults first found, and whether their checks can fail.
 - [The model check](model-check.md): exploring every state of the protocol on small trees.
 - [Test networks and their optima](test-networks.md): generating networks that are hard but feasible, and getting the central optimum right.
+- [The central solver](central-solver.md): one interior-point run on the tree, for unbalanced feeders.
 - [The deadline](deadline.md): where it was met and where not, from commit to commit, and on 120,000 buses.
 - [Many machines](many-machines.md): runs on up to 1,000 real machines.
 - [Measurements](measurements.md) and [the audits](audit.md): past runs, and what each found.

@@ -20,7 +20,7 @@ mod unbalanced;
 pub use sessions::{OptimalSetpoint, OptimumRow, SolveError, solve_sessions};
 
 use feederwide_grid::{Assessment, Problem};
-use feederwide_model::{Limit, Power, Violation, tolerance};
+use feederwide_model::{Power, Violation, tolerance};
 use relaxation::{greatest_sizes, natural_sizes, relaxation, roomy_sizes};
 
 /// The best that the relaxation allows.
@@ -97,8 +97,7 @@ fn well_scaled(problem: &Problem, mut sizes: Vec<f64>) -> Option<Optimum> {
 /// all limits miss it most. Nothing if the voltage collapses whatever the devices do.
 pub fn violation(problem: &Problem) -> Result<Option<Violation>, Stalled> {
     if problem.is_unbalanced() {
-        let nearest = unbalanced::nearest_miss(problem)?;
-        return Ok(Limit::ALL.into_iter().filter_map(|limit| nearest?.violation(limit)).min());
+        return Ok(unbalanced::violation(problem));
     }
     // Fictitious losses are free here, so the power flow may also break limits that are not to blame. The multipliers tell.
     let (program, _) = relaxation(problem, &natural_sizes(problem));

@@ -1,9 +1,11 @@
 //! The central optimum on problems whose answers are known.
 
-use feederwide_central::{Optimum, optimum};
+use feederwide_central::{Optimum, optimum, violation};
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::{BusSpec, Case, Conditions, Network, Problem};
-use feederwide_model::{BusId, Connection, Device, DeviceId, DeviceKind, DeviceRange, Line, Power, Session};
+use feederwide_model::{
+    BusId, Connection, Device, DeviceId, DeviceKind, DeviceRange, Limit, Line, Power, Session,
+};
 
 /// A source at 1 pu and, behind one line, a load and 1 MW of solar at unity power factor. Energy costs 60, and
 /// curtailing a further 15.
@@ -172,4 +174,64 @@ fn an_unbalanced_optimum_settles_although_its_excesses_have_prices() {
     (0..60).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, 1.4));
     let found = optimum(&case.problem(&case.network().trees()[0], Session(2))).unwrap().unwrap();
     assert!(found.cost <= 30_303.0, "{found:?}");
+}
+
+fn unbalanced(seed: u64, start_hour: f64) -> Case {
+    let recipe = Recipe { buses: 50, depth: 10, sessions: 1, start_hour, seed, ..Recipe::default() };
+    generate(&recipe).unwrap().unbalanced(seed)
+}
+
+#[test]
+fn no_safe_move_of_one_device_beats_an_unbalanced_optimum() {
+    let mut safe_moves = 0;
+    for seed in 0..12 {
+        let case = unbalanced(seed, 9.0 + seed as f64 / 2.0);
+        let problem = case.problem(&case.network().trees()[0], Session(1));
+        let Some(found) = optimum(&problem).unwrap() else { continue };
+        assert!(found.physical.within_limits());
+        for (at, (_, device, range)) in problem.devices().enumerate() {
+            for [p, q] in [[0.1, 0.0], [-0.1, 0.0], [0.0, 0.1], [0.0, -0.1]] {
+                let (mut moved, now) = (found.setpoints.clone(), found.setpoints[at]);
+                let wanted = Power { p: now.p + p * device.s_max_mva, q: now.q + q * device.s_max_mva };
+                moved[at] = device.nearest(range, wanted);
+                let other = problem.assess(&moved);
+                if other.worst_excess <= found.physical.worst_excess.max(0.0) {
+                    assert!(problem.cost_gap(other.cost, found.cost) > -1e-5, "seed {seed}, device {at}");
+                    safe_moves += 1;
+                }
+            }
+        }
+    }
+    assert!(safe_moves > 100, "{safe_moves}");
+}
+
+#[test]
+fn the_excess_that_is_named_is_the_least_by_which_an_unbalanced_feeder_s_limits_must_give() {
+    let mut infeasible = 0;
+    for seed in 0..8 {
+        let mut case = unbalanced(seed, 19.0);
+        (0..50).for_each(|bus| case.conditions_mut(Session(1)).scale_load(bus, 1.3));
+        let problem = case.problem(&case.network().trees()[0], Session(1));
+        let Some(named) = violation(&problem).unwrap() else { continue };
+        let is_feasible_with = |tolerances: f64| {
+            let (network, conditions) = case.clone().into_parts();
+            let loosened = |kind: Limit, at| kind.beyond(at, tolerances * kind.tolerance());
+            let mut specs = network.specs();
+            for spec in &mut specs[1..] {
+                spec.v_min_pu = loosened(Limit::VoltageLow, spec.v_min_pu);
+                spec.v_max_pu = loosened(Limit::VoltageHigh, spec.v_max_pu);
+                let (_, line) = spec.feed.as_mut().unwrap();
+                line.i_max_pu = line.i_max_pu.map(|at| loosened(Limit::Current, at));
+            }
+            let case = Case::new(Network::new(specs).unwrap(), conditions);
+            optimum(&case.problem(&case.network().trees()[0], Session(1))).unwrap().is_some()
+        };
+        let tolerances = f64::from(named.tolerances());
+        assert!(
+            is_feasible_with(tolerances + 0.5) && !is_feasible_with(tolerances - 1.5),
+            "seed {seed}: {named}"
+        );
+        infeasible += 1;
+    }
+    assert!(infeasible >= 4, "{infeasible}");
 }
