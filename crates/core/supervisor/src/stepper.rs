@@ -58,8 +58,6 @@ pub(crate) struct StepperVisits {
     /// The steps that have not shown since it was last seen to move.
     misses: u8,
     doubted_at: Option<Position>,
-    /// Whether no record says what became of its earlier steps.
-    has_no_past: bool,
     /// The accepted step that has raised the doubt, until a step back has been sent.
     unseen: Option<Step>,
     /// That step from then on, and how much later the step back was sent, until either has shown.
@@ -121,7 +119,6 @@ impl StepperVisits {
             stuck_until: now,
             misses: 0,
             doubted_at: None,
-            has_no_past: true,
             unseen: None,
             taken_back: None,
             unfinished: None,
@@ -140,7 +137,6 @@ impl StepperVisits {
         if let Some(StepRecord { doubted_at, open, is_accepted, unseen, taken_back, unfinished }) =
             record.steps
         {
-            self.has_no_past = false;
             let reply = if is_accepted { Reply::Accepted } else { Reply::Lost };
             let travel = self.stepper.travel().or((!is_accepted).then_some(USUAL_TRAVEL)).unwrap_or_default();
             self.step = open.map(|open| Step::new(open, now + self.timing.write_delay + travel, reply));
@@ -322,9 +318,6 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
-        if std::mem::take(&mut self.has_no_past) {
-            self.doubted_at = Some(at);
-        }
         if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
             self.end_step(step, at, now);
         }
