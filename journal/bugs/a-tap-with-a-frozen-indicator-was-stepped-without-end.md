@@ -50,3 +50,6 @@ once, for a later session, from the supervisor whose step was accepted, and with
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
 **Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, those in `defects.rs` beside it, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Five are known issues.
+
+**Doubting after an empty disk failed too** ("Doubt every stepper of which no record is left", since reverted). An empty disk is also a first start, and a doubted stepper gets no step until it is seen to move.
+So no stepper of a new fleet ever moved, every commit was void, and 9 of the 11 tests in `steps.rs` failed. A test step at each such start would show a frozen indicator, but not how far off the tap is, and it would move a healthy tap outside any proof.

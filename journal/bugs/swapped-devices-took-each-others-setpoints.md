@@ -73,3 +73,13 @@ Both need something that the node has not been told.
 - A new inverter that is silent, and whose serial nobody has entered, gives the node the same disk and the same silence as its predecessor out of reach (`known_issue_a_new_inverter_that_has_never_answered_is_taken_for_its_predecessor`).
   Distrusting every saved cap fails safe sessions (`a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved`).
 - An empty disk is a first start, so it believes whoever answers (`known_issue_an_empty_disk_forgets_which_device_belongs_at_an_address`). A home gets its standbys' records only from one that has taken over.
+
+**Closing the window of 15 minutes** was tried again once devices had ranges. The only design left is to trust no cap of a silent inverter, which is what a session does after those minutes. So the same sessions were run with 30% of the devices silent since 2 and since 22 minutes (`generate --buses 300 --depth 25 --start 12 --fallback-kw 1.5`, seeds 9101 to 9103, sessions 6 and 7).
+
+| the cap is | committed with the whole range proved | marked `assumed` | failed |
+| --- | --- | --- | --- |
+| trusted | 6 | 0 | 0 |
+| not trusted | 2 | 2 | 2 |
+
+A fallback cap exists because the feeder cannot take the full sun, so a proof for the full sun often cannot exist. Every dark site would then raise the mark, and it would stop meaning anything.
+A shorter window only moves the edge: the node sees the same silence either way. The window stays, and entering the new serial first closes it.
