@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use feederwide_node::DEFAULT_PORT;
 use feederwide_provision::Host;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct HostList {
@@ -21,7 +21,11 @@ impl HostList {
         let Some(path) = &self.hosts else {
             return Ok(Host::on_loopback(self.nodes.into(), 0, DEFAULT_PORT));
         };
-        let text = fs::read_to_string(path).map_err(anyhow::Error::from);
-        text.and_then(|text| Host::parse_list(&text)).with_context(|| path.display().to_string())
+        read(path)
     }
+}
+
+pub fn read(path: &Path) -> Result<Vec<Host>> {
+    let text = fs::read_to_string(path).map_err(anyhow::Error::from);
+    text.and_then(|text| Host::parse_list(&text)).with_context(|| path.display().to_string())
 }

@@ -4,22 +4,41 @@ use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use feederwide_family::{Member, Quirk};
+use feederwide_faults::{AreaOutage, Script};
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, Shape, generate, with_capacities};
+use feederwide_grid::generate::{
+    REGION_BUSES, REGION_TREES, Recipe, Shape, generate, generate_region, generate_trees, region_depth,
+    with_capacities,
+};
 use feederwide_model::KW_PER_MW;
+use feederwide_node::DEFAULT_PORT;
+use feederwide_provision::Host;
+use feederwide_sim::Options;
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
+
+/// In a region. A small one still has the seven hosts of a whole failover group.
+const BUSES_A_HOST: usize = 120;
+const LEAST_HOSTS: usize = 7;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write the case into. It must not hold another.
     out: PathBuf,
-    /// The number of buses, with the source.
-    #[arg(long, default_value_t = Recipe::default().buses)]
-    buses: usize,
-    /// The hops from the source to the deepest bus.
-    #[arg(long, default_value_t = Recipe::default().depth)]
-    depth: usize,
+    /// The number of buses, with the source. By default 12000, or 120000 in a region.
+    #[arg(long)]
+    buses: Option<usize>,
+    /// The hops from the source to the deepest bus. By default 300, or less in a small region.
+    #[arg(long)]
+    depth: Option<usize>,
+    /// Write a distributor's region: unbalanced trees of uneven size, down to each meter, with hosts and outages.
+    // Gains a case that is like a real fleet's. Off since the reference case is one balanced tree. Turn it on to measure
+    // the served share. See journal/measuring-a-region.md.
+    #[arg(long, conflicts_with_all = ["family", "shape", "with", "unbalanced"], group = "phased")]
+    region: bool,
+    /// The number of trees that share the buses. By default 1, or 10 in a region.
+    #[arg(long, value_name = "N", conflicts_with_all = ["family", "with"])]
+    trees: Option<usize>,
     /// feeders, twin, feeder, comb, hubs, bushy, chain or star.
     #[arg(long, default_value_t = Recipe::default().shape)]
     shape: Shape,
@@ -64,13 +83,13 @@ pub struct Args {
     // Gains a model with each phase: setpoints from a balanced equivalent of the IEEE 8500 were 0.03 to 0.07 pu off.
     // Off since the reference case is balanced, and deep unbalanced trees often miss their cold session. Turn it on to
     // study feeders with uneven phases. See journal/unbalanced.md.
-    #[arg(long, conflicts_with = "family")]
+    #[arg(long, conflicts_with = "family", group = "phased")]
     unbalanced: bool,
     /// Make most of its loads depend on their voltages.
     // Gains loads like those of real models, without which EPRI's feeders were up to 0.023 pu off. Off so that the
     // simplest case has constant powers. Turn it on to test such loads. See journal/unbalanced.md, "Loads that depend
     // on their voltages".
-    #[arg(long, requires = "unbalanced")]
+    #[arg(long, requires = "phased")]
     zip: bool,
     /// Instead of one case, write this many of the standard family of awkward networks, each in a subfolder.
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["buses", "depth", "shape", "start", "sessions", "loss_price", "seed", "with"])]
@@ -92,9 +111,15 @@ pub fn run(args: &Args) -> Result<Exit> {
         members.try_for_each(|member| write(&member.build()?, &args.out.join(member.name())))?;
         return Ok(Exit::Success);
     }
-    let &Args { buses, depth, shape, start: start_hour, sessions, loss_price, seed, .. } = args;
+    let &Args { shape, start: start_hour, sessions, loss_price, seed, region, .. } = args;
+    let buses = args.buses.unwrap_or(if region { REGION_BUSES } else { Recipe::default().buses });
+    let trees = args.trees.unwrap_or(if region { REGION_TREES.len() } else { 1 });
+    let depth =
+        args.depth.unwrap_or(if region { region_depth(buses, trees) } else { Recipe::default().depth });
     let recipe = Recipe { buses, depth, shape, start_hour, sessions, loss_price, seed };
     let case = match &args.with[..] {
+        [] if region => generate_region(&recipe, trees),
+        [] if trees != 1 => generate_trees(&recipe, trees),
         [] => generate(&recipe),
         quirks => Member { recipe, quirks: quirks.iter().copied().collect() }.build(),
     };
@@ -105,10 +130,40 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = if args.zip { case.with_voltage_dependent_loads(seed) } else { case };
     let case = if args.margins { case.with_sized_margins() } else { case };
     let case = if args.provisional { case.with_persistence_forecasts() } else { case };
-    write(&args.battery_hours.into_iter().fold(case, with_capacities), &args.out)?;
+    let case = args.battery_hours.into_iter().fold(case, with_capacities);
+    write(&case, &args.out)?;
+    if region {
+        write_fleet(&case, seed, &args.out)?;
+    }
     Ok(Exit::Success)
 }
 
 fn write(case: &Case, folder: &Path) -> Result<()> {
     case.write(folder).map_err(crate::folders::blame).with_context(|| format!("writing {}", folder.display()))
+}
+
+/// Writes a region's hosts and outages beside its case.
+fn write_fleet(case: &Case, seed: u64, folder: &Path) -> Result<()> {
+    let count = case.sites().len().div_ceil(BUSES_A_HOST).max(LEAST_HOSTS);
+    // Neighbours share a mast, and five masts a backhaul. None has more than a seventh of the fleet.
+    let [mast, backhaul] = [10, 50].map(|hosts: usize| hosts.min(count / LEAST_HOSTS));
+    let hosts = Host::on_loopback(count, 0, DEFAULT_PORT).into_iter().enumerate().map(|(nth, host)| {
+        format!("{} zone=backhaul-{}/mast-{}\n", host.address, nth / backhaul, nth % backhaul / mast)
+    });
+    let options = Options { machines: Some(count), failover: true, ..Options::default() };
+    let files = options.with_layout(case, |layout| {
+        let (usual, largest) = (Script::outages(layout, seed), &case.network().trees()[0]);
+        let with =
+            |kind| usual.clone().with_area_outage(kind, layout, largest.buses.clone(), seed).to_string();
+        [
+            ("hosts.txt", hosts.collect()),
+            ("outages.toml", usual.to_string()),
+            ("area-sites.toml", with(AreaOutage::Sites)),
+            ("area-devices.toml", with(AreaOutage::Devices)),
+        ]
+    })?;
+    for (path, text) in files.map(|(name, text)| (folder.join(name), text)) {
+        std::fs::write(&path, text).with_context(|| format!("writing {}", path.display()))?;
+    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ use feederwide_model::Resolution;
 use feederwide_plant::Sky;
 use feederwide_sim::{Error, HostCost, Meters, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
@@ -18,6 +19,9 @@ pub struct Args {
     /// Share the buses among this many machines, as `provision` would. The record's `machines.csv` says how.
     #[arg(long, value_name = "N")]
     machines: Option<usize>,
+    /// Or among those of this list, with their zones and any buses, as `provision` reads it.
+    #[arg(long, value_name = "FILE", conflicts_with = "machines")]
+    hosts: Option<PathBuf>,
     /// Make each machine one host, with a lease from the hosts next to it. By default each bus has a host without a lease.
     // For its gain and when to give it, see `Options::witnesses` and journal/simulating-what-ships.md.
     #[arg(long, conflicts_with = "failover")]
@@ -52,6 +56,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let (case, shared) = args.scenario.read()?;
     let mut options = Options {
         machines: args.machines,
+        hosts: args.hosts.as_deref().map_or(Ok(Vec::new()), crate::hosts::read).map_err(bad_input)?,
         witnesses: args.witnesses,
         weather: args.weather,
         meters: args.meters,
@@ -74,7 +79,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let summary = feederwide_sim::record(&case, &options, out, &progress);
     bar.finish_and_clear();
     let summary = summary.map_err(|error| match error {
-        Error::Script(_) | Error::Machines { .. } => bad_input(error),
+        Error::Script(_) | Error::Hosts(_) | Error::Machines { .. } => bad_input(error),
         _ => error.into(),
     })?;
     print(&summary)?;

@@ -23,10 +23,12 @@
 //! A host turns a script into one [`ScheduledFault`] for each fault and bus with [`Script::scheduled_faults`].
 
 mod effect;
+mod outages;
 mod random;
 mod schedule;
 mod script;
 
 pub use effect::{Change, Delivery, Direction, DiskDamage, Effect};
+pub use outages::AreaOutage;
 pub use schedule::{Layout, ScheduledFault, write_lists};
 pub use script::{Fault, Flapping, Script, ScriptError, Trigger, Who};

@@ -48,7 +48,7 @@ const CHANGE_SETTLES_S: f64 = 60.0;
 impl Script {
     /// As [`random`](Self::random), and in some scripts with sections that are switched out and devices that are moved.
     pub fn random_with_changes(layout: &Layout, seed: u64) -> Self {
-        let Self { mut faults } = Self::random(layout, seed);
+        let Self { mut faults, .. } = Self::random(layout, seed);
         let mut draw =
             Draw { layout, random: Pcg64Mcg::seed_from_u64(seed.rotate_left(16) ^ 1), faults: Vec::new() };
         if draw.random.random_bool(CHANGE_SHARE) {
@@ -57,7 +57,7 @@ impl Script {
             draw.in_each_session(layout.sessions.saturating_sub(CALM_SESSIONS), 0..=1, Draw::change_network);
         }
         faults.append(&mut draw.faults);
-        Self { faults }
+        Self { faults, lead_in_s: None }
     }
 
     /// Draws faults of every other kind. They have all ended before the last two sessions begin.
@@ -97,7 +97,7 @@ impl Script {
         if layout.has_witnesses && draw.random.random_bool(SECOND_COPY_SHARE) {
             draw.in_each_session(faulty, 0..=1, Draw::replace_host);
         }
-        Self { faults: draw.faults }
+        Self { faults: draw.faults, lead_in_s: None }
     }
 }
 

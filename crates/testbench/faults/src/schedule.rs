@@ -92,6 +92,13 @@ impl ScheduledFault {
             .filter_map(move |nth: u32| Some(Self { after: self.after + cycle? * nth, ..self }))
     }
 
+    /// Whether it would begin with the first forecast, and so begins with a script's lead-in.
+    pub fn leads_in(&self) -> bool {
+        let is_of_a_forecast = matches!(self.effect, Effect::Forecast { .. });
+        (self.session, self.on, self.after) == (Session(1), Trigger::Start, Duration::ZERO)
+            && !is_of_a_forecast
+    }
+
     /// Whether it delays or withholds the bus's forecast.
     pub fn holds_up_forecast(&self) -> bool {
         matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })

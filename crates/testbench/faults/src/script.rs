@@ -16,6 +16,9 @@ const LONGEST_S: f64 = 1e7;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Script {
+    /// Faults that would begin with the first forecast begin this much earlier, once the fleet is ready. They end as they
+    /// would have.
+    pub lead_in_s: Option<f64>,
     /// They may overlap, and their order does not matter.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
@@ -121,6 +124,9 @@ pub enum ScriptError {
     /// The text is not a script.
     #[error("bad fault script: {0}")]
     Syntax(#[from] toml::de::Error),
+    /// The lead-in is out of range.
+    #[error("the script's `lead_in_s` must be from 0 to 3600, not {0}")]
+    LeadIn(f64),
     /// A value makes no sense.
     #[error("fault {fault} of the script: `{key}` cannot be {value}")]
     Value {
@@ -145,6 +151,9 @@ impl FromStr for Script {
 
     fn from_str(text: &str) -> Result<Self, ScriptError> {
         let script: Self = toml::from_str(text)?;
+        if let Some(value) = script.lead_in_s.filter(|value| !(0.0..=3600.0).contains(value)) {
+            return Err(ScriptError::LeadIn(value));
+        }
         for (index, fault) in script.faults.iter().enumerate() {
             let mut numbers = fault.numbers().into_iter();
             if let Some((key, value, ..)) =

@@ -23,6 +23,7 @@ impl Bundles {
     pub fn new(case: &Case, host_of: &[usize], options: &Options) -> (Self, Atlas) {
         let mut hosts = Host::on_loopback(host_of.iter().max().map_or(0, |last| last + 1), 0, 1);
         (0..).map(HostId).zip(&mut hosts).for_each(|(number, host)| host.name = number.to_string());
+        hosts.iter_mut().zip(&options.hosts).for_each(|(host, listed)| host.zone.clone_from(&listed.zone));
         case.sites().iter().zip(host_of).for_each(|(site, &host)| hosts[host].buses.push(site.bus));
         let mut division =
             Division::new(case, hosts).expect("each bus has a host").at(Self::first_occasion(options));

@@ -72,6 +72,9 @@ pub enum Error {
         /// The buses of the case.
         buses: usize,
     },
+    /// The list of hosts does not fit the case.
+    #[error("{0}")]
+    Hosts(String),
     /// A forecast is malformed.
     #[error("the forecast cannot be read")]
     Forecast(#[from] feederwide_grid::InputError),

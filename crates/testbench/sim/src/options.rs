@@ -9,7 +9,7 @@ use feederwide_faults::{Layout, ScheduledFault, Script, write_lists};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Forecast, Policy, Resolution, Site};
 use feederwide_plant::Sky;
-use feederwide_provision::{failover_groups, partition};
+use feederwide_provision::{Division, Host, failover_groups_in_zones, partition};
 use std::path::Path;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub struct Options {
     pub faults: Faults,
     /// How many machines the buses are shared among, as `provision` would. By default, the square root of their number.
     pub machines: Option<usize>,
+    /// The machines themselves, in place of their number. Only their zones count, and any buses that they name.
+    pub hosts: Vec<Host>,
     /// Whether each machine has standbys.
     // For its gain and when to turn it on, see `provision --failover` and journal/failover.md.
     pub failover: bool,
@@ -125,6 +127,7 @@ impl Default for Options {
             upgrades: false,
             faults: Faults::None,
             machines: None,
+            hosts: Vec::new(),
             failover: false,
             witnesses: false,
             weather: None,
@@ -165,6 +168,12 @@ impl Options {
     /// The home machine of each bus, counted from 0.
     pub fn machine_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
         let (buses, least) = (case.sites().len(), if self.failover { Group::LEAST_HOSTS } else { 1 });
+        if self.hosts.len() >= least {
+            let division = Division::new(case, self.hosts.clone());
+            return Ok(division.map_err(|error| Error::Hosts(format!("{error:#}")))?.host_of().to_vec());
+        } else if !self.hosts.is_empty() {
+            return Err(Error::Machines { machines: self.hosts.len(), least, buses });
+        }
         if self.machines.is_none() && !self.shares_hosts() {
             return Ok((0..buses).map(|bus| bus / buses.isqrt()).collect());
         }
@@ -176,7 +185,7 @@ impl Options {
 
     /// Whether a machine is one host with several buses.
     pub(crate) fn shares_hosts(&self) -> bool {
-        self.failover || self.witnesses || self.layout == LinkLayout::Real
+        self.failover || self.witnesses || !self.hosts.is_empty() || self.layout == LinkLayout::Real
     }
 
     fn has_witnesses(&self) -> bool {
@@ -212,11 +221,22 @@ impl Options {
 
     /// The failover group of each machine; none without standbys.
     pub(crate) fn groups(&self, case: &Case) -> Result<Vec<Group>, Error> {
-        Ok(if self.failover { failover_groups(case.network(), &self.machine_of(case)?) } else { Vec::new() })
+        let zones = Vec::from_iter(self.hosts.iter().map(|host| host.zone.clone()));
+        Ok(if self.failover {
+            failover_groups_in_zones(case.network(), &self.machine_of(case)?, &zones)
+        } else {
+            Vec::new()
+        })
     }
 
-    /// The script of a run on `case`, and the faults that it comes to.
-    pub fn draw_faults(&self, case: &Case) -> Result<(Script, Vec<ScheduledFault>), Error> {
+    /// How long before the first forecast its script's first faults begin, if they do.
+    pub fn lead_in(&self) -> Option<Duration> {
+        let Faults::Scripted(script) = &self.faults else { return None };
+        script.lead_in_s.map(Duration::from_secs_f64).filter(|span| span.as_micros() > 0)
+    }
+
+    /// What `look` makes of the layout of a run on `case`.
+    pub fn with_layout<T>(&self, case: &Case, look: impl FnOnce(&Layout) -> T) -> Result<T, Error> {
         let (sites, sessions, machines) =
             (case.sites(), case.sessions().len() as u32, &self.machine_of(case)?);
         let centres = &Vec::from_iter(case.network().trees().iter().map(|tree| tree.centre));
@@ -229,13 +249,20 @@ impl Options {
             sessions,
             period: self.period,
         };
-        let script = match &self.faults {
-            Faults::None => Script::default(),
-            Faults::Random => Script::random(&layout, self.seed),
-            Faults::RandomWithChanges => Script::random_with_changes(&layout, self.seed),
-            Faults::Scripted(script) => script.clone(),
-        };
-        let scheduled_faults = script.scheduled_faults(&layout, self.seed)?;
-        Ok((script, scheduled_faults))
+        Ok(look(&layout))
+    }
+
+    /// The script of a run on `case`, and the faults that it comes to.
+    pub fn draw_faults(&self, case: &Case) -> Result<(Script, Vec<ScheduledFault>), Error> {
+        self.with_layout(case, |layout| {
+            let script = match &self.faults {
+                Faults::None => Script::default(),
+                Faults::Random => Script::random(layout, self.seed),
+                Faults::RandomWithChanges => Script::random_with_changes(layout, self.seed),
+                Faults::Scripted(script) => script.clone(),
+            };
+            let scheduled_faults = script.scheduled_faults(layout, self.seed)?;
+            Ok((script, scheduled_faults))
+        })?
     }
 }

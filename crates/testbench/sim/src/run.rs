@@ -44,6 +44,8 @@ pub(crate) struct Run<'a> {
     engine: Engine,
     /// The engine's time at the first forecast.
     origin: Instant,
+    /// What happened in the lead-in. It goes on record first, at time 0.
+    lead_in: Vec<Entry>,
     /// How many sessions have been issued.
     issued: u32,
     /// When a bus last put a forecast on record. It has until its own deadline to answer for that.
@@ -67,6 +69,12 @@ impl<'a> Run<'a> {
             let until = engine.now() + LONGEST_STRETCH;
             view::run_until(&mut engine, until, viewer);
         }
+        let mut lead_in = Vec::new();
+        if let Some(span) = options.lead_in() {
+            engine.visit(|machine, queue| machine.lead_in(span, queue));
+            let until = engine.now() + span;
+            lead_in = view::run_until(&mut engine, until, viewer);
+        }
         // Finding the centres is no session's work.
         engine.take_work();
         engine.visit(|machine, _| machine.usage = Usage::default());
@@ -86,6 +94,7 @@ impl<'a> Run<'a> {
             origin: engine.now(),
             engine,
             issued: 0,
+            lead_in,
             last_forecast: Instant::default(),
             bytes_at_start: Vec::new(),
             bytes_at_tail: Vec::new(),
@@ -150,6 +159,7 @@ impl<'a> Run<'a> {
         let marks = [tail_begins, period_ends, from + LONGEST_STRETCH];
         let until = marks.into_iter().filter(|&mark| mark > from).fold(end, Instant::min);
         let mut log = view::run_until(&mut self.engine, self.origin + (until - Instant::default()), viewer);
+        log.splice(..0, self.lead_in.drain(..));
         for entry in &mut log {
             entry.at = self.shown(entry.at);
             if matches!(&entry.what, HostEvent::Report(event) if event.kind == EventKind::Forecast) {

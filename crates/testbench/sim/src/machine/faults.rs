@@ -83,6 +83,7 @@ impl Faults {
         for (index, (scheduled, stage)) in self.all.iter_mut().enumerate() {
             match scheduled.on {
                 _ if scheduled.session != session || matches!(scheduled.effect, Effect::Forecast { .. }) => {}
+                Trigger::Start if *stage == Stage::Active => {}
                 Trigger::Start => queue.schedule(queue.now + scheduled.after, Input::FaultBegins(index)),
                 _ => *stage = Stage::Armed(queue.now + DEADLINE),
             }
@@ -222,6 +223,16 @@ impl Faults {
 }
 
 impl Machine {
+    /// Begins the faults that are in force this long before the first forecast.
+    pub fn lead_in(&mut self, span: Duration, queue: &mut EventQueue) {
+        for (index, (scheduled, _)) in
+            self.faults.all.iter_mut().enumerate().filter(|(_, (one, _))| one.leads_in())
+        {
+            scheduled.lasts = scheduled.lasts.map(|lasts| lasts + span);
+            queue.schedule(queue.now, Input::FaultBegins(index));
+        }
+    }
+
     /// The controller of the bus with this index in the case has just pulled a trigger. A fault with no wait hits before
     /// the host's next output.
     pub(super) fn set_off_faults(

@@ -29,13 +29,21 @@ impl Customers {
 
 /// A random solar inverter, battery or flexible load, among loads whose peaks are about `typical_mw`.
 pub fn draw_device(id: DeviceId, typical_mw: f64, sampler: &mut Sampler) -> Device {
-    // The size against a typical load; the price of a first MWh; what using all of the device adds to that.
-    let (kind, size, offer, wear) = match sampler.index(0..5) {
-        0 => (DeviceKind::Battery, 0.9, 95.0, 60.0),
-        1 => (DeviceKind::Flex, 0.9, 170.0, 80.0),
-        _ => (DeviceKind::Solar, 3.2, -15.0, 10.0),
+    let (kind, size) = match sampler.index(0..5) {
+        0 => (DeviceKind::Battery, 0.9),
+        1 => (DeviceKind::Flex, 0.9),
+        _ => (DeviceKind::Solar, 3.2),
     };
-    let s_max_mva = size * typical_mw * sampler.factor(0.9);
+    priced_device(id, kind, size * typical_mw * sampler.factor(0.9), sampler)
+}
+
+pub(super) fn priced_device(id: DeviceId, kind: DeviceKind, s_max_mva: f64, sampler: &mut Sampler) -> Device {
+    // The price of a first MWh, and what using all of the device adds to that.
+    let (offer, wear) = match kind {
+        DeviceKind::Battery => (95.0, 60.0),
+        DeviceKind::Flex => (170.0, 80.0),
+        DeviceKind::Solar => (-15.0, 10.0),
+    };
     Device {
         q_per_p: (kind == DeviceKind::Flex).then_some(0.2),
         cost_p: offer * sampler.between(0.7, 1.3),

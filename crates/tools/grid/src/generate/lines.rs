@@ -53,7 +53,7 @@ fn stretch_feeders(parents: &[usize], load: &[f64], lines: &mut [Line], sampler:
     }
 }
 
-fn sum_below(parents: &[usize], mut values: Vec<f64>) -> Vec<f64> {
+pub(super) fn sum_below(parents: &[usize], mut values: Vec<f64>) -> Vec<f64> {
     for bus in (1..parents.len()).rev() {
         values[parents[bus]] += values[bus];
     }

@@ -7,15 +7,17 @@
 mod customers;
 mod day;
 mod lines;
+mod region;
 mod sampler;
 mod shape;
 
 pub use customers::draw_device;
 pub use day::{CLEAR_SKY_SHARE, Day};
+pub use region::{REGION_BUSES, REGION_TREES, generate_region, region_depth};
 pub use sampler::Sampler;
 pub use shape::Shape;
 
-use crate::{BusSpec, Case, Network};
+use crate::{BusSpec, Case, Conditions, Network};
 use feederwide_model::{BusId, Charge, DeviceKind};
 
 const SOURCE_VOLTAGE_PU: f64 = 1.02;
@@ -70,16 +72,23 @@ pub enum RecipeError {
     OutOfRange(&'static str),
 }
 
+impl Recipe {
+    fn check(&self) -> Result<(), RecipeError> {
+        if self.sessions == 0 || self.depth == 0 {
+            return Err(RecipeError::OutOfRange("the sessions and the depth must be at least 1"));
+        }
+        if !((0.0..=24.0).contains(&self.start_hour) && self.loss_price.is_finite()) {
+            return Err(RecipeError::OutOfRange(
+                "the start must be an hour from 0 to 24, and the loss price finite",
+            ));
+        }
+        Ok(())
+    }
+}
+
 /// Follows a recipe.
 pub fn generate(recipe: &Recipe) -> Result<Case, RecipeError> {
-    if recipe.sessions == 0 || recipe.depth == 0 {
-        return Err(RecipeError::OutOfRange("the sessions and the depth must be at least 1"));
-    }
-    if !((0.0..=24.0).contains(&recipe.start_hour) && recipe.loss_price.is_finite()) {
-        return Err(RecipeError::OutOfRange(
-            "the start must be an hour from 0 to 24, and the loss price finite",
-        ));
-    }
+    recipe.check()?;
     let mut sampler = Sampler::new(recipe.seed, 0);
     let parents = shape::grow(recipe.shape, recipe.buses, recipe.depth, &mut sampler)?;
     let customers = customers::Customers::draw(parents.len(), &mut sampler);
@@ -95,6 +104,35 @@ pub fn generate(recipe: &Recipe) -> Result<Case, RecipeError> {
     let day = Day::new(&network, &peaks, recipe.seed);
     let conditions = day.sessions(recipe.start_hour, recipe.sessions, recipe.loss_price);
     Ok(Case::new(network, conditions))
+}
+
+/// A case of this many `trees`, which share the recipe's buses equally. Each follows the rest of it with a seed of its own.
+pub fn generate_trees(recipe: &Recipe, trees: usize) -> Result<Case, RecipeError> {
+    if !(1..=recipe.buses).contains(&trees) {
+        return Err(RecipeError::OutOfRange("there must be a tree, and no more trees than buses"));
+    }
+    let (mut specs, mut sessions) = (Vec::new(), Vec::<Conditions>::new());
+    for tree in 0..trees {
+        let (buses, first) = ((recipe.buses - specs.len()) / (trees - tree), specs.len() as u64);
+        let seed = recipe.seed.wrapping_add((tree as u64) << 32);
+        let (network, own) = generate(&Recipe { buses, seed, ..recipe.clone() })?.into_parts();
+        for mut spec in network.specs() {
+            // A tree has fewer devices than buses, so their numbers too can follow on from its first bus.
+            spec.bus.0 += first;
+            spec.feed.iter_mut().for_each(|(parent, _)| parent.0 += first);
+            spec.devices.iter_mut().for_each(|device| device.id.0 += first);
+            specs.push(spec);
+        }
+        if tree == 0 {
+            sessions = own;
+        } else {
+            for (all, own) in sessions.iter_mut().zip(own) {
+                all.loads.extend(own.loads);
+                all.ranges.extend(own.ranges);
+            }
+        }
+    }
+    Ok(Case::new(Network::new(specs).expect("each tree is radial"), sessions))
 }
 
 /// Gives each battery a capacity of `hours` at its rating, half full.
