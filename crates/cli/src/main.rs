@@ -8,6 +8,7 @@ macro_rules! say {
 }
 
 mod commands;
+mod fleet_access;
 mod folders;
 mod hosts;
 mod numbers;

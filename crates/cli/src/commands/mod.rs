@@ -6,6 +6,7 @@ mod completions;
 mod demo;
 mod generate;
 mod many_machines;
+mod order;
 mod provision;
 mod publish;
 mod register;
@@ -63,6 +64,9 @@ pub enum Operate {
     Validate(validate::Args),
     /// Deliver one session's forecast to every host, through a broker or over HTTP.
     Publish(publish::Args),
+    /// Cap devices at once, or hand them back, with no session. Also lists and lifts such orders.
+    #[command(subcommand)]
+    Order(order::Command),
     /// Ask running nodes how they are.
     Status(status::Args),
     /// Serve a live web page of a running fleet.
@@ -108,6 +112,7 @@ impl Command {
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
             Self::Operate(Operate::Validate(args)) => validate::run(&args, feederwide_testnode::load),
             Self::Operate(Operate::Publish(args)) => publish::run(&args),
+            Self::Operate(Operate::Order(command)) => order::run(&command),
             Self::Operate(Operate::Status(args)) => status::run(&args),
             Self::Operate(Operate::Watch(args)) => watch::run(&args),
             Self::Operate(Operate::Change(args)) => change::run(&args),

@@ -1,30 +1,29 @@
 //! `feederwide publish`
 
 use crate::exit::{Exit, bad_input};
+use crate::fleet_access::FleetAccess;
 use anyhow::{Context, Result, ensure};
-use feederwide_client::{Client, Transport};
+use feederwide_client::Client;
 use feederwide_grid::Case;
 use feederwide_grid::planning::SunMemory;
 use feederwide_model::{BusId, Forecast, Peaks, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Submission};
-use feederwide_provision::PublisherLogin;
 use feederwide_publish::{
-    Batch, Earlier, Fleet, Memory, Outcome, Outcomes, Request, SunSources, clients_of, over_http,
-    plan_for_high_sun, through_broker,
+    Batch, Earlier, Fleet, Memory, Outcome, Request, SunSources, now_unix_s, plan_for_high_sun,
 };
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
-use std::{env, fs};
+use std::time::Duration;
 
 /// Of the hosts that lack a forecast, this many are named.
 const NAMED_HOSTS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder with the `roster.json` that `provision` wrote beside the bundles, and its `tokens.json` unless only a broker is used.
-    roster: PathBuf,
+    #[command(flatten)]
+    hosts: FleetAccess,
     /// The session's rows for the whole network, with the columns of `forecast.csv`.
     table: PathBuf,
     /// The session's number.
@@ -61,24 +60,6 @@ pub struct Args {
     // journal/bugs/forged-history-changed-the-forecast.md.
     #[arg(long)]
     history: bool,
-    /// Publish through the MQTT broker whose files `provision` wrote into this folder, and not over HTTP.
-    // For its gain and when to give it, see `NodeConfig::broker` and journal/publishing.md.
-    #[arg(long, value_name = "DIR")]
-    broker: Option<PathBuf>,
-    /// Speak HTTPS to the hosts, and trust the certificates in this PEM file.
-    // Needed exactly when the hosts have TLS: see `HttpConfig::tls`, and
-    // journal/bugs/one-tls-key-collected-every-token.md.
-    #[arg(long, value_name = "FILE")]
-    trust: Option<PathBuf>,
-    /// Speak HTTP without TLS to other machines. Anybody on the way can then forge forecasts.
-    // Gains publishing without certificates. That has no measured figure. Off since anybody on the way can forge data,
-    // and one forged reading gave 1.070 pu. Turn it on only where nobody else can reach the network. See
-    // journal/bugs/forged-history-changed-the-forecast.md.
-    #[arg(long, conflicts_with = "trust")]
-    plain_http: bool,
-    /// The folder in which to remember what was published. The default is `.published` beside the roster.
-    #[arg(long, value_name = "DIR")]
-    memory: Option<PathBuf>,
     /// The time of issue. The default is now, or that of the first copy if this number was published in the last minute.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
@@ -88,12 +69,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let fleet = Fleet::read(&args.roster).map_err(bad_input)?;
-    args.broker.as_deref().map(PublisherLogin::read).transpose().map_err(bad_input)?;
-    let clients = args.clients(&fleet).map_err(bad_input)?;
+    let (fleet, route) = args.hosts.open(args.history).map_err(bad_input)?;
     let tables = args.tables(&fleet).map_err(bad_input)?;
     let mut memory = args.memory().map_err(bad_input)?;
-    let forecast = match args.issue(&fleet, &clients, &tables, &mut memory).map_err(bad_input)? {
+    let forecast = match args.issue(&fleet, &route.clients, &tables, &mut memory).map_err(bad_input)? {
         Ok(forecast) => forecast,
         Err(first_unix_s) => {
             say!(
@@ -105,7 +84,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     };
     let batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
     say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
-    let outcomes = args.deliver(&fleet, &clients, &batches);
+    let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
     or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));
     let outcomes = outcomes?;
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
@@ -130,10 +109,6 @@ impl Tables {
     }
 }
 
-fn now_unix_s() -> Result<f64> {
-    Ok(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3)
-}
-
 /// A memory that fails costs no session.
 fn or_forget<T: Default>(result: Result<T>) -> T {
     result.unwrap_or_else(|error| {
@@ -142,32 +117,9 @@ fn or_forget<T: Default>(result: Result<T>) -> T {
     })
 }
 
-/// Where a user who may not write beside this roster keeps its memory.
-fn own_folder_for(roster: &Path) -> Result<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
-    let state =
-        state.or_else(|| Some(env::home_dir()?.join(".local/state"))).context("there is no home folder")?;
-    Ok(state.join("feederwide/published").join(roster.canonicalize()?.strip_prefix("/")?))
-}
-
 impl Args {
-    /// None if no host is spoken to directly.
-    fn clients(&self, fleet: &Fleet) -> Result<Vec<Client>> {
-        if self.broker.is_some() && !self.history {
-            return Ok(Vec::new());
-        }
-        let transport = Transport::trusting(self.trust.as_deref())?.allowing_plain_http(self.plain_http);
-        clients_of(fleet, &self.roster, &transport)
-    }
-
     fn memory(&self) -> Result<Memory> {
-        let memory = match &self.memory {
-            Some(dir) => Memory::open(dir),
-            None => Memory::open(&self.roster.join(".published")).or_else(|error| {
-                own_folder_for(&self.roster).and_then(|dir| Memory::open(&dir)).map_err(|_| error)
-            }),
-        };
-        or_forget(memory.map(Some)).map_or_else(Memory::transient, Ok)
+        or_forget(Memory::open(&self.hosts.memory_dir()).map(Some)).map_or_else(Memory::transient, Ok)
     }
 
     fn tables(&self, fleet: &Fleet) -> Result<Tables> {
@@ -198,13 +150,13 @@ impl Args {
         memory: &mut Memory,
     ) -> Result<Result<Submission, f64>> {
         let request = Request::of(&tables.real);
-        let earlier = match or_forget(memory.recall(&request, now_unix_s()?)) {
+        let earlier = match or_forget(memory.recall(&request, now_unix_s())) {
             Some(earlier) => earlier,
             None => {
                 let mut planned = tables.real.clone();
                 let sun = self.plan(fleet, clients, &mut planned, memory)?;
                 // The 60 seconds begin only now.
-                let now_unix_s = now_unix_s()?;
+                let now_unix_s = now_unix_s();
                 let forecast = request.issue(planned, now_unix_s);
                 // A table that cannot be sent must not take the number.
                 tables.batches(fleet, &forecast)?;
@@ -233,7 +185,7 @@ impl Args {
         }
         let earlier = if self.history { or_forget(memory.sun()) } else { SunMemory::default() };
         let sources = SunSources { files: &self.readings, hosts: self.history.then_some(clients), earlier };
-        let plan = plan_for_high_sun(fleet, table, sources, now_unix_s()?)?;
+        let plan = plan_for_high_sun(fleet, table, sources, now_unix_s())?;
         if let Some(first) = plan.problems.first() {
             say!("{} hosts gave no history, such as {first}.", plan.problems.len())?;
         }
@@ -248,14 +200,6 @@ impl Args {
             )?;
         }
         Ok(self.history.then_some(plan.memory))
-    }
-
-    fn deliver(&self, fleet: &Fleet, clients: &[Client], batches: &[Batch]) -> Result<Outcomes> {
-        let wait = Duration::from_secs(self.wait_s.into());
-        match &self.broker {
-            Some(dir) => through_broker(dir, fleet, batches, wait),
-            None => over_http(clients, fleet, batches, wait),
-        }
     }
 
     fn read(&self, fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {

@@ -12,6 +12,7 @@ mod hosts;
 mod interrupted;
 mod inverters;
 mod operating;
+mod orders;
 mod provisional;
 mod publish;
 mod register;

@@ -20,6 +20,7 @@
 //! | `device_records` | likewise all that is known of each device |
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
+//! | `orders` | an operator's caps and hand-backs |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
@@ -39,6 +40,7 @@ mod holdover;
 mod host;
 mod inbox;
 mod interface;
+mod orders;
 mod other_hosts;
 mod parting;
 mod poll;
@@ -51,4 +53,5 @@ mod status;
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
+pub use orders::OrderedDevice;
 pub use status::{BusStatus, Status};

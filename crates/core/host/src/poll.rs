@@ -187,6 +187,7 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         self.buses[place].supervising.as_ref()?;
         let terms = self.authority(place, now).terms()?;
+        self.restrain(place, now);
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
         let Supervising { supervisor, epoch } = bus.supervising.as_mut()?;
@@ -236,7 +237,7 @@ impl<T: Tap> Host<T> {
                 Supervised::Record(..) if terms.is_holdover => {}
                 Supervised::Record(position, mut record) => {
                     record.saved_at = Some(self.last_step.wall);
-                    self.devices.insert(id(position), record);
+                    self.put_device(id(position), record);
                     must_save = true;
                 }
             }

@@ -9,7 +9,9 @@ use crate::ratings::PowerLimit;
 use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
-use feederwide_model::{Capability, Cone, Curve, HalfCircle, RELEASED_RAMP_SHARE, Resolution, Setpoint};
+use feederwide_model::{
+    Capability, Cone, Curve, HalfCircle, RELEASED_RAMP_SHARE, Resolution, Session, Setpoint,
+};
 use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
@@ -162,7 +164,7 @@ impl Controls {
                 }
                 Ok(())
             }
-            Change::Hold(_, setpoint, shed_mw) => self.hold(writer, setpoint, shed_mw).await,
+            Change::Hold(session, setpoint, shed_mw) => self.hold(writer, session, setpoint, shed_mw).await,
             Change::Shed(setpoint, shed_mw) => {
                 writer
                     .set(self.real.value, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?)
@@ -242,6 +244,7 @@ impl Controls {
     async fn hold(
         &self,
         writer: &mut Writer<'_>,
+        session: Session,
         setpoint: Setpoint,
         shed_mw: Option<f64>,
     ) -> Result<(), Fault> {
@@ -249,7 +252,9 @@ impl Controls {
         if let Some(control) = &self.displaced {
             writer.ensure(control.enable, DISABLED).await?;
         }
-        writer.confirm_lease().await?;
+        if session != Session(0) {
+            writer.confirm_lease().await?;
+        }
         writer.ensure_all(&self.rivals.switches).await?;
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;

@@ -11,8 +11,8 @@ use crate::writer::Writer;
 use crate::{Fault, Line, Permission, discovery};
 
 use feederwide_host::Now;
-use feederwide_model::{Curve, Device, Instant, Site};
-use feederwide_supervisor::{Reading, Request, Writes};
+use feederwide_model::{ControlMode, Curve, Device, DeviceKind, Instant, Site};
+use feederwide_supervisor::{Reading, Request, Restraint, Writes};
 use std::time::Duration;
 
 /// The caller gives up a discovery after this time, and likewise all the reads and writes of a request.
@@ -32,6 +32,23 @@ impl Target {
     pub fn of(site: &Site, device: Device) -> Self {
         Self { device, fallback_curve: Curve::fallback(site, &device) }
     }
+
+    /// The same under an operator's orders. A cap becomes an inverter's fallback too, so that it outlasts the host. A device
+    /// that is handed back has no cap or curve, so that those it keeps count as left over.
+    fn under(mut self, restraint: Option<Restraint>) -> Self {
+        let device = &mut self.device;
+        match restraint {
+            Some(Restraint::Cap(cap)) if device.kind == DeviceKind::Solar => {
+                device.fallback_mw = device.fallback_mw.into_iter().chain(cap.export_mw).reduce(f64::min);
+            }
+            Some(Restraint::HandBack) => {
+                (device.fallback_mw, device.control) = (None, ControlMode::Fixed);
+                device.q_per_p.get_or_insert(0.0);
+            }
+            Some(Restraint::Cap(_)) | None => {}
+        }
+        self
+    }
 }
 
 /// What the driver remembers of one device.
@@ -41,6 +58,8 @@ impl Target {
 /// After a fault, end the connection, and discover the device anew.
 pub struct Unit {
     target: Target,
+    /// What an operator has ordered. It counts from the next discovery.
+    pub restraint: Option<Restraint>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
     expected: Snapshot,
@@ -62,6 +81,7 @@ impl Unit {
     pub fn new(target: Target, now: Now) -> Self {
         Self {
             target,
+            restraint: None,
             began: now,
             expected: Snapshot::new(),
             quirks: Quirks::default(),
@@ -85,7 +105,8 @@ impl Unit {
         let mut connection = Connection::new(line, self.quirks.most_words);
         let models = Models::list(&mut connection).await?.of_device()?;
         let serial = models.identify(&mut connection, serial).await?;
-        let controls = discovery::discover(&mut connection, &models, &self.target).await?;
+        let controls =
+            discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), serial })
     }
 
@@ -119,7 +140,11 @@ impl Unit {
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
         let Measured { terminals, lacks_q_meter, service } = measured;
-        let reading = controls.read(connection, &mut self.mirroring).await?;
+        let mut reading = controls.read(connection, &mut self.mirroring).await?;
+        // That is about the case's cap. An order that the device cannot keep by itself is shown as not lasting.
+        reading.fallback_problem.take_if(|_| {
+            self.target.under(self.restraint).device.fallback_mw != self.target.device.fallback_mw
+        });
         if let Some(terminals) = terminals {
             self.quirks.latch.note(&self.target.device, reading.contents, terminals, self.began.instant);
         }

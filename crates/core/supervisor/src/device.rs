@@ -1,5 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
+mod restraint;
+
 use crate::ability::Ability;
 use crate::delivery::{Judge, Measured, Miss, Told};
 use crate::fitness::Fitness;
@@ -131,6 +133,7 @@ pub(crate) struct DeviceVisits {
     /// Whether the last reading found its cap not set up, so that any write may change it.
     lacks_cap: bool,
     pub shedding: Shedding,
+    restrained: restraint::Restrained,
     /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
     shed_read: Option<f64>,
     shed_written: Option<f64>,
@@ -180,6 +183,7 @@ impl DeviceVisits {
             conflict: None,
             lacks_cap: false,
             shedding: Shedding::new(device),
+            restrained: Default::default(),
             shed_read: None,
             shed_written: None,
             reporter: Reporter::new(position, device.id, now),
@@ -220,6 +224,7 @@ impl DeviceVisits {
     }
 
     pub fn assign(&mut self, goal: Goal, is_met: bool) {
+        let (goal, is_met) = self.restrained.admit(goal, is_met);
         self.is_moved &= goal == Goal::Release && !is_met;
         if self.is_moved {
             (self.reporter.status.state, self.must_recount) = (DeviceState::Unconfirmed, true);
@@ -281,7 +286,7 @@ impl DeviceVisits {
     pub fn status(&self, now: Instant) -> DeviceStatus {
         let shed_mw = self.shed_read.filter(|_| self.reporter.status.state == DeviceState::Following);
         let shed_kw = shed_mw.map(|cap_mw| cap_mw * KW_PER_MW);
-        let mut status = DeviceStatus { shed_kw, ..self.reporter.status(now) };
+        let mut status = DeviceStatus { shed_kw, order: self.order_status(), ..self.reporter.status(now) };
         if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }
@@ -355,7 +360,14 @@ impl DeviceVisits {
         (now < self.own_until).then_some(if has_own_marks(self.timing, self.rank) { due } else { now })
     }
 
-    fn take_reading(&mut self, reading: Reading, asked: Instant, change: Option<Change>, turn: &mut Turn) {
+    fn take_reading(
+        &mut self,
+        mut reading: Reading,
+        asked: Instant,
+        change: Option<Change>,
+        turn: &mut Turn,
+    ) {
+        self.read_restraint(&mut reading);
         let contents = reading.contents;
         if let Some(change) = change {
             self.note_writes(change, Writes::Settled, turn);
@@ -427,7 +439,9 @@ impl DeviceVisits {
             self.stage = Stage::Resting { until: turn.now };
             return;
         }
-        self.pursue_goal(&reading, asked, change, turn);
+        if !self.enforce(&reading, asked, change, turn) {
+            self.pursue_goal(&reading, asked, change, turn);
+        }
     }
 
     /// Whether a write has done what it should, and nothing else has happened to the device meanwhile.
@@ -521,11 +535,9 @@ impl DeviceVisits {
                 let own = self.mark.filter(|_| !self.is_marked_over);
                 Some(Change::Claim(own.unwrap_or(mark_after(holder, self.timing, self.rank))))
             }
-            Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(
-                session,
-                setpoint,
-                self.shedding.cap(setpoint.told_p(), reading.resolution.p),
-            )),
+            Goal::Hold(session, setpoint) if !self.follows(reading) => {
+                Some(Change::Hold(session, setpoint, self.lowered(setpoint)))
+            }
             _ if is_in_force => None,
             _ if reading.lacks_fallback => Some(Change::Fallback),
             _ => self
@@ -538,9 +550,9 @@ impl DeviceVisits {
 
     /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` the cap only rises.
     /// That goes back towards what was committed, and needs no more than a renewal does.
-    fn needed_shedding(&self, reading: &Reading, is_permitted: bool) -> Option<Change> {
+    fn needed_shedding(&self, is_permitted: bool) -> Option<Change> {
         let Goal::Hold(_, setpoint) = self.goal else { return None };
-        let shed_mw = self.shedding.cap(setpoint.told_p(), reading.resolution.p);
+        let shed_mw = self.lowered(setpoint);
         let rises = shed_mw.unwrap_or(f64::INFINITY) > self.shed_read.unwrap_or(f64::INFINITY);
         (shed_mw != self.shed_read && (rises || is_permitted)).then_some(Change::Shed(setpoint, shed_mw))
     }
@@ -548,13 +560,14 @@ impl DeviceVisits {
     /// Writes, or ends the visit. `done` is the write that `reading` came from.
     fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
         let (now, terms) = (turn.now, turn.terms);
-        let (needed, follows) = (self.needed_change(reading), self.follows(reading));
+        let needed = self.needed_change(reading).filter(|&change| self.orders_allow(change));
+        let follows = self.follows(reading);
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);
         let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
         let may_renew = now < renew_until && self.renewals.allow(self.timer().longest_hold(), terms);
-        let shedding = self.needed_shedding(reading, is_permitted).filter(|_| follows && done.is_none());
+        let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
         match needed.or(shedding) {
             Some(change) if Some(change) == done => {
                 self.fail_at(Some(change), "it does not keep what is written to it".into(), asked, turn)
@@ -589,6 +602,7 @@ impl DeviceVisits {
     }
 
     fn write(&mut self, change: Change, reading: &Reading, until: Instant, turn: &mut Turn) {
+        self.note_write(change);
         match change {
             Change::Claim(holder) if self.mark == Some(holder) => {}
             Change::Claim(holder) => {
@@ -740,11 +754,12 @@ impl DeviceVisits {
         let miss = self.judge_delivery(state, now);
         self.reporter.record.limits = Some(self.counted_on().capability);
         let unfit = self.fitness.problem();
-        let condition = if unfit.is_some() || self.ability.learnt.seen.is_some() {
-            DeviceCondition::OutOfReach
-        } else {
-            DeviceCondition::Ready(self.counted_on())
-        };
+        let condition =
+            if unfit.is_some() || self.ability.learnt.seen.is_some() || self.restrained.hands_back() {
+                DeviceCondition::OutOfReach
+            } else {
+                DeviceCondition::Ready(self.counted_on())
+            };
         self.tell(condition, turn);
         let capability = self.ability.in_service(&self.device, self.resolution.capability);
         let able = Resolution { capability, ..self.resolution };
@@ -770,7 +785,7 @@ impl DeviceVisits {
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
-        let dues = [renewal, settled, self.judge.reading_due(now)];
+        let dues = [renewal, settled, self.judge.reading_due(now), self.restraint_due(turn)];
         self.stage = Stage::Resting { until: dues.into_iter().flatten().fold(now + watch, Instant::min) };
     }
 
@@ -779,7 +794,7 @@ impl DeviceVisits {
         let told = match self.goal {
             _ if state != DeviceState::Following => None,
             Goal::Hold(_, setpoint) => {
-                let values = Values::of(setpoint, None, self.resolution);
+                let values = Values::of(setpoint, self.capped(setpoint.told_p()), self.resolution);
                 Some(Told { values, proved_mw: self.shed_read.map_or(setpoint.p, |cap| cap.min(setpoint.p)) })
             }
             // Its real power may be a lifted cap.
@@ -817,7 +832,7 @@ impl DeviceVisits {
 
     fn counted_on(&self) -> Resolution {
         let capability = self.ability.counted_on(&self.device, self.resolution.capability);
-        Resolution { capability, ..self.resolution }
+        Resolution { capability: self.restrained.narrow(capability), ..self.resolution }
     }
 
     fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {

@@ -51,6 +51,7 @@ pub enum Change {
     /// Mark the device as this incarnation's. A setpoint that is in force stays so.
     Claim(Claim),
     /// Put this session's setpoint in force, under any cap that sheds, for as long as one [lasts](Contents::lasts).
+    /// Session 0 stands for an operator's order, which does not wait for the lease to be confirmed.
     Hold(Session, Setpoint, Option<f64>),
     /// Hold the real power of this setpoint, which is in force, under another cap or under none. It lasts no longer for that.
     Shed(Setpoint, Option<f64>),

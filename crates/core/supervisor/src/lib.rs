@@ -14,6 +14,7 @@
 //! | `delivery` | whether it is measured to do as it is told |
 //! | `ability` | what sessions can count on it for, after that |
 //! | `shedding` | the cap that an overloaded line brings down |
+//! | `orders` | an operator's caps and hand-backs |
 //! | `device` | the visits to one device |
 //! | `stepper` | the visits to one regulator or capacitor |
 //! | `record` | what of all this outlasts a supervisor |
@@ -26,6 +27,7 @@ mod driver;
 mod fitness;
 mod holdover;
 mod lapse;
+mod orders;
 mod permit;
 mod record;
 mod shedding;
@@ -36,6 +38,7 @@ pub use delivery::Delivery;
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
+pub use orders::{Cap, Compliance, DeviceOrder, DeviceOrders, OrderStatus, Restraint};
 pub use permit::Terms;
 pub use record::DeviceRecord;
 pub use status::{DeviceState, DeviceStatus};
@@ -186,6 +189,13 @@ impl Supervisor {
             });
         }
         self.open = Some(ticket);
+    }
+
+    /// Says what an operator's orders ask of the device at `position` from now on.
+    pub fn restrain(&mut self, position: usize, restraint: Option<Restraint>, now: Instant) {
+        if let Some(device) = self.devices.get_mut(position) {
+            device.restrain(restraint, now);
+        }
     }
 
     /// Takes news of the lines between the bus and its source.

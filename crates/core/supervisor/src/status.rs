@@ -63,8 +63,11 @@ pub struct DeviceStatus {
     pub q_kvar: Option<f64>,
     /// Likewise its voltage.
     pub v_pu: Option<f64>,
-    /// The cap below its setpoint that it is held to, because a line is overloaded.
+    /// The cap below its setpoint that it is held to, because a line is overloaded or by an order.
     pub shed_kw: Option<f64>,
+    /// How it stands under an operator's orders, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<crate::OrderStatus>,
     /// The real power, or the cap on it, of a setpoint from before this incarnation that it still follows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_kw: Option<f64>,

@@ -2,6 +2,7 @@
 
 use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
+use feederwide_node::orders::OrderReport;
 use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
@@ -154,6 +155,24 @@ impl Client {
             ensure!(error <= HISTORY_CLOCK_ERROR_MAX, "its clock is {} s from this one", error.as_secs());
         }
         Ok(String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?)
+    }
+
+    /// Posts the JSON body of an operator's orders once, and returns how the node's devices stand.
+    pub async fn post_orders(&self, json: Vec<u8>) -> Result<OrderReport> {
+        let _seat = self.transport.seats.acquire().await?;
+        let answer = self
+            .request(Method::POST, "/v1/orders")
+            .header(CONTENT_TYPE, "application/json")
+            .body(json)
+            .send()
+            .await?;
+        let status = answer.status();
+        let mut report: OrderReport = serde_json::from_slice(&body_of(answer, BUS_BYTES_MAX).await?)?;
+        if status == StatusCode::NOT_FOUND {
+            report.error = Some("its release takes no orders, so upgrade it".to_owned());
+        }
+        ensure!(status.is_success() || report.error.is_some(), "it answers {status}");
+        Ok(report)
     }
 
     async fn get(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>> {

@@ -21,6 +21,7 @@ mod forecast;
 mod history;
 mod http;
 pub mod mqtt;
+pub mod orders;
 mod status;
 mod store;
 mod wire;

@@ -51,6 +51,9 @@ pub struct NodeStatus {
     /// For how many of those the limits are proved only at an assumed point.
     #[serde(default)]
     pub assumed_devices: usize,
+    /// How many of the devices that it drives are under an operator's order.
+    #[serde(default)]
+    pub ordered_devices: usize,
     /// At how many buses the newest proof does not describe what the devices do.
     pub proof_void_buses: usize,
     /// At how many buses a voltage or a current is measured beyond its limit.
@@ -245,6 +248,8 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
                     format!("device {device} is left out, and the limits are proved only for what it is assumed to do")
                 })
             })
+    } else if status.order.is_some_and(|order| order.overrides_setpoint) {
+        Some(format!("an order keeps device {device} from its setpoint"))
     } else {
         let is_late = *state != DeviceState::Following && applied.age_s >= TAKING_S;
         let why = problem.as_deref().or(is_late.then_some("it has not taken that yet"))?;

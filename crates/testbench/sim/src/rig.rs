@@ -12,7 +12,7 @@ use feederwide_host::{Config, Status};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Session, UnixTime};
 use feederwide_plant::Mode;
 use feederwide_provision::Occasion;
-use feederwide_supervisor::{Answer, Request};
+use feederwide_supervisor::{Answer, DeviceOrder, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -186,6 +186,15 @@ impl Rig {
     pub fn refuse(&mut self, machine: usize, bus: BusId, record: &ForecastRecord) {
         self.at(machine, |own, queue| {
             own.call(queue, |host, now, out| host.on_refused_forecast(now.instant, bus, record, out))
+        });
+    }
+
+    /// Gives a host an operator's order for these devices, unless it is dead.
+    pub fn order(&mut self, machine: usize, number: u64, devices: &[DeviceId], order: DeviceOrder) {
+        self.at(machine, |own, queue| {
+            own.call(queue, |host, now, out| {
+                host.on_order(now, number, |_, device| devices.contains(&device.id).then_some(order), out)
+            })
         });
     }
 

@@ -96,7 +96,13 @@ impl AccessList {
 
 /// What `user` may do with the forecasts and the receipts of `host`. Mosquitto forbids all that no rule allows.
 fn access_rules(user: &str, host: &str, forecasts: &str, receipts: &str) -> String {
-    let rules = [(forecasts, Topic::Forecast), (forecasts, Topic::Provisional), (receipts, Topic::Receipt)];
+    let rules = [
+        (forecasts, Topic::Forecast),
+        (forecasts, Topic::Provisional),
+        (receipts, Topic::Receipt),
+        (forecasts, Topic::Orders),
+        (receipts, Topic::Compliance),
+    ];
     let rules = rules.map(|(access, topic)| format!("topic {access} {}\n", topic.of(host)));
     format!("user {user}\n{}\n", rules.concat())
 }

@@ -30,6 +30,7 @@ async fn answer(mut subscription: Subscription, bundle: Bundle) {
     let mut is_subscribed = false;
     loop {
         match subscription.next().await {
+            Arrival::Orders(_) => {}
             Arrival::Subscribed => {
                 is_subscribed = true;
                 SUBSCRIBED.fetch_add(1, Ordering::Relaxed);

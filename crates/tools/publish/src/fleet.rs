@@ -74,6 +74,16 @@ impl Fleet {
         })
     }
 
+    /// Every device with supply, after its bus.
+    pub fn placed_devices(&self) -> impl Iterator<Item = (BusId, DeviceId)> {
+        self.buses.iter().flat_map(|wanted| wanted.devices.iter().map(|&device| (wanted.bus, device)))
+    }
+
+    /// The places of the hosts that can run any of these buses.
+    pub fn hosts_of(&self, buses: &BTreeSet<BusId>) -> BTreeSet<usize> {
+        (0..self.hosts.len()).filter(|&place| !self.hosts[place].buses.is_disjoint(buses)).collect()
+    }
+
     /// The peaks of each bus whose loads can jump.
     pub fn peaks(&self) -> BTreeMap<BusId, &Peaks> {
         self.buses.iter().filter_map(|wanted| Some((wanted.bus, wanted.peaks.as_ref()?))).collect()

@@ -9,6 +9,7 @@ mod fleet;
 mod http;
 mod memory;
 mod mqtt;
+pub mod orders;
 mod sun;
 
 pub use fleet::{Batch, Fleet};
@@ -23,6 +24,29 @@ use std::time::Duration;
 /// While a host does not answer, its standbys are asked this often whether they run its buses. The first pause leaves
 /// a host that is up the time to answer for itself.
 const ASK_STANDBYS_EVERY: Duration = Duration::from_secs(1);
+
+/// How the hosts are reached.
+pub struct Route {
+    /// One for each host, or none if nothing is asked of them directly.
+    pub clients: Vec<feederwide_client::Client>,
+    /// The folder with the broker's files, if forecasts and orders go through one.
+    pub broker: Option<std::path::PathBuf>,
+}
+
+impl Route {
+    /// Delivers forecasts, and waits for the hosts' answers at most for `wait`.
+    pub fn deliver(&self, fleet: &Fleet, batches: &[Batch], wait: Duration) -> anyhow::Result<Outcomes> {
+        match &self.broker {
+            Some(dir) => through_broker(dir, fleet, batches, wait),
+            None => over_http(&self.clients, fleet, batches, wait),
+        }
+    }
+}
+
+/// The wall clock, in whole milliseconds.
+pub fn now_unix_s() -> f64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 / 1e3
+}
 
 /// What became of one message.
 #[derive(Clone, Debug, PartialEq)]

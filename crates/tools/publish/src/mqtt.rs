@@ -37,10 +37,17 @@ const RECEIPT_BYTES_MAX: usize = 64 << 10;
 /// the wrong one. So while the broker has such a one, this is on trial: it is retained only once some host has taken it.
 pub fn through_broker(dir: &Path, fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let login = PublisherLogin::read(dir)?;
-    let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
+    let (client, events) = connect(dir, batches.len() * fleet.hosts.len() + 1)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let delivered = runtime.block_on(Delivery::new(fleet, batches, wait).run(&broker, &login.password, wait));
+    let delivered = runtime.block_on(Delivery::new(fleet, batches, wait).run(client, events, wait));
     delivered.with_context(|| format!("the broker at {}", login.address))
+}
+
+/// The publisher's client of the broker whose files are in `dir`. It can queue so many `requests`.
+pub(crate) fn connect(dir: &Path, requests: usize) -> Result<(AsyncClient, EventLoop)> {
+    let login = PublisherLogin::read(dir)?;
+    let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
+    Ok(broker.client(PUBLISHER, &login.password, requests, MESSAGE_BYTES_MAX))
 }
 
 struct Delivery<'a> {
@@ -92,9 +99,7 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    async fn run(mut self, broker: &Broker, password: &str, wait: Duration) -> Result<Outcomes> {
-        let (client, mut events) =
-            broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
+    async fn run(mut self, client: AsyncClient, mut events: EventLoop, wait: Duration) -> Result<Outcomes> {
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
         let watched = self.batches[0].id.topic.of(self.fleet.names().next().unwrap_or("+"));
         let mut is_watching = false;

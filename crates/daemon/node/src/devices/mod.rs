@@ -12,7 +12,7 @@ use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};
 
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
 use feederwide_sunspec::Permission;
-use feederwide_supervisor::{Answer, Request};
+use feederwide_supervisor::{Answer, Request, Restraint};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -53,11 +53,16 @@ pub struct Extension {
     permission: Permission,
     /// The serial number that its device has given before.
     serial: Option<String>,
+    restraint: Option<Restraint>,
 }
 
 impl Extension {
     pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
-        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into) }
+        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), restraint: None }
+    }
+
+    pub(crate) fn under(self, restraint: Option<Restraint>) -> Self {
+        Self { restraint, ..self }
     }
 
     #[cfg(test)]

@@ -5,7 +5,7 @@ use crate::devices::{Answers, Driver, Extension, News};
 
 use feederwide_host::Asker;
 use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
-use feederwide_supervisor::{Answer, Failure, Request};
+use feederwide_supervisor::{Answer, Failure, Request, Restraint};
 use std::collections::{BTreeMap, HashMap};
 use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -136,7 +136,14 @@ impl Devices {
         self.running.retain(|group, _| matches!(group, Group::Shard(_)));
     }
 
-    pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, serial: Option<&str>) {
+    pub fn request(
+        &mut self,
+        asker: Asker,
+        device: DeviceId,
+        request: Request,
+        serial: Option<&str>,
+        restraint: Option<Restraint>,
+    ) {
         let group = if asker.is_of_former_site() { Group::Former } else { self.group_of[&device] };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| group == Group::Unsupplied) {
             self.running.insert(group, Some(Running::new(&*driver, &sites)));
@@ -146,7 +153,7 @@ impl Devices {
         }
         let running = self.running.get_mut(&group).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
-        let extension = Extension::new(self.has_standbys, serial);
+        let extension = Extension::new(self.has_standbys, serial).under(restraint);
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }

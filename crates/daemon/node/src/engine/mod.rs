@@ -3,6 +3,7 @@
 mod devices;
 mod event_log;
 mod handle;
+mod orders;
 mod status;
 
 pub(crate) use handle::Handle;
@@ -145,7 +146,7 @@ impl Engine {
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => {
                 let serial = self.host.serial_of(device);
-                self.devices.request(asker, device, request, serial)
+                self.devices.request(asker, device, request, serial, self.host.restraint_of(device))
             }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {

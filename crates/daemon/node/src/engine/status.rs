@@ -51,6 +51,11 @@ impl Engine {
             devices,
             left_out_devices: applied().map(|applied| applied.left_out.len()).sum(),
             assumed_devices: applied().map(|applied| applied.assumed.len()).sum(),
+            ordered_devices: buses
+                .iter()
+                .flat_map(|bus| &bus.devices)
+                .flat_map(|device| device.order)
+                .count(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),
             unproved_buses: applied().filter(|applied| applied.is_unproved).count(),

@@ -13,7 +13,7 @@ const WITHHELD: &str = "the details need a token";
 pub enum Role {
     /// The bundle's own token: everything.
     Owner,
-    /// Posting forecasts, and reading the history to plan them from.
+    /// Posting forecasts and orders, and reading the history to plan them from.
     Publisher,
     /// Reading everything.
     Reader,

@@ -15,6 +15,7 @@ pub use trust::Trust;
 use crate::engine::Engine;
 use crate::forecast::{EarlierCopy, Heading, Intake, NotTaken, Submission};
 use crate::history::{History, Span, Unanswered};
+use crate::orders::Orders;
 use crate::{Bundle, BusStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
@@ -71,6 +72,7 @@ pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<Histo
         .route("/v1/status", get(node_status))
         .route("/v1/buses", get(all_buses))
         .route("/v1/buses/{bus}", get(one_bus))
+        .route("/v1/orders", get(show_orders).post(take_orders))
         .route("/v1/history.csv", get(history_csv))
         .route("/v1/forecasts", post(take_forecast).layer(Extension(ForecastKind::Real)))
         .route("/v1/provisional-forecasts", post(take_forecast).layer(Extension(ForecastKind::Provisional)))
@@ -142,12 +144,7 @@ async fn history_csv(
     Extension(role): Extension<Role>,
     span: Result<Query<Span>, QueryRejection>,
 ) -> Result<Response, Problem> {
-    if role == Role::Stranger {
-        return Err(Problem::new(
-            StatusCode::UNAUTHORIZED,
-            "the history needs `Authorization: Bearer TOKEN`",
-        ));
-    }
+    need_token(role, "the history")?;
     let Query(span) = span.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's node.toml has no [history]");
     let text = api.history.as_ref().ok_or_else(absent)?.csv(span).await.map_err(|error| match error {
@@ -203,6 +200,36 @@ async fn take_forecast(
     let submission = submission.map_err(NotTaken::Bad)?;
     let session = submission.session;
     Ok(Json(json!({ "session": session, "buses": api.intake.take(submission, kind).await? })))
+}
+
+async fn take_orders(
+    State(api): State<Arc<Api>>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Response, Problem> {
+    let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
+    let orders = Orders::from_json(&body)
+        .map_err(|bad| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, format!("{bad:#}")))?;
+    let report = api.intake.engine.take_orders(orders).await;
+    let status = if report.error.is_some() { StatusCode::CONFLICT } else { StatusCode::OK };
+    Ok((status, Json(report)).into_response())
+}
+
+async fn show_orders(
+    State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
+) -> Result<Response, Problem> {
+    need_token(role, "the list of orders")?;
+    api.answer(role, JSON, to_json(&api.intake.engine.take_orders(Orders::default()).await))
+}
+
+fn need_token(role: Role, what: &str) -> Result<(), Problem> {
+    if role == Role::Stranger {
+        return Err(Problem::new(
+            StatusCode::UNAUTHORIZED,
+            format!("{what} needs `Authorization: Bearer TOKEN`"),
+        ));
+    }
+    Ok(())
 }
 
 /// Any answer but success.

@@ -63,6 +63,40 @@ paths:
           description: It is on disk, unless ones that were issued later leave no room for it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Taken" } } }
         default: { $ref: "#/components/responses/Problem", description: "400, 401, 413, 415 and 422, as for a real forecast." }
+  /v1/orders:
+    post:
+      operationId: postOrders
+      summary: Take an operator's orders, or lift them
+      description: Orders that the body does not list stay as they are. A repeat changes nothing, but may shorten an order.
+      security: [{ token: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [orders]
+              additionalProperties: false
+              properties:
+                request: { type: integer, description: "Any number, which the answer repeats." }
+                orders: { type: array, items: { $ref: "#/components/schemas/Order" } }
+      responses:
+        "200":
+          description: The orders are in force, and on disk.
+          content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
+        "409":
+          description: A device has too many orders, or the disk has not saved them. All else is in force.
+          content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
+        default: { $ref: "#/components/responses/Problem", description: "401 without the right token, 413 for too long a body, and 422 for a wrong one." }
+    get:
+      operationId: getOrders
+      summary: How the devices stand under their orders
+      security: [{ token: [] }]
+      responses:
+        "200":
+          description: Each device that the node can drive, and that has orders in force.
+          content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
+        "401": { $ref: "#/components/responses/Problem", description: The token is missing or wrong. }
   /v1/status:
     get:
       operationId: getStatus
@@ -131,6 +165,41 @@ components:
               error: { type: string }
               earlier_copy: { type: string, enum: [taken, unknown], description: "With 409, for a forecast that came after a newer one: whether the node took exactly this one before. Its session may then have been applied." }
   schemas:
+    Order:
+      type: object
+      required: [number, action]
+      additionalProperties: false
+      properties:
+        number: { type: integer, minimum: 0, description: "Names it for good. Give a later order a higher one, such as the milliseconds since 1970." }
+        action: { type: string, enum: [cap_export, cap_import, hand_back] }
+        kw: { type: number, minimum: 0, description: The cap for each device. A cap has either this or percent. }
+        percent: { type: number, minimum: 0, maximum: 100, description: "Of each device's rating." }
+        buses: { type: array, items: { type: integer }, description: It is only for devices at these buses. }
+        devices: { type: array, items: { type: integer }, description: It is only for these devices. }
+        kind: { type: string, enum: [solar, battery, flex], description: It is only for devices of this kind. }
+        until_unix_s: { type: number, description: When it expires. By default never. }
+        is_lifted: { type: boolean, description: That is final. }
+        by: { type: string, maxLength: 200, description: For the log. }
+        reason: { type: string, maxLength: 200, description: For the log. }
+    Compliance: { type: string, enum: [not_driven, pending, unreachable, exceeding, unmeasured, complied] }
+    OrderReport:
+      type: object
+      required: [request, devices]
+      properties:
+        request: { type: integer }
+        error: { type: string }
+        devices:
+          type: array
+          items:
+            type: object
+            required: [device, bus, orders, compliance]
+            properties:
+              device: { type: integer }
+              bus: { type: integer }
+              orders: { type: array, items: { type: integer } }
+              compliance: { $ref: "#/components/schemas/Compliance" }
+              p_kw: { type: number }
+              is_lasting: { type: boolean, description: Whether the device would keep the order if no host reached it. }
     Forecast:
       type: object
       additionalProperties: false
@@ -208,6 +277,7 @@ components:
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
         assumed_devices: { type: integer, description: Those of them for which the limits are proved only at an assumed point. }
         beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
+        ordered_devices: { type: integer, description: How many of the devices that it drives are under an operator's order. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         exceeded_limits: { type: integer, description: Limits that the setpoints in force are declared to exceed. }
         unproved_buses: { type: integer, description: "Buses that apply setpoints proved safe, at an unproved cost." }
@@ -343,6 +413,15 @@ components:
         p_kw: { type: [number, "null"], description: "What it measured at the last visit, if it measures." }
         q_kvar: { type: [number, "null"] }
         v_pu: { type: [number, "null"] }
+        order:
+          type: object
+          description: Only while it is under an operator's order.
+          properties:
+            compliance: { $ref: "#/components/schemas/Compliance" }
+            export_kw: { type: [number, "null"], description: The most that it may inject. }
+            import_kw: { type: [number, "null"], description: The most that it may draw. }
+            is_lasting: { type: boolean }
+            overrides_setpoint: { type: boolean }
         shed_kw: { type: [number, "null"], description: "The cap below its setpoint that it is held to, because a line is overloaded." }
         kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }

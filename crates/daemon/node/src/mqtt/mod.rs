@@ -22,7 +22,7 @@ const KEEP_ALIVE_S: u16 = 10;
 /// After a broker's restart the whole fleet queues for its handshakes, and a client that gave up would queue again.
 const CONNECTION_TIME_S: u64 = 30;
 
-/// The three topics that each host has.
+/// The topics that each host has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -33,6 +33,10 @@ pub enum Topic {
     Provisional,
     /// Its [`Receipt`] for each of those.
     Receipt,
+    /// Its [`Orders`](crate::orders::Orders), which the broker retains.
+    Orders,
+    /// Its [answer](crate::orders::OrderReport) to those.
+    Compliance,
 }
 
 impl Topic {

@@ -6,6 +6,7 @@
 use super::refusals::EarlyRefusals;
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
 use crate::forecast::{BadForecast, Given, Intake, NotTaken, Submission};
+use crate::orders::{OrderReport, Orders};
 use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS, StateError,
     SubscribeFilter, SubscribeReasonCode,
@@ -48,6 +49,8 @@ pub enum Arrival {
         /// Whether it comes from the broker's store, and has not just been published.
         is_retained: bool,
     },
+    /// The body of an operator's orders.
+    Orders(Vec<u8>),
     /// A message that is no forecast.
     Unreadable(BadForecast),
 }
@@ -75,6 +78,12 @@ impl Subscription {
                     }
                     return Arrival::Subscribed;
                 }
+                Ok(Event::Incoming(Packet::Publish(message)))
+                    if message.topic == Topic::Orders.of(&self.host).as_bytes()
+                        && !message.payload.is_empty() =>
+                {
+                    return Arrival::Orders(message.payload.to_vec());
+                }
                 // An empty one only withdraws what was retained.
                 Ok(Event::Incoming(Packet::Publish(message))) if !message.payload.is_empty() => {
                     return self.read(&message).unwrap_or_else(Arrival::Unreadable);
@@ -90,12 +99,12 @@ impl Subscription {
 
     /// Sends a receipt if it can. One that is lost only makes the publisher report this host.
     pub fn confirm(&self, receipt: &Receipt) {
-        self.confirmer()(receipt)
+        self.answerer(Topic::Receipt)(receipt)
     }
 
-    /// The same for a later time.
-    fn confirmer(&self) -> impl Fn(&Receipt) + use<> {
-        let (client, topic) = (self.client.clone(), Topic::Receipt.of(&self.host));
+    /// The same for a later time, and any answer.
+    fn answerer<T: serde::Serialize>(&self, topic: Topic) -> impl Fn(&T) + use<T> {
+        let (client, topic) = (self.client.clone(), topic.of(&self.host));
         move |receipt| {
             let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
             let _ = client.try_publish(topic.clone(), payload, PublishOptions::new(QoS::AtMostOnce));
@@ -104,7 +113,7 @@ impl Subscription {
 
     /// The broker need not repeat anything: a message is only ever lost with its connection, and then comes again.
     fn subscribe(&self) -> bool {
-        let filters = [Topic::Forecast, Topic::Provisional]
+        let filters = [Topic::Orders, Topic::Forecast, Topic::Provisional]
             .map(|topic| SubscribeFilter::new(topic.of(&self.host), QoS::AtMostOnce));
         self.client.try_subscribe_many(filters).is_ok()
     }
@@ -175,7 +184,7 @@ impl Stage {
 /// Hands the broker's forecasts to the controllers for ever. A problem that lasts is logged once, and bad messages
 /// ever more rarely until a good one comes.
 pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>, data_dir: PathBuf) {
-    let (mut is_failing, mut receipts) = (false, JoinSet::new());
+    let (mut is_failing, mut receipts, mut reports) = (false, JoinSet::new(), JoinSet::new());
     let early_refusals = EarlyRefusals::open(data_dir);
     let bad_messages = Arc::new(AtomicU64::new(0));
     let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
@@ -197,7 +206,7 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 let (stage, must_save) =
                     Stage::reach(&intake, &early_refusals, &id, *submission, is_retained).await;
                 let (intake, confirm, bad_messages) =
-                    (Arc::clone(&intake), subscription.confirmer(), Arc::clone(&bad_messages));
+                    (Arc::clone(&intake), subscription.answerer(Topic::Receipt), Arc::clone(&bad_messages));
                 let early_refusals = Arc::clone(&early_refusals);
                 // Only the receipt waits. The connection and later forecasts must not.
                 let receipt = async move {
@@ -218,6 +227,19 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 if receipts.len() < WAITING_RECEIPTS_MAX {
                     receipts.spawn(receipt);
                 }
+            }
+            Arrival::Orders(body) => {
+                let (engine, answer) = (intake.engine.clone(), subscription.answerer(Topic::Compliance));
+                while reports.try_join_next().is_some() {}
+                if reports.len() >= WAITING_RECEIPTS_MAX {
+                    reports.join_next().await;
+                }
+                reports.spawn(async move {
+                    answer(&match Orders::from_json(&body) {
+                        Ok(orders) => engine.take_orders(orders).await,
+                        Err(bad) => OrderReport { error: Some(format!("{bad:#}")), ..OrderReport::default() },
+                    })
+                });
             }
             Arrival::Unreadable(error) if is_worth_logging(&bad_messages) => {
                 tracing::warn!(%error, "the broker sent something that is no forecast")

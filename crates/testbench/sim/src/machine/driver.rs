@@ -232,10 +232,13 @@ impl Machine {
         let now = self.read(queue.now);
         let Some(process) = &mut self.process else { return };
         let (drivers, place) = (&mut process.drivers, (asker.bus, asker.position));
-        let visits = match drivers.by_place.remove(&place) {
+        let mut visits = match drivers.by_place.remove(&place) {
             Some(Driver::Idle(visits)) if visits.device == device => visits,
             _ => Visits::new(device, self.atlas.targets.get(&device).copied(), now),
         };
+        if let Some(unit) = &mut visits.unit {
+            unit.restraint = process.host.restraint_of(device);
+        }
         let (permission, port) = (Permission::new(self.world.has_standbys), visits.port.clone());
         let work = Box::pin(visits.answer(request, permission.clone()));
         drivers.jobs_begun += 1;

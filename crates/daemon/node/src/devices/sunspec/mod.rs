@@ -115,6 +115,7 @@ impl Visits {
         if request == Request::Read {
             self.open = None;
             self.unit.begin_visit(clock::read());
+            self.unit.restraint = extension.restraint;
         }
         let mut writes = Writes::None;
         let outcome = self.carry_out(request, extension, &mut writes).await;

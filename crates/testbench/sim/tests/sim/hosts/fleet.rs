@@ -257,8 +257,10 @@ impl Fleet {
         for happening in self.rig().run_for(span) {
             match happening {
                 Happening::Report(bus, event) => self.reports.push((bus, *event)),
+                // Session 0 is an operator's cap, and no setpoint.
                 Happening::Holds(device, session) => {
-                    self.devices.get_mut(&device).unwrap().1 = session;
+                    self.devices.get_mut(&device).unwrap().1 =
+                        session.filter(|&session| session != Session(0));
                     self.check_neighbours();
                 }
             }

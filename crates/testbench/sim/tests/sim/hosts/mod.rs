@@ -9,6 +9,7 @@ mod groups;
 mod holdover;
 mod lost_inverters;
 mod moved_devices;
+mod orders;
 mod removed_devices;
 mod second_copies;
 mod switching;

@@ -1,0 +1,99 @@
+//! Which devices an order is for, and for how long.
+
+use anyhow::{Context, Result, ensure};
+use feederwide_grid::Case;
+use feederwide_model::{BusId, DeviceId, DeviceKind};
+use feederwide_node::orders::Order;
+use feederwide_publish::{Fleet, now_unix_s};
+use std::collections::BTreeSet;
+use std::iter::successors;
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Scope {
+    /// Only these devices. By default the order is for the whole fleet.
+    #[arg(long, value_name = "N", value_delimiter = ',', group = "place")]
+    device: Vec<u64>,
+    /// Only the devices at these buses, and at all that they feed.
+    #[arg(long, value_name = "BUS", value_delimiter = ',', group = "place", requires = "case")]
+    below: Vec<u64>,
+    /// Only the devices in the trees of these buses.
+    #[arg(long, value_name = "BUS", value_delimiter = ',', group = "place", requires = "case")]
+    tree: Vec<u64>,
+    /// The fleet's case, which has the lines that `--below` and `--tree` need.
+    #[arg(long, value_name = "DIR")]
+    case: Option<PathBuf>,
+    /// Only devices of this kind.
+    #[arg(long)]
+    kind: Option<Kind>,
+    /// Let the order expire after this time. By default it stays until it is lifted.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    for_s: Option<u32>,
+    /// Why, for the logs.
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    reason: String,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    Solar,
+    Battery,
+    Flex,
+}
+
+impl Scope {
+    /// Adds all this to an `order`, and checks it.
+    pub fn complete(&self, order: Order, fleet: &Fleet) -> Result<Order> {
+        let devices = BTreeSet::from_iter(self.device.iter().copied().map(DeviceId));
+        let all = fleet.placed_devices().map(|(_, device)| device).collect();
+        if let Some(device) = devices.difference(&all).next() {
+            anyhow::bail!("the roster has no device {device} with supply");
+        }
+        let case = self.case.as_deref().filter(|_| !(self.below.is_empty() && self.tree.is_empty()));
+        let order = Order {
+            buses: case.map(|folder| self.buses(folder)).transpose()?,
+            devices: Some(devices).filter(|devices| !devices.is_empty()),
+            kind: self.kind.map(|kind| match kind {
+                Kind::Solar => DeviceKind::Solar,
+                Kind::Battery => DeviceKind::Battery,
+                Kind::Flex => DeviceKind::Flex,
+            }),
+            until_unix_s: self.for_s.map(|seconds| now_unix_s() + f64::from(seconds)),
+            reason: self.reason.clone(),
+            ..order
+        };
+        order.check()?;
+        ensure!(
+            fleet.placed_devices().any(|(bus, device)| order.names(bus, device)),
+            "there is no device there"
+        );
+        Ok(order)
+    }
+
+    fn buses(&self, folder: &Path) -> Result<BTreeSet<BusId>> {
+        let case = Case::read_without_sessions(folder)?;
+        let network = case.network();
+        let index = |&bus: &u64| {
+            network
+                .bus_index(BusId(bus))
+                .with_context(|| format!("{} has no bus {bus} with supply", folder.display()))
+        };
+        let mut open = self.below.iter().map(index).collect::<Result<Vec<_>>>()?;
+        for bus in &self.tree {
+            open.extend(successors(Some(index(bus)?), |&bus| network.parent(bus)).last());
+        }
+        let mut buses = BTreeSet::new();
+        while let Some(bus) = open.pop() {
+            if buses.insert(case.sites()[bus].bus) {
+                open.extend(
+                    network
+                        .links(bus)
+                        .iter()
+                        .map(|&(other, _)| other)
+                        .filter(|&other| network.parent(other) == Some(bus)),
+                );
+            }
+        }
+        Ok(buses)
+    }
+}

@@ -1,0 +1,63 @@
+//! The options by which a publisher reaches a fleet.
+
+use anyhow::{Context, Result};
+use feederwide_client::Transport;
+use feederwide_provision::PublisherLogin;
+use feederwide_publish::{Fleet, Memory, Route, clients_of};
+use std::env;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, clap::Args)]
+pub struct FleetAccess {
+    /// A folder with the `roster.json` that `provision` wrote beside the bundles, and its `tokens.json` unless only a broker is used.
+    roster: PathBuf,
+    /// Send through the MQTT broker whose files `provision` wrote into this folder, and not over HTTP.
+    // For its gain and when to give it, see `NodeConfig::broker` and journal/publishing.md.
+    #[arg(long, value_name = "DIR")]
+    broker: Option<PathBuf>,
+    /// Speak HTTPS to the hosts, and trust the certificates in this PEM file.
+    // Needed exactly when the hosts have TLS: see `HttpConfig::tls`, and
+    // journal/bugs/one-tls-key-collected-every-token.md.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+    /// Speak HTTP without TLS to other machines. Anybody on the way can then forge forecasts.
+    // Gains publishing without certificates. That has no measured figure. Off since anybody on the way can forge data,
+    // and one forged reading gave 1.070 pu. Turn it on only where nobody else can reach the network. See
+    // journal/bugs/forged-history-changed-the-forecast.md.
+    #[arg(long, conflicts_with = "trust")]
+    plain_http: bool,
+    /// The folder in which to remember what was published and ordered. The default is `.published` beside the roster.
+    #[arg(long, value_name = "DIR")]
+    memory: Option<PathBuf>,
+}
+
+impl FleetAccess {
+    /// Reads the roster. With a broker, the route has clients only if it `asks_hosts` directly too.
+    pub fn open(&self, asks_hosts: bool) -> Result<(Fleet, Route)> {
+        let fleet = Fleet::read(&self.roster)?;
+        self.broker.as_deref().map(PublisherLogin::read).transpose()?;
+        let mut route = Route { clients: Vec::new(), broker: self.broker.clone() };
+        if asks_hosts || self.broker.is_none() {
+            let transport = Transport::trusting(self.trust.as_deref())?.allowing_plain_http(self.plain_http);
+            route.clients = clients_of(&fleet, &self.roster, &transport)?;
+        }
+        Ok((fleet, route))
+    }
+
+    /// Where to remember what was published and ordered.
+    pub fn memory_dir(&self) -> PathBuf {
+        self.memory.clone().unwrap_or_else(|| {
+            let beside = self.roster.join(".published");
+            let mut choices = [beside.clone()].into_iter().chain(own_folder_for(&self.roster));
+            choices.find(|dir| Memory::open(dir).is_ok()).unwrap_or(beside)
+        })
+    }
+}
+
+/// Where a user who may not write beside this roster keeps its memory.
+fn own_folder_for(roster: &Path) -> Result<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
+    let state =
+        state.or_else(|| Some(env::home_dir()?.join(".local/state"))).context("there is no home folder")?;
+    Ok(state.join("feederwide/published").join(roster.canonicalize()?.strip_prefix("/")?))
+}

@@ -1,0 +1,139 @@
+//! `feederwide order`, on real nodes with SunSpec devices that someone else's code serves.
+
+use crate::broker::Broker;
+use crate::host::{Host, start_all};
+use crate::inverters::{Chain, Inverters, Seen, write_case};
+use crate::support::{Bench, assert_says, wait_until};
+
+/// The lower of a device's setpoint and its limit.
+fn most_kw(seen: &Seen) -> f64 {
+    seen.p.into_iter().chain(seen.cap).fold(f64::INFINITY, f64::min)
+}
+
+/// One node whose devices follow session 1.
+fn with_devices(devices: &[(&str, &str)]) -> (Bench, Host, Inverters) {
+    let bench = Bench::new(3);
+    write_case(&bench, devices.iter().map(|(kind, _)| *kind));
+    let host = bench.one_host();
+    let inverters =
+        Inverters::start("inverters.py", host.ip(), &Vec::from_iter(devices.iter().map(|(_, make)| *make)));
+    host.drive(&format!("revert_s = 8\nwrite_delay_s = 2\n{}", inverters.units(host.ip(), 0..devices.len())));
+    host.start_logged();
+    host.run_session(1);
+    wait_until("all follow", || host.status()["devices"]["following"] == devices.len());
+    (bench, host, inverters)
+}
+
+#[test]
+fn every_make_takes_a_cap_that_sessions_solve_within_and_that_outlasts_the_node() {
+    let makes = [
+        ("solar", "704-capped"),
+        ("solar capped at 700", "704-limit-capped"),
+        ("curved solar", "705-limit-capped"),
+        ("solar", "123"),
+    ];
+    let (bench, host, inverters) = with_devices(&makes);
+    let are_capped = |count: usize| inverters.look()[..count].iter().all(|seen| most_kw(seen) <= 140.001);
+    assert_says(
+        &bench.succeed("order cap bundles --percent 10 --reason storm --out who.csv"),
+        "4 of 4 devices have complied",
+    );
+    assert!(are_capped(4), "{:?}", inverters.look());
+    assert_eq!(bench.read("who.csv").matches("complied").count(), 4);
+    assert_says(host.bus(1)["proof_void"].as_str().unwrap(), "an order");
+    assert_says(&host.read("log"), "storm");
+
+    host.run_session(2);
+    wait_until("the proof holds again", || {
+        assert!(are_capped(4), "{:?}", inverters.look());
+        host.status()["proof_void_buses"] == 0 && host.status()["devices"]["following"] == 4
+    });
+    host.kill();
+    wait_until("the timers have run out", || {
+        inverters.look().iter().all(|seen| seen.q.is_none() && seen.reverts > 0)
+    });
+    assert!(are_capped(3) && !are_capped(4), "model 704 keeps it: {:?}", inverters.look());
+    host.start();
+    wait_until("the node has its order from its disk", || are_capped(4));
+
+    bench.succeed("order lift bundles --all");
+    host.run_session(3);
+    wait_until("no cap is left", || inverters.look().iter().all(|seen| most_kw(seen) > 200.0));
+    host.kill();
+    wait_until("the fallbacks are the case's", || {
+        Vec::from_iter(inverters.look().iter().map(most_kw))
+            == [f64::INFINITY, 700.0, f64::INFINITY, f64::INFINITY]
+    });
+}
+
+#[test]
+fn a_hand_back_leaves_no_setpoint_cap_or_curve() {
+    let makes = [
+        ("solar capped at 700", "704-capped"),
+        ("solar capped at 700", "704-limit-capped"),
+        ("curved solar", "705-limit-capped"),
+        ("battery", "704"),
+    ];
+    let (bench, host, inverters) = with_devices(&makes);
+    assert_says(&bench.succeed("order hand-back bundles"), "4 of 4 devices have complied");
+    let is_free = |seen: &Seen| {
+        matches!(seen, Seen { p: None, q: None, cap: None, curve: None, ramp: None | Some(100), .. })
+    };
+    assert!(inverters.look().iter().all(is_free), "{:?}", inverters.look());
+    bench.succeed("order lift bundles --all --memory elsewhere");
+    wait_until("all have been read since", || {
+        (1..=4).all(|bus| host.bus(bus)["devices"][0]["step_kw"].is_number())
+    });
+    host.run_session(2);
+    wait_until("all follow again", || host.status()["devices"]["following"] == 4);
+}
+
+#[test]
+fn a_subtree_is_capped_although_its_host_is_dead() {
+    let chain = Chain::provision("--links lan --failover");
+    let Chain { bench, hosts, inverters } = &chain;
+    hosts
+        .iter()
+        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
+    start_all(hosts);
+    chain.run_session(1, &[0, 1, 2]);
+    hosts[2].kill();
+    let said = bench.exits("order cap bundles --kw 0 --below 2 --case case --wait-s 1", 1);
+    assert_says(&said, &format!("no answer from {}", hosts[2].name()));
+    wait_until("a standby has capped it", || most_kw(&inverters.look()[1]) == 0.0);
+    hosts[2].start();
+    assert_says(&bench.succeed("order status bundles --wait-s 60"), "1 of 1 devices have complied");
+    assert!(most_kw(&inverters.look()[0]) > 100.0);
+}
+
+#[test]
+fn through_a_broker_a_host_gets_its_order_when_it_returns() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"].into_iter());
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, inverters) = (broker.start(), Inverters::start("inverters.py", "127.0.0.1", &["704"]));
+    hosts[0].drive(&inverters.units("127.0.0.1", 0..1));
+    bench.exits("order cap bundles --broker broker --kw 0 --device 0 --wait-s 3", 1);
+    hosts[0].start();
+    wait_until("it is capped", || most_kw(&inverters.look()[0]) == 0.0);
+    assert_says(&bench.succeed("order status bundles --broker broker"), "1 of 1 devices have complied");
+}
+
+#[test]
+fn a_bad_order_is_refused_with_its_cause() {
+    let (bench, host) = Bench::with_one_node(1);
+    for (options, cause) in [
+        ("cap bundles --kw -1", "kw is -1"),
+        ("cap bundles --percent NaN", "percent is NaN"),
+        ("cap bundles --kw 0 --device 99999", "no device 99999"),
+        ("cap bundles --kw 0 --below 99999 --case case", "no bus 99999"),
+        ("cap bundles --kw 0 --import --kind solar", "would cap nothing"),
+        ("lift bundles 7", "no order 7"),
+    ] {
+        bench.refuses(&format!("order {options}"), cause);
+    }
+    let (status, answer) =
+        host.post_to("/v1/orders", "application/json", r#"{"orders":[{"number":1,"action":"cap_export"}]}"#);
+    assert!(status == 422 && answer.contains("either kw or percent"), "{answer}");
+    assert_eq!(crate::support::curl(&["--data", r#"{"orders":[]}"#, &host.url("/v1/orders")]).0, 401);
+}

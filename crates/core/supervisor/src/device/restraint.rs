@@ -1,0 +1,233 @@
+//! Holding a device to an operator's [orders](crate::orders).
+//!
+//! A cap lowers the real power of a setpoint, as shedding does. A device without a setpoint is *parked*: it is held at the cap,
+//! or at 0 if its power is no mere limit. That is part of no session, so it counts as released.
+//!
+//! These writes only move a device towards what was ordered, so they need no more right than a renewal: the device must
+//! still have the claim under which this host has had it.
+
+use super::{DeviceVisits, Goal, Progress, READING_LASTS};
+use crate::delivery::Judge;
+use crate::permit::mark_after;
+use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Turn, Values};
+use feederwide_model::{Capability, DeviceKind, Instant, KW_PER_MW, Power, Session, Setpoint};
+use std::time::Duration;
+
+/// For this long after an order, a device that has not complied is read every second.
+const CLOSE_WATCH: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Restrained {
+    wanted: Option<Restraint>,
+    since: Instant,
+    /// What it was last told in place of no setpoint.
+    parked_at: Option<Setpoint>,
+    /// Whether the last reading showed the order in its registers.
+    is_read_back: bool,
+    /// Whether a hand-back has taken a committed setpoint from it.
+    has_lost_setpoint: bool,
+}
+
+impl Restrained {
+    fn cap(&self) -> Option<Cap> {
+        if let Some(Restraint::Cap(cap)) = self.wanted { Some(cap) } else { None }
+    }
+
+    pub fn hands_back(&self) -> bool {
+        self.wanted == Some(Restraint::HandBack)
+    }
+
+    pub fn narrow(&self, able: Capability) -> Capability {
+        self.cap().map_or(able, |cap| cap.narrow(able))
+    }
+
+    /// The goal that takes the place of the controller's, and whether it is met.
+    pub fn admit(&mut self, goal: Goal, is_met: bool) -> (Goal, bool) {
+        self.has_lost_setpoint = self.hands_back() && matches!(goal, Goal::Hold(..));
+        if self.has_lost_setpoint { (Goal::Release, true) } else { (goal, is_met) }
+    }
+}
+
+impl DeviceVisits {
+    pub fn restrain(&mut self, wanted: Option<Restraint>, now: Instant) {
+        self.reporter.record.is_handed_back &= wanted == Some(Restraint::HandBack);
+        if wanted == self.restrained.wanted {
+            return;
+        }
+        self.restrained = Restrained { wanted, since: now, is_read_back: false, ..self.restrained };
+        (self.needs_reading, self.judge) = (true, Judge::default());
+        if self.restrained.hands_back() && self.goal != Goal::Release {
+            self.assign(if matches!(self.goal, Goal::Hold(..)) { self.goal } else { Goal::Release }, true);
+        }
+        // What now differs from the goal is nobody else's doing.
+        if self.progress == Progress::Held && matches!(self.goal, Goal::Hold(..) | Goal::Release) {
+            self.progress = Progress::Met;
+        }
+    }
+
+    /// The real power to write in place of a setpoint's, under shedding and any cap.
+    pub(super) fn lowered(&self, setpoint: Setpoint) -> Option<f64> {
+        let shed_mw = self.shedding.cap(setpoint.told_p(), self.resolution.p);
+        self.capped(shed_mw.unwrap_or(setpoint.told_p())).or(shed_mw)
+    }
+
+    pub(super) fn capped(&self, mw: f64) -> Option<f64> {
+        self.restrained.cap()?.replace(mw, self.resolution.p)
+    }
+
+    fn parking(&self) -> Setpoint {
+        let Some(cap) = self.restrained.cap().filter(|_| self.device.kind == DeviceKind::Solar) else {
+            return Setpoint::default();
+        };
+        let bounds = [cap.export_mw, self.device.fallback_mw, self.resolution.p.map(|levels| levels.most)];
+        let export_mw = Some(bounds.into_iter().flatten().fold(self.device.most_p(), f64::min));
+        let p = Cap { export_mw, ..cap }.replace(f64::MAX, self.resolution.p).unwrap_or_default();
+        Power { p, q: self.device.q_per_p.unwrap_or(0.0) * p }.into()
+    }
+
+    fn is_parked(&self, reading: &Reading) -> bool {
+        self.restrained.cap().is_some()
+            && self.restrained.parked_at == Some(self.parking())
+            && reading.holds(Values::of(self.parking(), None, reading.resolution))
+    }
+
+    /// Notes whether a reading shows the order, and makes that of a parked or handed-back device show no setpoint.
+    pub(super) fn read_restraint(&mut self, reading: &mut Reading) {
+        self.resolution = reading.resolution;
+        let is_parked = self.is_parked(reading);
+        if self.restrained.hands_back() && !self.needs_reading {
+            self.reporter.record.is_handed_back |= !reading.contents.is_in_force && !reading.lacks_fallback;
+        }
+        let is_held = reading.contents.is_whole && self.capped(reading.contents.values.p).is_none();
+        self.restrained.is_read_back =
+            if self.restrained.hands_back() { self.reporter.record.is_handed_back } else { is_held };
+        reading.contents.is_in_force &= !is_parked && !self.reporter.record.is_handed_back;
+    }
+
+    /// Whether the orders leave room for a change that the goal needs.
+    pub(super) fn orders_allow(&self, change: Change) -> bool {
+        match self.restrained.wanted {
+            Some(Restraint::Cap(_)) => matches!(change, Change::Claim(_) | Change::Hold(..)),
+            Some(Restraint::HandBack) => false,
+            None => true,
+        }
+    }
+
+    pub(super) fn note_write(&mut self, change: Change) {
+        if let Change::Hold(session, setpoint, shed_mw) = change {
+            let is_parking = session == Session(0) && shed_mw.is_none() && setpoint == self.parking();
+            self.restrained.parked_at = is_parking.then_some(setpoint);
+        }
+    }
+
+    /// Makes the write that the orders need, if any. `done` is the one that `reading` came from. Returns whether the visit is seen to.
+    pub(super) fn enforce(
+        &mut self,
+        reading: &Reading,
+        asked: Instant,
+        done: Option<Change>,
+        turn: &mut Turn,
+    ) -> bool {
+        let is_permitted = self.permit.allows_change(turn.terms, turn.now);
+        let renew_until = turn.terms.renew_until.min(turn.now + READING_LASTS);
+        let change = match self.restrained.wanted {
+            _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
+            Some(Restraint::Cap(_)) => self.change_for_cap(reading, is_permitted, done, turn),
+            Some(Restraint::HandBack) if self.reporter.record.is_handed_back => None,
+            Some(Restraint::HandBack) if reading.contents.is_in_force => Some(Change::Release),
+            Some(Restraint::HandBack) => Some(Change::Fallback),
+            None => None,
+        };
+        let Some(change) = change else { return false };
+        if Some(change) == done {
+            self.fail_at(None, "it does not keep the order that is written to it".into(), asked, turn);
+        } else {
+            self.permitted_until = is_permitted.then_some(turn.terms.change_until);
+            self.write(change, reading, self.permitted_until.unwrap_or(renew_until), turn);
+        }
+        true
+    }
+
+    fn change_for_cap(
+        &mut self,
+        reading: &Reading,
+        is_permitted: bool,
+        done: Option<Change>,
+        turn: &Turn,
+    ) -> Option<Change> {
+        let (contents, follows) = (reading.contents, self.follows(reading));
+        let is_within = self.capped(contents.values.p).is_none();
+        let has = |setpoint| {
+            let written = [self.shed_read, self.shed_written];
+            contents.is_in_force
+                && written.iter().any(|&mw| reading.has_values(Values::of(setpoint, mw, reading.resolution)))
+        };
+        match self.goal {
+            // Without a claim it would have no timer.
+            _ if contents.holder == Claim::default() => {
+                return Some(Change::Claim(self.mark.unwrap_or(mark_after(
+                    contents.holder,
+                    self.timing,
+                    self.rank,
+                ))));
+            }
+            Goal::Hold(..) if follows && is_within => return None,
+            // What a former holder has parked must not outlast the order.
+            Goal::Keep(_)
+                if follows
+                    && is_within
+                    && !reading.holds(Values::of(self.parking(), None, reading.resolution)) =>
+            {
+                return None;
+            }
+            Goal::Hold(_, setpoint) if follows => {
+                return Some(Change::Shed(setpoint, self.lowered(setpoint)));
+            }
+            Goal::Hold(..) if is_permitted => return None,
+            Goal::Hold(_, setpoint) if has(setpoint) => {
+                return Some(Change::Hold(Session(0), setpoint, self.lowered(setpoint)));
+            }
+            Goal::Hold(..) | Goal::Release => {}
+            Goal::Adopt | Goal::Keep(_) | Goal::Leave => {
+                (self.goal, self.progress) = (Goal::Release, Progress::Met)
+            }
+        }
+        if !self.is_parked(reading) {
+            return Some(Change::Hold(Session(0), self.parking(), None));
+        }
+        (done.is_none() && self.renewals.due(turn.terms) <= turn.now).then_some(Change::Renew)
+    }
+
+    /// When the orders need the next reading.
+    pub(super) fn restraint_due(&self, turn: &Turn) -> Option<Instant> {
+        let is_open = self.order_status()?.compliance < Compliance::Unmeasured;
+        let watch = (is_open && turn.now < self.restrained.since + CLOSE_WATCH)
+            .then_some(turn.now + super::CLOSEST_WATCH);
+        watch.or(Some(self.renewals.due(turn.terms)).filter(|&due| due > turn.now))
+    }
+
+    pub fn order_status(&self) -> Option<OrderStatus> {
+        let (status, record) = (&self.reporter.status, &self.reporter.record);
+        let cap = self.restrained.wanted.map(|_| self.restrained.cap())?;
+        let is_failing = matches!(self.stage, super::Stage::Retrying { .. })
+            || (status.problem.is_some() && status.p_kw.is_none());
+        let compliance = match (cap, status.p_kw) {
+            (None, _) if record.is_handed_back => Compliance::Complied,
+            _ if is_failing => Compliance::Unreachable,
+            _ if !self.restrained.is_read_back => Compliance::Pending,
+            (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
+            (_, Some(_)) => Compliance::Exceeding,
+            (_, None) => Compliance::Unmeasured,
+        };
+        let keeps_cap = self.device.kind == DeviceKind::Solar
+            && record.cap_mw.is_some_and(|mw| self.capped(mw).is_none());
+        let is_lowered = matches!(self.goal, Goal::Hold(_, setpoint) if self.capped(setpoint.p).is_some());
+        Some(OrderStatus {
+            compliance,
+            export_kw: cap.and_then(|cap| cap.export_mw).map(|mw| mw * KW_PER_MW),
+            import_kw: cap.and_then(|cap| cap.import_mw).map(|mw| mw * KW_PER_MW),
+            is_lasting: if cap.is_some() { keeps_cap } else { record.is_handed_back },
+            overrides_setpoint: is_lowered || self.restrained.has_lost_setpoint,
+        })
+    }
+}

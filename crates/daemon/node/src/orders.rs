@@ -1,0 +1,198 @@
+//! An operator's orders as a client sends them, and what a node answers. `docs/operate/orders.md` is the manual.
+
+use anyhow::{Result, ensure};
+use feederwide_host::OrderedDevice;
+use feederwide_model::{BusId, Device, DeviceId, DeviceKind, KW_PER_MW, Site, UnixTime};
+use feederwide_supervisor::{Cap, DeviceOrder};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+pub use feederwide_supervisor::Compliance;
+
+const TEXT_BYTES_MAX: usize = 200;
+
+/// One order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    /// Names it for good. A later order must have a higher one, such as the milliseconds since 1970.
+    pub number: u64,
+    /// What it asks.
+    pub action: Action,
+    /// A cap for each device.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kw: Option<f64>,
+    /// Or a cap in per cent of each device's rating.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub percent: Option<f64>,
+    /// It is only for devices at these buses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buses: Option<BTreeSet<BusId>>,
+    /// It is only for these devices.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub devices: Option<BTreeSet<DeviceId>>,
+    /// It is only for devices of this kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<DeviceKind>,
+    /// When it expires, if ever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_unix_s: Option<f64>,
+    /// Whether it has been lifted. That is final.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lifted: bool,
+    /// Who gave it, for the log.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub by: String,
+    /// Why, likewise.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub reason: String,
+}
+
+/// What an order asks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Action {
+    /// Inverters and batteries inject no more than the cap.
+    #[default]
+    CapExport,
+    /// Batteries and flexible loads draw no more than the cap.
+    CapImport,
+    /// Devices get no setpoints, and keep no fallback cap or curve.
+    HandBack,
+}
+
+impl Order {
+    /// Refuses one that makes no sense.
+    pub fn check(&self) -> Result<()> {
+        let levels = usize::from(self.kw.is_some()) + usize::from(self.percent.is_some());
+        match self.action {
+            Action::HandBack => ensure!(levels == 0, "a hand-back has neither kw nor percent"),
+            Action::CapExport | Action::CapImport => ensure!(levels == 1, "a cap needs either kw or percent"),
+        }
+        for (name, value, most) in [
+            ("kw", self.kw, 1e9),
+            ("percent", self.percent, 100.0),
+            ("until_unix_s", self.until_unix_s, 1e11),
+        ] {
+            let value = value.unwrap_or_default();
+            ensure!((0.0..=most).contains(&value), "{name} is {value}, not from 0 to {most}");
+        }
+        ensure!(
+            self.kind.is_none_or(|kind| self.bears_on(kind)),
+            "it would cap nothing: solar inverters only export, and flexible loads only import"
+        );
+        ensure!(
+            self.by.len().max(self.reason.len()) <= TEXT_BYTES_MAX,
+            "its reason or its author has over {TEXT_BYTES_MAX} bytes"
+        );
+        Ok(())
+    }
+
+    /// Whether it has been neither lifted nor expired at this time.
+    pub fn is_in_force(&self, unix_s: f64) -> bool {
+        !self.is_lifted && self.until_unix_s.is_none_or(|until| unix_s < until)
+    }
+
+    /// Whether its lists include this device, whatever that one's kind.
+    pub fn names(&self, bus: BusId, device: DeviceId) -> bool {
+        self.buses.as_ref().is_none_or(|buses| buses.contains(&bus))
+            && self.devices.as_ref().is_none_or(|devices| devices.contains(&device))
+    }
+
+    fn bears_on(&self, kind: DeviceKind) -> bool {
+        self.kind.is_none_or(|only| only == kind)
+            && !matches!(
+                (self.action, kind),
+                (Action::CapExport, DeviceKind::Flex) | (Action::CapImport, DeviceKind::Solar)
+            )
+    }
+
+    /// What it asks of one device, if anything.
+    pub(crate) fn share(&self, site: &Site, device: &Device) -> Option<DeviceOrder> {
+        let mw = self
+            .kw
+            .map(|kw| kw / KW_PER_MW)
+            .or(self.percent.map(|percent| percent / 100.0 * device.s_max_mva));
+        let cap = match self.action {
+            Action::CapExport => Some(Cap { export_mw: mw, import_mw: None }),
+            Action::CapImport => Some(Cap { export_mw: None, import_mw: mw }),
+            Action::HandBack => None,
+        };
+        let until = match self.until_unix_s {
+            _ if self.is_lifted => UnixTime::from_micros(0),
+            Some(until) => UnixTime::from_secs_f64(until),
+            None => UnixTime::from_micros(i64::MAX),
+        };
+        (self.names(site.bus, device.id) && self.bears_on(device.kind)).then_some(DeviceOrder { cap, until })
+    }
+}
+
+/// The JSON body of `POST /v1/orders`. Orders that it does not list stay as they are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Orders {
+    /// Any number, which the answer repeats.
+    #[serde(default)]
+    pub request: u64,
+    /// New orders, repeated ones and lifted ones.
+    pub orders: Vec<Order>,
+}
+
+impl Orders {
+    /// Reads and checks a body.
+    pub fn from_json(body: &[u8]) -> Result<Self> {
+        let all: Self = serde_json::from_slice(body)?;
+        for order in &all.orders {
+            order.check().map_err(|why| why.context(format!("order {}", order.number)))?;
+        }
+        Ok(all)
+    }
+}
+
+/// A node's answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OrderReport {
+    /// As in [`Orders`].
+    #[serde(default)]
+    pub request: u64,
+    /// Why some order was not taken or saved. The others were.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// Each device that the node can drive, and that has orders in force.
+    #[serde(default)]
+    pub devices: Vec<DeviceCompliance>,
+}
+
+/// How one device stands under its orders.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeviceCompliance {
+    /// The device.
+    pub device: DeviceId,
+    /// Its bus.
+    pub bus: BusId,
+    /// The numbers of its orders in force.
+    pub orders: Vec<u64>,
+    /// As of its last visit.
+    pub compliance: Compliance,
+    /// What it measured then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub p_kw: Option<f64>,
+    /// Whether the device itself would keep the order if no host reached it any more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lasting: bool,
+}
+
+impl From<OrderedDevice<'_>> for DeviceCompliance {
+    fn from(OrderedDevice { site, device, orders, status }: OrderedDevice) -> Self {
+        let order = status.as_ref().and_then(|status| status.order);
+        Self {
+            device,
+            bus: site.bus,
+            orders,
+            compliance: order.map_or(Compliance::NotDriven, |order| order.compliance),
+            p_kw: status.and_then(|status| status.p_kw),
+            is_lasting: order.is_some_and(|order| order.is_lasting),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! An operator's orders. Every check reads the devices' own registers.
+
+use super::*;
+use feederwide_supervisor::{Cap, DeviceOrder, Request};
+use rand::{Rng, SeedableRng};
+
+const FOR_GOOD: UnixTime = UnixTime::from_micros(i64::MAX);
+const LIFTED: UnixTime = UnixTime::from_micros(0);
+
+/// Caps the batteries of these buses both ways, at every machine that is in reach.
+fn cap(fleet: &mut Fleet, number: u64, buses: &[u64], kw: f64, until: UnixTime) {
+    let cap = Some(Cap { export_mw: Some(kw / 1e3), import_mw: Some(kw / 1e3) });
+    give(fleet, number, buses, DeviceOrder { cap, until });
+}
+
+fn give(fleet: &mut Fleet, number: u64, buses: &[u64], order: DeviceOrder) {
+    let devices = Vec::from_iter(buses.iter().copied().map(DeviceId));
+    for machine in 0..fleet.rig.spare_of(0) {
+        if !fleet.machines[machine].is_paused {
+            fleet.rig.order(machine, number, &devices, order);
+        }
+    }
+}
+
+/// What a battery is held to, unless it is under its own control.
+fn held_kw(fleet: &mut Fleet, bus: u64) -> Option<f64> {
+    let contents = fleet.rig.ask_device(DeviceId(bus), Request::Read).unwrap().unwrap().contents;
+    contents.is_in_force.then_some(contents.values.p * 1e3)
+}
+
+fn is_within(fleet: &mut Fleet, bus: u64, kw: f64) -> bool {
+    held_kw(fleet, bus).is_some_and(|held| held.abs() <= kw + 1e-6)
+}
+
+/// Lets time pass, and checks ten times a second that the cap holds.
+fn watch(fleet: &mut Fleet, seconds: u32, buses: &[u64], kw: f64, what: &str) {
+    for _ in 0..10 * seconds {
+        (0..5).for_each(|_| fleet.step());
+        for &bus in buses {
+            assert!(
+                is_within(fleet, bus, kw),
+                "{what}: bus {bus} has {:?} at {:?}",
+                held_kw(fleet, bus),
+                fleet.now()
+            );
+        }
+    }
+}
+
+#[test]
+fn a_cap_holds_at_once_and_through_a_changeover_and_its_expiry_restores_the_setpoint() {
+    let mut fleet = with_standbys();
+    let (before, soon) =
+        (held_kw(&mut fleet, 1), UnixTime::from_micros(fleet.wall().as_micros() + 20_000_000));
+    assert!(before > Some(5.0));
+    cap(&mut fleet, 1, &[1], 0.0, soon);
+    cap(&mut fleet, 2, &[2], 3.0, FOR_GOOD);
+    fleet.run_for(1);
+    watch(&mut fleet, 18, &[1], 0.0, "before it expires");
+    fleet.run_for(10);
+    assert_eq!(held_kw(&mut fleet, 1), before);
+
+    fleet.publish(2, fleet.wall());
+    watch(&mut fleet, 20, &[2], 3.0, "in a session");
+    assert_eq!(fleet.held(0..5), [Some(2)]);
+    let planned_kw = fleet.statuses(2)[0].applied.as_ref().unwrap().setpoints[0].p_kw;
+    assert!((2.9..3.001).contains(&planned_kw), "the session was solved for {planned_kw} kW");
+}
+
+#[test]
+fn a_host_that_has_lost_its_lease_still_caps_its_devices() {
+    for has_standbys in [false, true] {
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], has_standbys);
+        fleet.run_session(1);
+        cut_all(&mut fleet, true);
+        fleet.run_for(45);
+        cap(&mut fleet, 1, &[0, 1, 2, 3, 4], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        watch(&mut fleet, 60, &[0, 1, 2, 3, 4], 1.0, "cut off");
+    }
+}
+
+#[test]
+fn a_host_that_was_down_learns_of_an_order_and_of_its_end_from_its_standby() {
+    let mut fleet = with_standbys();
+    for until in [FOR_GOOD, LIFTED] {
+        fleet.kill(2);
+        fleet.run_for(20);
+        cap(&mut fleet, 1, &[2], 1.0, until);
+        fleet.start(2);
+        fleet.run_for(150);
+        assert!(!fleet.statuses(2).is_empty(), "it has its bus back");
+        assert_eq!(is_within(&mut fleet, 2, 1.0), until == FOR_GOOD);
+    }
+}
+
+#[test]
+fn a_host_that_restarts_at_once_with_an_empty_disk_keeps_the_cap() {
+    let mut fleet = with_standbys();
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(5);
+    fleet.wipe(2);
+    fleet.start(2);
+    watch(&mut fleet, 40, &[2], 1.0, "after the loss of a disk");
+    fleet.publish(2, fleet.wall());
+    watch(&mut fleet, 40, &[2], 1.0, "after the loss of a disk");
+}
+
+#[test]
+fn a_device_that_is_handed_back_is_left_out_until_the_order_is_lifted() {
+    let mut fleet = with_standbys();
+    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: FOR_GOOD });
+    fleet.run_for(1);
+    assert_eq!(held_kw(&mut fleet, 2), None);
+    fleet.run_session(2);
+    assert_eq!((fleet.held([2]), fleet.held([0, 1, 3, 4])), (vec![None], vec![Some(2)]));
+    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: LIFTED });
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..5), [Some(3)]);
+}
+
+#[test]
+fn a_drawn_cap_holds_through_drawn_faults_and_sessions_and_leaves_nothing_behind() {
+    let seeds = std::env::var("ORDER_SEEDS").map_or(24, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut random, what) = (rand_pcg::Pcg64::seed_from_u64(seed), format!("seed {seed}"));
+        let has_standbys = random.random_bool(0.7);
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], has_standbys);
+        if random.random_bool(0.7) {
+            fleet.publish(1, fleet.wall());
+            (0..random.random_range(0..60)).for_each(|_| fleet.step());
+        }
+        let buses = Vec::from_iter((0..5).filter(|&bus| bus == seed % 5 || random.random()));
+        let kw = f64::from(random.random_range(0..3));
+        cap(&mut fleet, 1, &buses, kw, FOR_GOOD);
+        fleet.run_for(2);
+        for session in 2..=3 {
+            fleet.publish(session, fleet.wall());
+            (0..random.random_range(0..40)).for_each(|_| fleet.step());
+            let (machine, fault) = (random.random_range(0..5), random.random_range(0..3));
+            match fault {
+                0 => fleet.kill(machine),
+                1 => fleet.machines[machine].is_cut = true,
+                _ => fleet.machines[machine].is_paused = true,
+            }
+            // Without standbys, nothing but its host keeps a battery's timer running.
+            watch(
+                &mut fleet,
+                random.random_range(1..if has_standbys || fault == 1 { 60 } else { 12 }),
+                &buses,
+                kw,
+                &what,
+            );
+            (fleet.machines[machine].is_cut, fleet.machines[machine].is_paused) = (false, false);
+            if fault == 0 {
+                fleet.start(machine);
+            }
+            watch(&mut fleet, 70, &buses, kw, &what);
+        }
+        cap(&mut fleet, 1, &buses, kw, LIFTED);
+        fleet.run_for(120);
+        fleet.run_session(4);
+        assert!((0..5).all(|bus| held_kw(&mut fleet, bus) > Some(5.0)), "{what}: it is still capped");
+    }
+}
