@@ -28,6 +28,8 @@ class Verdict:
     """One row for each tree and session. `gap_percent` is how much more it cost than the central optimum."""
     breaches: pd.DataFrame
     """One row for each broken promise: `promise`, `source`, `session` and `detail`."""
+    served: pd.DataFrame = field(default_factory=pd.DataFrame)
+    """As `Record.served`, from the record's own rows."""
 
     @property
     def ok(self) -> bool:
@@ -71,6 +73,14 @@ class Record:
         summary = json.loads((self.folder / "summary.json").read_text(encoding="utf-8"))
         self.sessions = pd.DataFrame(summary["sessions"])
         """One row for each tree and session: its `outcome`, when the last bus applied it (`applied_s`), and the `reason` for a failure."""
+        self.served = pd.DataFrame(summary["served"])
+        """One row for each tree and session: the devices that were `reachable`, those `served`, and why the others were not."""
+
+    @property
+    def served_share(self) -> float:
+        """The share of the reachable devices that had each session's setpoint within 60 s of its forecast."""
+        reachable = self.served["reachable"].sum()
+        return float(self.served["served"].sum() / reachable) if reachable else 1.0
 
     @property
     def folder(self) -> Path:
@@ -122,7 +132,7 @@ class Record:
         with long_work("verifying", threads, progress) as job:
             verdict = json.loads(self._case.verify(self.folder, job))
         breaches = pd.DataFrame(verdict["breaches"], columns=["promise", "source", "session", "detail"])
-        return Verdict(pd.DataFrame(verdict["sessions"]), breaches)
+        return Verdict(pd.DataFrame(verdict["sessions"]), breaches, pd.DataFrame(verdict["served"]))
 
     def report(
         self,

@@ -5,7 +5,7 @@ use crate::output::{self, Format};
 use crate::scenario::Scenario;
 use anyhow::Result;
 use feederwide_fleet::run::{Run, Summary, Usage};
-use feederwide_plant::{BatteryTotal, Totals};
+use feederwide_plant::{BatteryTotal, Bill, Totals};
 use std::io;
 
 #[derive(clap::Args)]
@@ -41,11 +41,15 @@ pub fn run(args: &Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-pub fn print_plant(Totals { excursions, batteries }: &Totals) -> Result<()> {
+pub fn print_plant(Totals { excursions, bill, batteries }: &Totals) -> Result<()> {
     if !excursions.is_empty() {
         say!("\nOut of tolerance:")?;
         output::print(excursions, Format::Table)?;
     }
+    let Bill { money, curtailed_kwh, outside_s } = bill;
+    say!(
+        "The network cost {money:.2}, curtailed {curtailed_kwh:.1} kWh, and was outside its limits for {outside_s:.0} s."
+    )?;
     if let Some(BatteryTotal { batteries, lowest_soc, highest_soc, cut_off }) = batteries {
         let (lowest, highest) = (100.0 * lowest_soc, 100.0 * highest_soc);
         say!(

@@ -3,13 +3,13 @@
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
 use crate::scenario::Scenario;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::Resolution;
-use feederwide_plant::Sky;
+use feederwide_plant::{Bill, Sky};
 use feederwide_sim::{Error, HostCost, Meters, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 #[derive(clap::Args)]
@@ -46,6 +46,9 @@ pub struct Args {
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,
+    /// The record of the same run without faults. Says what they cost in money, curtailed energy and time outside the limits.
+    #[arg(long, value_name = "DIR")]
+    baseline: Option<PathBuf>,
     /// The threads to use; by default one for each core. The record does not depend on it.
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
@@ -67,6 +70,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }
     options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
+    let baseline = args.baseline.as_deref().map(read_bill).transpose().map_err(bad_input)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let span = options.period * sessions as u32;
@@ -83,6 +87,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         _ => error.into(),
     })?;
     print(&summary)?;
+    baseline.map_or(Ok(()), |calm| print_difference(summary.plant.bill, calm))?;
     let has_margins = case.sites().iter().any(|site| site.softness.voltage.margin > 0.0);
     if args.weather.is_some() && !(has_margins && case.network().has_curves()) {
         say!("This case lacks curves or margins, and real weather needs both. See docs/study/weather.md.")?;
@@ -94,6 +99,25 @@ pub fn run(args: &Args) -> Result<Exit> {
     let each_s = started.elapsed().as_secs_f64() / sessions as f64;
     say!("Simulated in {each_s:.2} s a session. The record is in {}.", out.display())?;
     Ok(exit_of(&summary))
+}
+
+fn read_bill(record: &Path) -> Result<Bill> {
+    let path = record.join(feederwide_record::SUMMARY);
+    let read = || -> Result<Bill> {
+        let mut summary: serde_json::Value = serde_json::from_slice(&std::fs::read(&path)?)?;
+        Ok(serde_json::from_value(
+            summary.get_mut("bill").context("it has no bill, so simulate it again")?.take(),
+        )?)
+    };
+    read().with_context(|| format!("reading {}", path.display()))
+}
+
+fn print_difference(own: Bill, calm: Bill) -> Result<()> {
+    let (money, kwh) = (own.money - calm.money, own.curtailed_kwh - calm.curtailed_kwh);
+    let outside_s = own.outside_s - calm.outside_s;
+    Ok(say!(
+        "Against the baseline: {money:+.2} in money, {kwh:+.1} kWh curtailed, and {outside_s:+.0} s outside the limits."
+    )?)
 }
 
 fn exit_of(summary: &Summary) -> Exit {
@@ -112,6 +136,7 @@ fn print(summary: &Summary) -> Result<()> {
     let (p50_s, p99_s) = (summary.applied_within_s(50), summary.applied_within_s(99));
     let (applied, all) = (summary.applied(), summary.sessions.len());
     say!("\n{applied} of {all} applied everywhere in 60 s; p50 {p50_s:.1} s, p99 {p99_s:.1} s.")?;
+    super::verify::served_lines(&summary.served).iter().try_for_each(|line| say!("{line}"))?;
     let unproved = summary.sessions.iter().filter(|session| session.unproved).count();
     if unproved > 0 {
         say!(

@@ -6,7 +6,7 @@ use crate::output::{self, Format};
 use crate::scenario::read;
 use anyhow::Result;
 use feederwide_model::Session;
-use feederwide_record::{Allowances, Figures, SessionRow, Verdict, verify_folder};
+use feederwide_record::{Allowances, Figures, Served, ServedRow, SessionRow, Verdict, verify_folder};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -17,13 +17,16 @@ pub struct Args {
     /// The folder that holds the record: the `--out` of `sim` or `run`.
     record: PathBuf,
     /// Require this share of the feasible sessions to be applied everywhere in 60 s.
-    // This and `p99_s` gain an exit code for a missed target, so there is no gain to measure. Off since a session that
+    // This, `p99_s` and `served` gain an exit code for a missed target, so there is no gain to measure. Off since a session that
     // fails safely breaks no promise. Give them to hold a run to a target. No journal entry covers them.
     #[arg(long, value_parser = non_negative)]
     share: Option<f64>,
     /// Require the 99th percentile of that time to be at most this. A failed session counts as infinite.
     #[arg(long, value_parser = non_negative)]
     p99_s: Option<f64>,
+    /// Require this share of the reachable devices to be served, over all sessions.
+    #[arg(long, value_name = "SHARE", value_parser = non_negative)]
+    served: Option<f64>,
     /// Leave this many leading sessions out of those figures.
     #[arg(long, default_value_t = 0)]
     cold: u32,
@@ -95,10 +98,12 @@ pub fn run(args: &Args) -> Result<Exit> {
     let allowances = args.circumstances.allowances(&args.record)?;
     let verdict = verify_folder(&read(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
+    let served_share = Served::total(&verdict.served).share();
     if args.format == Format::Json {
-        let Verdict { sessions, breaches, longest_changeover_s } = &verdict;
+        let Verdict { sessions, served, breaches, longest_changeover_s } = &verdict;
         let report = serde_json::json!({
             "sessions": sessions, "breaches": breaches, "longest_changeover_s": longest_changeover_s, "figures": figures,
+            "served": served, "served_share": served_share,
         });
         writeln!(io::stdout(), "{report:#}")?;
     } else {
@@ -107,8 +112,18 @@ pub fn run(args: &Args) -> Result<Exit> {
             if args.format == Format::Csv { &mut io::stderr() } else { &mut io::stdout() };
         args.summarise(&verdict, out)?;
     }
-    let has_passed = verdict.breaches.is_empty() && args.are_met_by(figures);
+    let has_passed = verdict.breaches.is_empty()
+        && args.are_met_by(figures)
+        && args.served.is_none_or(|least| served_share >= least);
     Ok(exit(has_passed, &verdict.sessions))
+}
+
+/// The served share of each tree, if there are several, and then of all.
+pub fn served_lines(sessions: &[ServedRow]) -> Vec<String> {
+    let trees = Served::by_tree(sessions);
+    let each =
+        trees.iter().filter(|_| trees.len() > 1).map(|(source, own)| format!("Source {source}: {own}."));
+    each.chain([format!("Devices, over all sessions: {}.", Served::total(sessions))]).collect()
 }
 
 /// What has passed all the checks that could be made has not yet passed them all.
@@ -150,6 +165,7 @@ impl Args {
                 row.source, row.session
             )?;
         }
+        served_lines(&verdict.served).iter().try_for_each(|line| writeln!(out, "{line}"))?;
         let cold = verdict.sessions.iter().filter(|row| row.feasible && row.session.0 <= self.cold);
         let binding = self.counted(verdict).filter(|row| !row.binding.is_empty());
         for (name, figures) in [("cold", Figures::of(cold)), ("where limits bind", Figures::of(binding))] {

@@ -2,6 +2,7 @@
 //!
 //! The power flow is solved once a second while any device moves, and not at all while none does.
 
+use crate::bill::Ledger;
 use crate::device::{Mode, Unit};
 use crate::{Excursion, Stage};
 use feederwide_grid::{PowerFlow, Problem};
@@ -19,6 +20,7 @@ pub(crate) struct Feeder {
     pub units: Vec<Unit>,
     /// The last power flow, unless the voltage collapsed.
     pub state: Option<PowerFlow>,
+    pub ledger: Ledger,
     session: Session,
     deadline_s: f64,
     /// When a device last had an order, if any has since the session began.
@@ -35,6 +37,7 @@ impl Feeder {
         Self {
             units: units.collect(),
             state: None,
+            ledger: Ledger::default(),
             session: Session(1),
             deadline_s: f64::INFINITY,
             ordered_s: None,
@@ -86,6 +89,7 @@ impl Feeder {
         self.run_until(time_s, problem);
         self.units.iter_mut().for_each(|unit| unit.advance(time_s));
         self.note(time_s, None);
+        self.ledger.advance(time_s);
         std::mem::take(&mut self.closed)
     }
 
@@ -97,7 +101,9 @@ impl Feeder {
 
     pub fn sample(&mut self, time_s: f64, problem: &Problem) {
         self.units.iter_mut().for_each(|unit| unit.advance(time_s));
-        let state = problem.power_flow(&self.outputs());
+        let outputs = self.outputs();
+        let state = problem.power_flow(&outputs);
+        self.ledger.note(time_s, problem, &outputs, state.as_ref());
         for (unit, (bus, device, _)) in self.units.iter_mut().zip(problem.devices()) {
             unit.v_pu = match &state {
                 Some(state) if device.has_curve() => problem.terminal_voltage(state, bus, device),

@@ -9,6 +9,7 @@
 //! The batteries' charge goes back to the controllers through a [`Meter`], which follows it for one bus during a run.
 //! A device can be given a dead time and a [`Defect`], and [`Sensors`] add lag and noise to what it measures.
 
+mod bill;
 mod defect;
 mod device;
 mod excursion;
@@ -21,6 +22,7 @@ mod sensors;
 mod store;
 mod weather;
 
+pub use bill::Bill;
 pub use defect::Defect;
 pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
@@ -55,6 +57,8 @@ pub struct Plant<'a> {
 pub struct Totals {
     /// Its excursions.
     pub excursions: Vec<StageTotal>,
+    /// What it cost.
+    pub bill: Bill,
     /// Its batteries, if any has a capacity.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batteries: Option<BatteryTotal>,
@@ -198,7 +202,12 @@ impl<'a> Plant<'a> {
         let excursions = self.finish(time_s);
         write_excursions(folder, &excursions)?;
         let stores = self.feeders.iter().flat_map(|feeder| &feeder.units).filter_map(|unit| unit.store);
-        Ok(Totals { excursions: totals(&excursions), batteries: BatteryTotal::of(stores) })
+        let bill = Bill {
+            money: self.feeders.iter().map(|feeder| feeder.ledger.money).sum(),
+            curtailed_kwh: self.feeders.iter().map(|feeder| feeder.ledger.curtailed_kwh).sum(),
+            outside_s: excursions.iter().fold(0.0, |all_s, excursion| all_s + excursion.duration_s),
+        };
+        Ok(Totals { excursions: totals(&excursions), bill, batteries: BatteryTotal::of(stores) })
     }
 
     fn each_feeder(&mut self) -> impl Iterator<Item = (&mut Feeder, Problem<'_>)> {

@@ -25,7 +25,25 @@ function showTotals() {
     [`${figure(solar("curtailed"))} kWh`, `solar energy curtailed, of ${figure(solar("available"))} kWh available`],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
+    [`${servedPercent(all)}%`, `of the reachable devices served${DATA.trees.length > 1 ? `; ${servedPercent(worstServed().sessions)}% in the worst tree` : ""}`],
   ]);
+}
+
+/** Rounded down, so that a miss never shows as 100. */
+function servedPercent(sessions) {
+  const [served, reachable] = ["served", "reachable"].map((name) => sessions.reduce((total, { devices }) => total + devices[name], 0));
+  return reachable ? Math.floor((10000 * served) / reachable) / 100 : 100;
+}
+
+function worstServed() {
+  return DATA.trees.reduce((worst, tree) => (servedPercent(tree.sessions) < servedPercent(worst.sessions) ? tree : worst));
+}
+
+const UNSERVED = { left_out: "left out", late: "late", undelivered: "never told" };
+
+function servedCell({ devices }) {
+  const causes = Object.entries(UNSERVED).filter(([name]) => devices[name]).map(([name, words]) => `${figure(devices[name])} ${words}`);
+  return [`${figure(devices.served)} of ${figure(devices.reachable)}`, ...causes].join("; ");
 }
 
 const CONTROLS = { sessions: "Feederwide", none: "No control", ieee_1547: "IEEE 1547's default curves", tuned: "Curves tuned to the limits" };
@@ -81,5 +99,6 @@ const TABLE = {
   "Buses out of limits at the end": ({ without, with: managed }) =>
     `${figure(without?.buses_out_of_limits)} → ${figure(managed?.buses_out_of_limits)}`,
   "Time out of limits, s": (session) => figure(session.out_of_tolerance_s),
+  "Reachable devices served": servedCell,
   "Remark": remark,
 };

@@ -1,7 +1,7 @@
 //! `allowances.json`: how a run was made, as far as that bears on its verdict. Whatever judges a record starts from it.
 
 use feederwide_grid::InputError;
-use feederwide_model::{BusId, HostId, Session};
+use feederwide_model::{BusId, DeviceId, HostId, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -120,6 +120,9 @@ pub struct Shard {
 pub struct Outage {
     /// What it hit.
     pub hit: Hit,
+    /// The one device of the bus that it hid, unless it hid all or none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device: Option<DeviceId>,
     /// When it began.
     pub from_s: f64,
     /// When it ended, if it did.

@@ -14,6 +14,7 @@ mod files;
 mod recorder;
 pub mod report;
 mod rows;
+mod served;
 mod verify;
 mod votes;
 
@@ -27,6 +28,7 @@ pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,
     RecordedRange, Row, SetpointRow, Sink,
 };
+pub use served::{Served, ServedCounter, ServedRow};
 pub use verify::{
     Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_recovery,
     verify_with_progress,

@@ -12,7 +12,9 @@ use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_failover::Group;
 use feederwide_grid::{Case, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_record::{Breach, ClockLeap, Promise, Recorder, Shard, Sink, StoppedClock, TreeAllowances};
+use feederwide_record::{
+    Breach, ClockLeap, Promise, Recorder, ServedCounter, Shard, Sink, StoppedClock, TreeAllowances,
+};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -27,7 +29,8 @@ pub fn run<S: Sink>(case: &Case, options: &Options, sink: S) -> Result<(S, Summa
 
 pub(crate) struct Observer<'a, S> {
     case: &'a Case,
-    recorder: Recorder<S>,
+    recorder: Recorder<(ServedCounter<'a>, S)>,
+    options: Options,
     tally: OutcomeCounter<'a>,
     watch: Watch<'a>,
     sections: SectionWatch,
@@ -47,7 +50,8 @@ impl<'a, S: Sink> Observer<'a, S> {
         let faults = options.faults_felt(case)?;
         Ok(Self {
             case,
-            recorder: Recorder::new(case.network(), sink),
+            recorder: Recorder::new(case.network(), (ServedCounter::new(case.network()), sink)),
+            options: options.clone(),
             tally: OutcomeCounter::new(case, options),
             watch: Watch::new(case),
             sections: SectionWatch::new(&faults, options.period),
@@ -138,7 +142,9 @@ impl<'a, S: Sink> Observer<'a, S> {
             clock_leaps: self.clock_leaps,
             ..Summary::default()
         };
-        Ok((self.recorder.finish()?, summary))
+        let (counter, sink) = self.recorder.finish()?;
+        let served = counter.count(run.posed.sessions(), &summary.allowances(&self.options));
+        Ok((sink, Summary { served, ..summary }))
     }
 
     fn allowances_in(&self, tree: &Tree, outcomes: &[Outcome], shards: &[Shard]) -> TreeAllowances {

@@ -16,6 +16,8 @@ const DEADLINE_S: f64 = DEADLINE.as_secs_f64();
 #[derive(Clone, Debug, PartialEq)]
 pub struct Spell {
     pub(crate) bus: usize,
+    /// As in its fault.
+    device: Option<usize>,
     pub(crate) span_s: Range<f64>,
     pub(crate) effect: Effect,
     /// Whether, with standbys, it hits the bus's whole home.
@@ -45,6 +47,7 @@ impl Spell {
         };
         Self {
             bus: fault.bus,
+            device: fault.device,
             span_s,
             effect: fault.effect,
             is_machine_wide: fault.is_machine_wide(),
@@ -63,6 +66,7 @@ impl Spell {
     fn outage(&self, hit: Hit) -> Outage {
         Outage {
             hit,
+            device: None,
             from_s: self.span_s.start,
             until_s: Some(self.span_s.end).filter(|end| end.is_finite()),
         }
@@ -73,6 +77,7 @@ impl Spell {
     fn rivalries(&self, all: &[Self], machine_of: &[usize]) -> Vec<(usize, Outage)> {
         let outage = |from_s, until_s: Option<f64>| Outage {
             hit: Hit::Host,
+            device: None,
             from_s,
             until_s: until_s.filter(|end| end.is_finite()),
         };
@@ -132,6 +137,8 @@ pub fn fault_times(spells: &[Spell], sites: &[Site], machine_of: &[usize], group
         } else {
             hit_of(spell.effect)
         });
+        let device = spell.device.and_then(|nth| sites[spell.bus].equipment().nth(nth));
+        let outage = Outage { device, ..outage };
         if spell.may_cost_a_vote() {
             times.lost_votes.entry(bus).or_default().push(outage);
         }
@@ -248,6 +255,7 @@ mod tests {
         let aside = next_to(centre).find(|&bus| bus != between).unwrap();
         let spells = [Spell {
             bus: far,
+            device: None,
             span_s: 0.0..period_s + 60.0,
             effect: Effect::Pause {},
             is_machine_wide: true,

@@ -4,7 +4,7 @@ use crate::{Faults, HostCost, Meters, Options, Outcome, Takeover, Traffic, Verdi
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{BusId, Policy};
 use feederwide_plant::{Score, Totals};
-use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, StoppedClock, TreeAllowances};
+use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, ServedRow, StoppedClock, TreeAllowances};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -13,6 +13,8 @@ use std::collections::BTreeMap;
 pub struct Summary {
     /// Every session in every tree.
     pub sessions: Vec<Outcome>,
+    /// How many devices each of them served.
+    pub served: Vec<ServedRow>,
     /// What each session cost the links.
     pub traffic_by_session: Vec<Traffic>,
     /// The mean of those means, and the greatest of those greatest.

@@ -1,7 +1,7 @@
 //! How well a plant was kept within its limits, and at what cost.
 
 use crate::Plant;
-use feederwide_model::{DeviceKind, tolerance};
+use feederwide_model::tolerance;
 use serde::Serialize;
 use std::io;
 use std::path::Path;
@@ -52,12 +52,8 @@ impl Tally {
                 self.overload_s += span_s * f64::from(overload > tolerance::CURRENT_SHARE);
                 self.worst_pu = self.worst_pu.max(outside_pu);
             }
-            for ((_, device, range), output) in problem.devices().zip(&outputs) {
-                if device.kind == DeviceKind::Solar {
-                    self.available_mws += span_s * range.p_ref;
-                    self.curtailed_mws += span_s * (range.p_ref - output.p);
-                }
-            }
+            self.available_mws += span_s * problem.solar_available_mw();
+            self.curtailed_mws += span_s * crate::bill::curtailed_mw(&problem, &outputs);
             self.cost_s += span_s * problem.cost(&outputs, state);
         }
     }

@@ -17,8 +17,8 @@ mod takeovers;
 pub use cues::{Control, Cue, DeviceEnd, Replay, Stage};
 
 use crate::files::{MACHINES, as_issued, read_charges, read_optional};
-use crate::verify::{History, as_posed, judge_folder, read_histories};
-use crate::{Allowances, COMPARISON, EXCURSIONS, SessionRow, Verdict, VerifyError};
+use crate::verify::{History, as_posed, judge_folder};
+use crate::{Allowances, COMPARISON, EXCURSIONS, Served, SessionRow, Verdict, VerifyError};
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, InputError};
 use feederwide_model::{BusId, DeviceKind, HostId, Session, tolerance};
@@ -87,11 +87,10 @@ fn render(
 ) -> Result<(Verdict, String), VerifyError> {
     let case = &*as_issued(case, folder)?;
     let posed = as_posed(case, &read_charges(folder)?, allowances)?;
-    let histories = read_histories(&posed, folder)?;
     // Verifying, the replay and the frames each count as a third of the work.
     let [verifying, replaying, drawing] =
         [0.0, 1.0, 2.0].map(|done| move |share| progress((done + share) / 3.0));
-    let verdict = judge_folder(&histories, folder, allowances, &verifying)?;
+    let (verdict, histories) = judge_folder(&posed, folder, allowances, &verifying)?;
     let ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
     let counter = JobCounter::new(&drawing, case.sessions().len());
     let frames = Vec::from_iter(case.sessions()).into_par_iter().zip(ends).map(|(session, devices)| {
@@ -129,12 +128,12 @@ fn trees<'a>(
     frames: &[Frame],
     excursions: Option<Excursions>,
 ) -> Vec<TreeData<'a>> {
-    let (mut trees, mut rows) = (Vec::new(), verdict.sessions.iter());
+    let (mut trees, mut rows) = (Vec::new(), verdict.sessions.iter().zip(&verdict.served));
     for (nth, tree) in case.network().trees().iter().enumerate() {
-        let sessions = frames.iter().zip(&mut rows).map(|(frame, verdict)| {
+        let sessions = frames.iter().zip(&mut rows).map(|(frame, (verdict, served))| {
             let key = (verdict.source, verdict.session);
             let out_of_tolerance_s = excursions.as_ref().map(|all| *all.get(&key).unwrap_or(&0.0));
-            SessionData { verdict, totals: frame.trees[nth], out_of_tolerance_s }
+            SessionData { verdict, devices: served.devices, totals: frame.trees[nth], out_of_tolerance_s }
         });
         let shape = feederwide_page::TreeData::of(case, tree);
         trees.push(TreeData { shape, sessions: sessions.collect() });
@@ -214,6 +213,7 @@ struct TreeData<'a> {
 struct SessionData<'a> {
     #[serde(flatten)]
     verdict: &'a SessionRow,
+    devices: Served,
     #[serde(flatten)]
     totals: TreeTotals,
     /// From this forecast until the next, with the devices as they really were at each moment.

@@ -18,7 +18,7 @@ mod verdict;
 pub(crate) use timeline::{Change, Event, History};
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
-use crate::{Allowances, ChargeRow, Record, files};
+use crate::{Allowances, ChargeRow, Record, ServedCounter, ServedRow, files};
 use faults::Faults;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
@@ -58,7 +58,10 @@ pub fn verify(case: &Case, record: &Record, allowances: &Allowances) -> Result<V
         .iter()
         .try_for_each(|&row| timeline.add_excursion(row))
         .map_err(VerifyError::Foreign)?;
-    judge(&timeline.finish(), allowances, UNWATCHED)
+    let mut counter = ServedCounter::new(case.network());
+    record.rows().for_each(|row| counter.see(&row));
+    let served = counter.count(case.sessions(), allowances);
+    Ok(Verdict { served, ..judge(&timeline.finish(), allowances, UNWATCHED)? })
 }
 
 /// Checks what sweeps demand of small trees beyond that: no doubt without a fault, and a commit applied once the faults are over.
@@ -89,20 +92,21 @@ pub fn verify_with_progress(
 ) -> Result<Verdict, VerifyError> {
     let case = &files::as_issued(case, folder)?;
     let case = &as_posed(case, &files::read_charges(folder)?, allowances)?;
-    judge_folder(&read_histories(case, folder)?, folder, allowances, progress)
+    Ok(judge_folder(case, folder, allowances, progress)?.0)
 }
 
-/// Judges the histories that were read from a folder, and adds the breaches that the simulator has left there.
-pub(crate) fn judge_folder(
-    histories: &[History],
+/// Judges the record in a folder, and adds the breaches that the simulator has left there. Also returns each tree's history.
+pub(crate) fn judge_folder<'a>(
+    case: &'a Case,
     folder: &Path,
     allowances: &Allowances,
     progress: Progress,
-) -> Result<Verdict, VerifyError> {
+) -> Result<(Verdict, Vec<History<'a>>), VerifyError> {
+    let (histories, served) = read_histories(case, folder, allowances)?;
     let seen = seen_while_running(&folder.join(files::SUMMARY))?;
-    let mut verdict = judge(histories, allowances, progress)?;
+    let mut verdict = Verdict { served, ..judge(&histories, allowances, progress)? };
     verdict.breaches.extend(seen);
-    Ok(verdict)
+    Ok((verdict, histories))
 }
 
 fn seen_while_running(path: &Path) -> Result<Vec<Breach>, InputError> {
@@ -118,11 +122,19 @@ fn seen_while_running(path: &Path) -> Result<Vec<Breach>, InputError> {
     Ok(summary.breaches)
 }
 
-/// The history of each tree, from the record in a folder.
-pub(crate) fn read_histories<'a>(case: &'a Case, folder: &Path) -> Result<Vec<History<'a>>, InputError> {
-    let mut timeline = Timeline::new(case);
+/// The history of each tree and what each session served, from the record in a folder.
+fn read_histories<'a>(
+    case: &'a Case,
+    folder: &Path,
+    allowances: &Allowances,
+) -> Result<(Vec<History<'a>>, Vec<ServedRow>), InputError> {
+    let (mut timeline, mut counter) = (Timeline::new(case), ServedCounter::new(case.network()));
     files::read_excursions(folder, |row| timeline.add_excursion(row))?;
-    files::read_rows(folder, |row| timeline.add(row)).map(|()| timeline.finish())
+    files::read_rows(folder, |row| {
+        counter.see(&row);
+        timeline.add(row)
+    })?;
+    Ok((timeline.finish(), counter.count(case.sessions(), allowances)))
 }
 
 /// The case under the run's policy, with each battery's range narrowed by the charge that it had in each session.

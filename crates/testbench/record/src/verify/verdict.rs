@@ -1,5 +1,6 @@
 //! What checking a record finds.
 
+use crate::ServedRow;
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{BusId, Session, tolerance};
 use serde::{Deserialize, Serialize};
@@ -124,6 +125,8 @@ impl SessionRow {
 pub struct Verdict {
     /// One row for each tree and session.
     pub sessions: Vec<SessionRow>,
+    /// How many devices each of those served.
+    pub served: Vec<ServedRow>,
     /// The broken promises.
     pub breaches: Vec<Breach>,
     /// The longest time for which a bus had released one session and not yet applied the next.

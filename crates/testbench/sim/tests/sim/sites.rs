@@ -3,16 +3,19 @@
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::DeviceId;
-use feederwide_record::Kind;
+use feederwide_record::{Kind, verify};
 use feederwide_sim::{Faults, Options, Trial, trial};
 
 /// The fault begins at this time, in the first session.
 const FROM_S: f64 = 100.0;
 
+fn case() -> Case {
+    generate(&Recipe { buses: 28, depth: 6, sessions: 4, start_hour: 8.0, ..Recipe::default() }).unwrap()
+}
+
 /// A run in which machine 1 of seven has this fault, and the devices of that machine.
 fn with_fault(keys: &str) -> (Trial, Vec<DeviceId>) {
-    let recipe = Recipe { buses: 28, depth: 6, sessions: 4, start_hour: 8.0, ..Recipe::default() };
-    let case: Case = generate(&recipe).unwrap();
+    let case = case();
     let script = format!("[[fault]]\nsession = 1\nafter_s = {FROM_S}\nwho = {{ machines = [1] }}\n{keys}");
     let faults = Faults::Scripted(script.parse().unwrap());
     let options = Options { faults, machines: Some(7), failover: true, ..Options::default() };
@@ -56,5 +59,17 @@ fn a_site_that_flaps_dies_each_time() {
             trial.record.events.iter().any(|row| row.kind == Kind::Crash && row.time_s == time_s),
             "{time_s}"
         );
+    }
+}
+
+#[test]
+fn the_simulator_and_verify_count_the_same_devices_and_none_of_a_dark_site() {
+    for kind in ["site_dead", "site_cut_off"] {
+        let (trial, devices) = with_fault(&format!("for_s = 300\ndo = {{ kind = '{kind}' }}"));
+        let hidden = Vec::from_iter(trial.summary.served.iter().map(|row| row.devices.hidden as usize));
+        assert_eq!(hidden, [0, devices.len(), 0, 0]);
+        assert_eq!(trial.summary.served[0].devices.share(), 1.0);
+        let allowances = trial.summary.allowances(&Options { faults: Faults::Random, ..Options::default() });
+        assert_eq!(verify(&case(), &trial.record, &allowances).unwrap().served, trial.summary.served);
     }
 }
