@@ -22,6 +22,9 @@ D10, K20, K21, K30, X9 and X10.
 The wait was first made without standbys too, with no limit. But there the lease can hang on one neighbour. When that died just after a commit, the other host's 23 buses stayed under local control, 0.0064 pu over the limit, and showed `applied`.
 One kill is far likelier than a second copy beside a paused machine, so that was undone, and `without_standbys_a_live_lease_is_enough_for_a_setpoint` pins it.
 
+We tried that wait once more, with one line of `permission.rs`. The woken machine then wrote nothing, and `without_standbys_the_death_of_the_only_neighbour...` failed in its place, as the argument below says it must.
+Asking for the confirmation earlier, before the order, only moves the pause to just after it. A released SunSpec device runs no timer that could serve as a third clock.
+
 **Cost.** With standbys, each changeover waits for a round of the lease. In a simulation of that wait, with 300 buses on 12 machines, the seconds out of tolerance in five changeovers went from 18 to 26 on `field` links, and from 16 to 31 on `uniform` ones. Without standbys a changeover takes up to a second longer.
 
 **What cannot be mended.**

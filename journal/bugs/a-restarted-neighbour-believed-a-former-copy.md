@@ -19,7 +19,19 @@ At first that doubt never ended: the controllers were no longer told that they w
 That wait stays. The host finds the next mark and no setpoint, and hears no neighbour, just as when a successor has marked the device and released it for a commit. Writing is right in the first run, and breaks promise 2 in the second.
 The old bug was the worse: in a simulated whole tree that heeded no mark, the former copy put its old session back over the successor's for 59 s, and adjacent buses held both for 2 s. With the mark, neither happened.
 
-**What cannot be mended.** A neighbour that has lost its disk knows no better. And a former copy that shares no device with its successor sees just what it would if its neighbours had died. Then promise 3 wants `failed`, and a whole tree must go on committing.
+**Four seeds of the sweep** came back to this.
+
+| seed | what the trace showed | now |
+| --- | --- | --- |
+| 810000200 | Both copies had the epoch 0, as two machines do whose clocks were never set. Random names broke the tie, but the neighbour saved only the epoch, so after a reload it took the former again. | A link accepts one incarnation with each epoch. The second is told so, and outbids. |
+| 810000615 | The neighbour lost its disk, and the successor died. The former copy regained the lease, finished the changeover of session 1, and vouched that it had not voted in session 2. Its device had the successor's mark all along. | A shard that meets a restarted neighbour after a gap in its lease reads its devices. If one has that mark, the shard is displaced, and comes back as after a restart. |
+| 810000155, 810003164 | The neighbour's disk was emptied, or the record of the epochs was torn. The former copy had found no mark, and answered before the successor. | Open. The first passes now, but only because its timing has moved. |
+
+Our wrong guess was that the former copy had won its buses back by the rules in the three seeds with a stale iterate, and that the check was at fault. It was not.
+
+**What cannot be mended.** A neighbour that has lost its disk knows no better. Take one run in which the former copy was merely cut off, and one in which a successor ran meanwhile, marked no device that the former reaches, and is silent now.
+The two live hosts have the same memory and get the same messages in both. In the first, promise 4 needs the neighbour to believe that copy, and in the second it forbids that.
+Waiting for a higher epoch helps only while the successor is up, and in 810003164 it was paused. Only a third host's memory can tell, which is what standbys have (`known_issue_a_former_copy_that_finds_no_mark...`). And a former copy that shares no device with its successor sees just what it would if its neighbours had died. Then promise 3 wants `failed`, and a whole tree must go on committing.
 
 **Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, `a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark...`, `a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark`
 and `known_issue_a_former_copy_that_is_cut_off_from_its_devices_too...`.

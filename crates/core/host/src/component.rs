@@ -4,9 +4,10 @@
 //! connected within the host need only the hosts next to them, which they need for a session too.
 
 use crate::bus::Bus;
-use crate::{Host, Tap};
+use crate::{Host, Output, Tap};
 use feederwide_failover::lease::Joint;
 use feederwide_failover::{Failover, Lease};
+use feederwide_model::timings::SILENCE;
 use feederwide_model::{BusId, Epoch, HostId, Instant};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +23,8 @@ pub(crate) struct Component {
     pub lease: Option<(Lease, Instant)>,
     /// When it was last found to have ended.
     pub lost_at: Option<Instant>,
+    /// When it last met a neighbour that had restarted while it had no lease, and so may have forgotten a successor.
+    met_restart_at: Option<Instant>,
 }
 
 impl Component {
@@ -57,6 +60,15 @@ impl Component {
         std::mem::replace(&mut self.lease, held) != held
     }
 
+    /// Notes that a neighbour has restarted. Returns whether that may have been while it had no lease: their link can come
+    /// back later than the lease does.
+    pub fn meet_restart(&mut self, now: Instant) -> bool {
+        let is_after_gap =
+            self.lost_at.is_some() && self.lease.is_none_or(|(_, gained)| now < gained + SILENCE);
+        self.met_restart_at = is_after_gap.then_some(now).or(self.met_restart_at);
+        is_after_gap
+    }
+
     /// The lease may have ended unnoticed, during a pause.
     pub fn has_lease(&self, now: Instant) -> bool {
         self.lease.is_some_and(|(lease, _)| now < lease.expires)
@@ -79,6 +91,20 @@ impl<T: Tap> Host<T> {
             for port in Vec::from_iter(outward.map(|(port, _)| port)) {
                 self.tell_controller(place, |controller| controller.inquire(port, now));
             }
+        }
+    }
+
+    /// A shard learns of a successor from its neighbours, unless they have restarted and forgotten it. Then a device with the
+    /// successor's mark is all the evidence that its controllers have missed sessions, and must not speak as survivors.
+    pub(crate) fn give_way_to_forgotten(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
+        let shard = &self.shards[index];
+        let mut marked = shard.marked_over.iter().filter_map(|&bus| self.place_of(bus));
+        let place = marked.find(|&place| {
+            shard.components[self.buses[place].component].met_restart_at.is_some_and(|at| now < at + SILENCE)
+        });
+        if let Some((place, epoch)) = place.zip(shard.epoch()) {
+            self.shards[index].components.iter_mut().for_each(|component| component.met_restart_at = None);
+            self.give_way(place, epoch, true, now, out);
         }
     }
 

@@ -4,6 +4,7 @@ use crate::shard::Guard;
 use crate::{Host, Output, Tap};
 use feederwide_controller::Slot;
 use feederwide_model::{Instant, Port};
+use feederwide_supervisor::Supervisor;
 
 impl<T: Tap> Host<T> {
     /// The bus at `place` has accepted a new incarnation of the neighbour on `port`.
@@ -16,6 +17,15 @@ impl<T: Tap> Host<T> {
             bus.followed.0.extend(epoch.map(|epoch| (neighbour, epoch)));
             self.newly_followed.insert(bus.config.site.bus);
             self.review_due = now;
+            let shard = &mut self.shards[bus.shard];
+            if shard.components[bus.component].meet_restart(now) {
+                // One may have a successor's mark.
+                shard
+                    .places
+                    .clone()
+                    .into_iter()
+                    .for_each(|place| self.tell_supervisor(place, Supervisor::probe));
+            }
         }
     }
 

@@ -102,6 +102,7 @@ impl<T: Tap> Host<T> {
     }
 
     fn follow_lease(&mut self, index: usize, now: Now, out: &mut Vec<Output>) {
+        self.give_way_to_forgotten(index, now.instant, out);
         let shard = &mut self.shards[index];
         let has_stopped = shard.stop_if_due(&self.failover, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {

@@ -115,7 +115,7 @@ impl Handshake {
         // Clones of a machine draw the same entropy, but the controllers that they start get different epochs.
         let seed =
             Key(blake3::derive_key("feederwide 3 incarnation", &identity.entropy)).derive(&identity.epoch);
-        // The name breaks ties between equal epochs, so it must be the same on all of the bus's links.
+        // The name tells apart those with equal epochs.
         let Key(name) = seed.derive(&("name", address.from));
         let name = std::array::from_fn(|index| name[index]);
         let secret = seed.derive(&("link", address));
@@ -147,7 +147,7 @@ impl Handshake {
 
     /// Acts as if it had accepted the lowest incarnation with this epoch.
     pub fn refuse_below(&mut self, epoch: Epoch) {
-        self.accepted.get_or_insert(Incarnation { epoch, name: [0; 16] });
+        self.accepted.get_or_insert(Incarnation { epoch, name: ANY_NAME });
     }
 
     pub fn accepted_epoch(&self) -> Option<Epoch> {
@@ -173,7 +173,8 @@ impl Handshake {
             Some(Box::new(Heard { incarnation, request: hello.request, lag: lag_in, has_accepted_us }));
         // Only a hello that echoes the current request is known not to be a replay from before the last acceptance.
         let echo = hello.echo.filter(|echo| echo.request_id == self.exchange.request().id());
-        let higher = hello.accepted.filter(|accepted| echo.is_some() && *accepted > self.incarnation);
+        let higher =
+            hello.accepted.filter(|accepted| echo.is_some() && keeps_out(*accepted, self.incarnation));
         self.rival = self.rival.max(higher.map(|higher| higher.epoch));
         if hello.purpose == Purpose::Answer
             || self.rival.is_some()
@@ -181,7 +182,7 @@ impl Handshake {
         {
             return None;
         }
-        if Some(incarnation) < self.accepted {
+        if self.accepted.is_some_and(|accepted| keeps_out(accepted, incarnation)) {
             self.answer.heard = heard;
             self.answer.reply_to(host, now);
             return None;
@@ -261,6 +262,16 @@ impl Handshake {
         let reply = key.and_then(|key| self.exchange.reply(heard.request, key));
         Echo { request_id: heard.request.id(), lag: heard.lag, reply }
     }
+}
+
+/// Stands for the one incarnation with some epoch that a former run of this end had accepted.
+const ANY_NAME: [u8; 16] = [0; 16];
+
+/// An end accepts only one incarnation with each epoch, since the epoch is all that its disk keeps. Two machines whose
+/// clocks were never set can start with the same.
+fn keeps_out(accepted: Incarnation, other: Incarnation) -> bool {
+    let is_tie = accepted.epoch == other.epoch && ![other.name, ANY_NAME].contains(&accepted.name);
+    accepted.epoch > other.epoch || is_tie
 }
 
 #[cfg(test)]

@@ -77,6 +77,16 @@ fn a_misdated_forecast_during_a_switch_leaves_no_report_missing() {
     clean_sweep(130000825..130000826, small_scenario);
 }
 
+#[test]
+fn a_former_copy_with_its_successor_s_epoch_is_refused_after_a_reload() {
+    clean_sweep(810000200..810000201, small_scenario);
+}
+
+#[test]
+fn a_former_copy_that_meets_a_wiped_neighbour_does_not_finish_its_changeover() {
+    clean_sweep(810000615..810000616, small_scenario);
+}
+
 fn strained_and_unbalanced(seed: u64) -> (Case, Options) {
     let (case, options) = small_scenario(seed);
     strained(case.unbalanced(seed), options)

@@ -38,6 +38,34 @@ fn a_neighbour_that_has_restarted_does_not_believe_a_former_copy() {
     assert_eq!(fleet.held(0..2), [Some(3)]);
 }
 
+/// The successor helps to commit session 2 and dies. Its neighbour loses its disk, and then hears the former copy.
+fn meet_a_former_copy_after_a_wipe(reaches_its_device: bool) {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    fleet.machines[1].out_of_reach.extend((!reaches_its_device).then_some(1));
+    let copy = fleet.copy(1);
+    fleet.run_for(30);
+    fleet.run_session(2);
+    fleet.kill(copy);
+    fleet.wipe(0);
+    fleet.start(0);
+    fleet.machines[1].is_cut = false;
+    fleet.run_for(60);
+    assert_eq!(fleet.statuses(1)[0].phase, Phase::Displaced, "the former copy is not believed");
+}
+
+#[test]
+fn a_former_copy_that_finds_its_successor_s_mark_does_not_speak_for_a_wiped_neighbour() {
+    meet_a_former_copy_after_a_wipe(true);
+}
+
+#[test]
+#[should_panic(expected = "the former copy is not believed")]
+fn known_issue_a_former_copy_that_finds_no_mark_is_believed_by_a_wiped_neighbour() {
+    meet_a_former_copy_after_a_wipe(false);
+}
+
 fn commit_beside_a_former_copy_that_is_cut_off(reaches_its_device: bool) {
     let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
     fleet.machines[1].is_cut = true;

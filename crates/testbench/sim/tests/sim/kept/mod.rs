@@ -179,8 +179,7 @@ fn the_checks_tell_a_former_copy_from_its_successor() {
 
 /// A host is replaced while its wall clock is behind, and its neighbour loses its disk.
 #[test]
-#[should_panic(expected = "took in an iterate that a newer one had replaced")]
-fn known_issue_a_neighbour_without_its_disk_believes_a_former_copy() {
+fn a_successor_whose_clock_is_behind_outbids_the_former_copy() {
     assert_recovers("former-copy-beside-a-wiped-bus", with_witnesses(70, Profile::Lan, 3, 837));
 }
 
