@@ -14,6 +14,30 @@ pub trait Payload {
     type Setpoints: Clone + Debug + PartialEq;
     /// Why a bus cannot vote. Of several, the least is given as the reason for a failure.
     type Obstacle: Copy + Debug + Ord;
+
+    /// What a vote for these counts on.
+    fn stance(_: &Self::Setpoints) -> Stance {
+        Stance::Active
+    }
+}
+
+/// What a vote counts on in the changeover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Stance {
+    /// Its proof holds only once the bus has given its devices their orders.
+    #[default]
+    Active,
+    /// It has no orders to give, so its proof holds once the bus has released.
+    Passive,
+    /// Its proof holds even if the bus never confirms a release, as a device is out of reach.
+    Lingering,
+}
+
+impl Stance {
+    /// Whether one of two adjacent buses would count on orders that the other keeps it from giving.
+    pub fn clashes_with(self, other: Self) -> bool {
+        (self.min(other), self.max(other)) == (Self::Active, Self::Lingering)
+    }
 }
 
 /// What a bus starts from.

@@ -39,7 +39,7 @@ mod votes;
 
 pub use calendar::{BootStamp, Clocks};
 pub use interface::{
-    Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
+    Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Stance, Status,
 };
 pub use machine::Agreement;
 pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};

@@ -1,6 +1,6 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{BootStamp, Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
+use crate::{BootStamp, Commit, Outcomes, Reason, RecoveryReply, Stance, Subtree, VoteRef};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 
@@ -33,6 +33,10 @@ pub struct Message<S, O> {
     pub is_side_released: bool,
     /// Whether the sender can apply that commit, and has yet to hear that the receiver has released for it.
     pub awaits_release: bool,
+    /// Whether a device of the sender is out of reach, and may keep an older setpoint for long.
+    pub is_lingering: bool,
+    /// That of the offered vote.
+    pub stance: Stance,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
@@ -156,6 +160,8 @@ impl<S, O> Default for Message<S, O> {
             released: SessionId(0),
             is_side_released: false,
             awaits_release: false,
+            is_lingering: false,
+            stance: Stance::Active,
             blocker: None,
             offered_vote: None,
         }

@@ -2,8 +2,8 @@
 
 use crate::timing::{PathDelay, Start};
 use crate::{
-    BootStamp, Link, Message, OfferedVote, Outcomes, Payload, Reason, RecoveryReply, Refusal, Subtree,
-    Verdict, Versions, VoteRef,
+    BootStamp, Link, Message, OfferedVote, Outcomes, Payload, Reason, RecoveryReply, Refusal, Stance,
+    Subtree, Verdict, Versions, VoteRef,
 };
 use feederwide_model::{BusId, Fingerprint, SessionId};
 
@@ -38,6 +38,9 @@ pub(crate) struct Peer<P: Payload> {
     pub committed: SessionId,
     /// Whether it can apply the commit, and has yet to hear of this bus's release.
     pub awaits_release: bool,
+    pub is_lingering: bool,
+    /// That of its offered vote.
+    pub stance: Stance,
     pub blocker: Option<Reason<P::Obstacle>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<P::Summary>>,
@@ -71,6 +74,8 @@ impl<P: Payload> Peer<P> {
             side_released: Default::default(),
             committed: SessionId(0),
             awaits_release: false,
+            is_lingering: false,
+            stance: Stance::Active,
             blocker: None,
             offered_vote: None,
             verdict: None,

@@ -14,6 +14,17 @@ pub struct DeviceFacts {
     pub limits: Capability,
     /// The least and the most that it has been measured to inject while it would not obey, or else what it now injects without a setpoint.
     pub seen: Option<[Power; 2]>,
+    /// The older setpoint that it may keep for longer than a session can wait, since it cannot be released.
+    pub lingering: Option<Lingering>,
+}
+
+/// Whose setpoint a device may still hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lingering {
+    /// One that some incarnation of its bus has ordered.
+    Ordered,
+    /// It has been found with another, or has come from another bus.
+    Unknown,
 }
 
 /// With nothing else known.
@@ -24,6 +35,6 @@ impl From<DeviceCondition> for DeviceFacts {
         } else {
             Capability::default()
         };
-        Self { condition, cap_mw: None, limits, seen: None }
+        Self { condition, cap_mw: None, limits, seen: None, lingering: None }
     }
 }

@@ -25,6 +25,8 @@ use crate::pace::{Pace, Urgency};
 use crate::scenarios::Scenarios;
 use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
+use crate::voting::Dispatch;
+use feederwide_agreement::Agreement;
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver, Spreads};
@@ -215,6 +217,11 @@ impl Iteration {
         let has_other_range = self.devices.set_bounds(device, facts)
             && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device));
         (self.devices.set_condition(device, facts.condition) || has_other_range) && self.pose_again(site)
+    }
+
+    /// Settles with the `agreement` which devices linger, and whether the bus is a buffer. Returns whether that has changed the problem.
+    pub fn review_lingering(&mut self, site: &Site, agreement: &mut Agreement<Dispatch>) -> bool {
+        self.devices.review_lingering(agreement) && self.pose_again(site)
     }
 
     /// See [`Devices::bear_out`].

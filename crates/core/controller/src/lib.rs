@@ -44,7 +44,7 @@ mod wire;
 pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use admission::{Compared, Standpoint};
 pub use controller::{Config, Controller};
-pub use device_facts::DeviceFacts;
+pub use device_facts::{DeviceFacts, Lingering};
 pub use devices::{DeviceCondition, LeftOut};
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{

@@ -41,6 +41,10 @@ pub struct Status {
     pub residual: Option<f64>,
     /// What its devices are applying; `None` while they are under local control.
     pub applied: Option<Applied>,
+    /// Its part in the newest commit, while it cannot apply that because a device lingers here or at a neighbour. The commit
+    /// leaves all its devices out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub buffering: Option<Applied>,
     /// Why the session failed, or what is holding it up.
     pub reason: Option<String>,
     /// The same as one of a few kinds.
@@ -74,6 +78,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Its part in the commit that its devices go by, whether it applies that or is a buffer.
+    pub fn committed(&self) -> Option<&Applied> {
+        self.applied.as_ref().or(self.buffering.as_ref())
+    }
+
     /// Of a bus whose controller is not known to run anywhere, when `session` is due to be reported.
     pub fn without_controller(site: &Site, session: SessionId) -> Self {
         let down = |&neighbour| LinkStatus {
@@ -99,6 +108,7 @@ impl Status {
             tree: None,
             residual: None,
             applied: None,
+            buffering: None,
             reason: Some("its host has no lease, and knows of no other that runs the bus".to_owned()),
             cause: Some(Cause::NoLease),
             clock_error_s: None,

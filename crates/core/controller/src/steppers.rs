@@ -69,6 +69,8 @@ pub(crate) struct Steering {
     pub condition: Option<DeviceCondition>,
     /// Whether the host has yet to answer this session's probe.
     pub is_probing: bool,
+    /// Whether its bus is a buffer, and so cannot move it.
+    pub is_held: bool,
     /// The derivative at the aim in this session, once there is one to trust.
     price: Option<f64>,
     /// The recent mean of the derivative's sign.
@@ -104,6 +106,7 @@ impl Steering {
             course: Course::at(stepper.position),
             condition: None,
             is_probing: false,
+            is_held: false,
             price: None,
             leaning: 0.0,
             has_retreated: false,
@@ -120,7 +123,7 @@ impl Steering {
 
     /// The position that the session is solved for.
     pub fn position(&self) -> Position {
-        if self.has_retreated { self.course.found } else { self.course.aim }
+        if self.has_retreated || self.is_held { self.course.found } else { self.course.aim }
     }
 
     /// The position that it shows, if that is doubted.
@@ -173,7 +176,7 @@ impl Steering {
         };
         let price = self.price.take().filter(|price| price.is_finite()).unwrap_or(0.0);
         let has_retreated = std::mem::take(&mut self.has_retreated);
-        if self.course.is_doubted {
+        if self.course.is_doubted || self.is_held {
             return;
         }
         let is_free = matches!(self.condition, None | Some(DeviceCondition::Movable(_)));

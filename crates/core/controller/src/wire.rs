@@ -15,7 +15,7 @@ use crate::tree_wide::{
 use crate::voting::{Hindrance, Message, Objection, Premises};
 use feederwide_agreement::{
     BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
-    PathDelay, Proposal, Reason, RecoveryReply, Refusal, Subtree, Verdict, Versions, VoteId, VoteRef,
+    PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
 };
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::layout;
@@ -40,10 +40,12 @@ layout! {
 
     struct Message {
         caught_up, subtree, recovery_reply, session, dated, outcomes, chosen, verdict, released, is_side_released,
-        awaits_release, blocker, offered_vote,
+        awaits_release, is_lingering, stance, blocker, offered_vote,
     } unsent { versions };
 
     struct Versions { side, landmark, revision, oldest_boot, first_fresh, session, commit };
+
+    enum Stance { 0 Active, 1 Passive, 2 Lingering };
 
     struct BootStamp { stamp, latest };
 
@@ -150,6 +152,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [85, 13, 22, 41, 2].map(Some));
+        assert_eq!(lengths, [87, 13, 22, 41, 2].map(Some));
     }
 }

@@ -108,7 +108,7 @@ impl Bus {
         controller.clock_error_s = controller.clock_error_s.map(|error_s| error_s + corrected_s);
         if shard.is_displaced() {
             (controller.phase, controller.applied, controller.held_up_by) = (Phase::Displaced, None, None);
-            controller.lacks_setpoints = false;
+            (controller.buffering, controller.lacks_setpoints) = (None, false);
             controller.is_joining = false;
         } else if !shard.may_act(now) {
             return None;

@@ -14,7 +14,7 @@ use crate::{
     Answer, Cause, Change, Claim, Contents, Delivery, DeviceRecord, DeviceState, DeviceStatus, Failure,
     Output, Reading, Request, Terms, Turn, Values, Writes,
 };
-use feederwide_controller::DeviceCondition;
+use feederwide_controller::{DeviceCondition, Lingering};
 use feederwide_model::{
     ControlMode, Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint,
 };
@@ -108,8 +108,10 @@ pub(crate) struct DeviceVisits {
     renewals: Renewals,
     /// When the setpoint runs out that it was last found to hold under our mark. A holdover keeps up only that one.
     own_until: Instant,
-    /// By what the controller was last told.
-    is_left_out: bool,
+    /// Whether the last visit that ended has failed.
+    is_failing: bool,
+    /// Whose setpoint it can hold, if any.
+    may_hold: Option<Lingering>,
     /// Whether it has come from another bus, and this one has had no commit since. Only a commit shows that the former
     /// host has left it, so until then its timer is counted from each order to release.
     is_moved: bool,
@@ -168,7 +170,8 @@ impl DeviceVisits {
             is_marked_over: false,
             renewals: Renewals::default(),
             own_until: now,
-            is_left_out: false,
+            is_failing: false,
+            may_hold: Some(Lingering::Ordered),
             is_moved: false,
             must_recount: false,
             former_excess: Duration::ZERO,
@@ -214,7 +217,7 @@ impl DeviceVisits {
     }
 
     pub fn set_moved(&mut self, former: DeviceTiming) {
-        self.is_moved = true;
+        (self.is_moved, self.may_hold) = (true, Some(Lingering::Unknown));
         self.former_excess =
             (former.write_delay + former.longest_hold()).saturating_sub(self.timing.longest_hold());
     }
@@ -236,6 +239,10 @@ impl DeviceVisits {
         self.progress = if is_met || has_lapsed { Progress::Met } else { Progress::Unmet };
         if is_met && goal == Goal::Release {
             self.lapse.shut_formers_out();
+            self.may_hold = None;
+        }
+        if let Goal::Hold(..) = goal {
+            self.may_hold = Some(Lingering::Ordered);
         }
         if goal != self.goal {
             // What was shed from another setpoint may be above this one.
@@ -264,11 +271,6 @@ impl DeviceVisits {
 
     pub fn has_shut_formers_out(&self) -> bool {
         self.lapse.has_shut_formers_out()
-    }
-
-    /// Whether a session would leave it out, although a former holder may be keeping it from its fallback.
-    pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
-        self.is_left_out && self.lapse.may_be_held_over(now, terms)
     }
 
     pub fn is_marking(&self) -> bool {
@@ -327,6 +329,8 @@ impl DeviceVisits {
         if std::mem::take(&mut self.is_probed) && self.reporter.record.drop_old_cap() {
             self.tell(DeviceCondition::OutOfReach, turn);
         }
+        let lingering = self.may_hold.filter(|_| self.is_failing && self.lapse.may_linger(now, terms));
+        self.reporter.set_lingering(lingering, turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.save(turn.out);
         if let Some(until) = self.permitted_until.as_mut().filter(|until| **until != terms.change_until) {
@@ -485,6 +489,9 @@ impl DeviceVisits {
         self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
+        if is_in_force && !is_met && (self.progress == Progress::Held || self.may_hold.is_none()) {
+            self.may_hold = Some(Lingering::Unknown);
+        }
         match self.goal {
             Goal::Keep(_) if is_met && self.mark == Some(holder) => self.progress = Progress::Held,
             _ if is_met => {}
@@ -724,6 +731,7 @@ impl DeviceVisits {
 
     /// Ends a visit that has failed.
     fn fail(&mut self, problem: String, asked: Instant, turn: &mut Turn) {
+        self.is_failing = true;
         let has_lapsed = self.lapse.has_lapsed(asked, turn.terms);
         if has_lapsed {
             self.lapse.forget_timer();
@@ -739,6 +747,7 @@ impl DeviceVisits {
     /// Ends a visit in which the device has answered.
     fn rest(&mut self, state: DeviceState, asked: Instant, turn: &mut Turn) {
         let now = turn.now;
+        self.is_failing = false;
         if matches!(
             (self.goal, state),
             (Goal::Hold(..), DeviceState::Following) | (Goal::Release, DeviceState::Released)
@@ -838,7 +847,6 @@ impl DeviceVisits {
     fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {
         let levels = self.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
         self.reporter.status.step_kw = levels.map(|levels| levels.step * KW_PER_MW);
-        self.is_left_out = !matches!(condition, DeviceCondition::Ready(..));
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.tell(condition, turn.out);
     }

@@ -16,6 +16,9 @@ use std::time::Duration;
 /// A clock that jumps by less than the wait for an answer, or for a retry, only seems to end that wait.
 const UNNOTICED_JUMP: Duration = DeviceTiming::ANSWER_TIME;
 
+/// A device's neighbours wait this long for it, and are left out if it may take longer. The default timers need 44 s at most.
+const LONGEST_WAIT: Duration = Duration::from_secs(50);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
     timing: DeviceTiming,
@@ -108,6 +111,11 @@ impl Lapse {
     /// Whether a former holder may be keeping a setpoint up in it.
     pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
         !self.has_shut_formers_out && self.timer_started_by.is_some() && now < terms.formers_renew_until
+    }
+
+    /// Whether it may keep a setpoint for longer than its neighbours can wait, unless it is reached.
+    pub fn may_linger(&self, now: Instant, terms: Terms) -> bool {
+        terms.former_until.is_some() && !self.has_lapsed(now + LONGEST_WAIT, terms)
     }
 
     /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.

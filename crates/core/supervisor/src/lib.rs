@@ -228,8 +228,7 @@ impl Supervisor {
         let due = self.devices.iter_mut().filter_map(|device| device.poll(turn)).min();
         let due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).chain(due).min();
         let due = self.poll_removed(now, terms).into_iter().chain(due).min();
-        self.may_be_held_over = self.devices.iter().any(|device| device.may_be_held_over(now, terms))
-            || self.removed.is_some_and(|(lapse, _)| lapse.may_be_held_over(now, terms));
+        self.may_be_held_over = self.removed.is_some_and(|(lapse, _)| lapse.may_be_held_over(now, terms));
         let are_met = self.removed.is_none()
             && self.devices.iter().all(DeviceVisits::has_met_goal)
             && self.steppers.iter().all(StepperVisits::has_met_goal);
@@ -247,7 +246,7 @@ impl Supervisor {
         self.removed.take_if(|(lapse, _)| lapse.has_lapsed(now, terms)).is_none().then_some(now + TICK)
     }
 
-    /// As of the last poll: whether a device is out of reach whose setpoint a former holder may still be renewing.
+    /// As of the last poll: whether a device has been removed whose setpoint a former holder may still be renewing.
     pub fn may_be_held_over(&self) -> bool {
         self.may_be_held_over
     }

@@ -44,6 +44,8 @@ pub(crate) struct StepRecord {
     pub taken_back: Option<Move>,
     /// The order that it was being sent to in spite of the doubt, after a step back that has shown.
     pub unfinished: Option<(Session, Position)>,
+    /// Where it was last found, if it was then under remote control. Only an order moves it from there.
+    pub parked_at: Option<Position>,
 }
 
 /// One step of a stepper.
@@ -62,7 +64,7 @@ tagged! {
 
     enum Service { 0 Running, 1 Asleep, 2 Out, 3 Unclear } else Self::Unclear;
 
-    struct StepRecord { 0 doubted_at, 1 open, 2 is_accepted, 3 unseen, 4 taken_back, 5 unfinished };
+    struct StepRecord { 0 doubted_at, 1 open, 2 is_accepted, 3 unseen, 4 taken_back, 5 unfinished, 6 parked_at };
 
     struct Move { 0 session, 1 from, 2 to };
 }

@@ -2,7 +2,7 @@
 
 use crate::ability::Unordered;
 use crate::{Delivery, DeviceRecord, Output};
-use feederwide_controller::{DeviceCondition, DeviceFacts};
+use feederwide_controller::{DeviceCondition, DeviceFacts, Lingering};
 use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Terminals};
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
@@ -106,6 +106,7 @@ pub(crate) struct Reporter {
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
     pub unordered: Unordered,
+    lingering: Option<Lingering>,
     /// As the host last got it.
     saved: DeviceRecord,
     visited_at: Instant,
@@ -119,6 +120,7 @@ impl Reporter {
             told: None,
             record: DeviceRecord::default(),
             unordered: Unordered::default(),
+            lingering: None,
             saved: DeviceRecord::default(),
             visited_at: now,
         }
@@ -132,7 +134,13 @@ impl Reporter {
     pub fn facts(&self, condition: DeviceCondition) -> DeviceFacts {
         let (seen, limits) = (self.record.learnt.seen, self.record.limits.unwrap_or_default());
         let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.unordered.ignores_cap);
-        DeviceFacts { condition, cap_mw, limits, seen: seen.or(self.unordered.seen()) }
+        DeviceFacts {
+            condition,
+            cap_mw,
+            limits,
+            seen: seen.or(self.unordered.seen()),
+            lingering: self.lingering,
+        }
     }
 
     pub fn tell(&mut self, condition: DeviceCondition, out: &mut Vec<Output>) {
@@ -140,6 +148,11 @@ impl Reporter {
         if self.told.replace(facts) != Some(facts) {
             out.push(Output::Facts(self.position, facts));
         }
+    }
+
+    pub fn set_lingering(&mut self, lingering: Option<Lingering>, out: &mut Vec<Output>) {
+        let is_news = std::mem::replace(&mut self.lingering, lingering) != lingering;
+        self.told.filter(|_| is_news).into_iter().for_each(|told| self.tell(told.condition, out));
     }
 
     pub fn save_again(&mut self) {

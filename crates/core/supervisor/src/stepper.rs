@@ -11,6 +11,8 @@
 //!
 //! Each step is saved before it is sent, and so is the doubt. So the next supervisor waits for a step that may be under way.
 //!
+//! One that falls silent under remote control holds its position, so sessions go on with that.
+//!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
 
@@ -54,6 +56,8 @@ pub(crate) struct StepperVisits {
     unrecorded_travel: Duration,
     /// The last reading, if no step of any incarnation can have followed it.
     resting_at: Option<Position>,
+    /// See [`StepRecord::parked_at`].
+    parked_at: Option<Position>,
     stuck_until: Instant,
     /// The steps that have not shown since it was last seen to move.
     misses: u8,
@@ -116,6 +120,7 @@ impl StepperVisits {
             intent: None,
             unrecorded_travel: stepper.travel().unwrap_or_default(),
             resting_at: None,
+            parked_at: None,
             stuck_until: now,
             misses: 0,
             doubted_at: None,
@@ -134,9 +139,10 @@ impl StepperVisits {
     }
 
     pub fn recall(&mut self, record: DeviceRecord, now: Instant) {
-        if let Some(StepRecord { doubted_at, open, is_accepted, unseen, taken_back, unfinished }) =
+        if let Some(StepRecord { doubted_at, open, is_accepted, unseen, taken_back, unfinished, parked_at }) =
             record.steps
         {
+            self.parked_at = parked_at;
             let reply = if is_accepted { Reply::Accepted } else { Reply::Lost };
             let travel = self.stepper.travel().or((!is_accepted).then_some(USUAL_TRAVEL)).unwrap_or_default();
             self.step = open.map(|open| Step::new(open, now + self.timing.write_delay + travel, reply));
@@ -163,6 +169,7 @@ impl StepperVisits {
         let unseen_left = unseen.filter(|_| intent.is_none());
         StepRecord {
             doubted_at: self.doubted_at,
+            parked_at: self.parked_at,
             open: intent.or(self.step.map(Step::moves)),
             is_accepted: self.step.is_some_and(|step| step.reply != Reply::Lost),
             unseen: unseen_left,
@@ -235,9 +242,8 @@ impl StepperVisits {
                     self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);
                     self.permit.lost();
                     (self.read_due, self.awaits_lease) = (now + DeviceTiming::RETRY_AFTER, false);
-                    // Its own control, or someone's hand, may be moving it unseen.
                     self.reporter.status.position = None;
-                    self.report(DeviceCondition::OutOfReach, Some(problem), turn);
+                    self.report(self.condition_when_silent(), Some(problem), turn);
                 }
             }
         }
@@ -265,6 +271,13 @@ impl StepperVisits {
         let is_busy = self.step.map_or(self.goal.is_some(), |step| !step.is_overdue);
         self.is_still = !is_busy && !matches!(self.asked, Some((Request::Step { .. }, _))) && is_alone(now);
         self.asked.is_none().then_some(self.read_due)
+    }
+
+    /// One that is not known to be under remote control may be moving unseen.
+    fn condition_when_silent(&self) -> DeviceCondition {
+        let accepted = self.step.filter(|step| step.reply == Reply::Accepted && self.doubted_at.is_none());
+        let likeliest = self.parked_at.map(|at| accepted.map_or(at, |step| step.to));
+        likeliest.map_or(DeviceCondition::OutOfReach, DeviceCondition::Fixed)
     }
 
     fn note_step(&mut self, asked: Request, answer: &Answer, now: Instant) {
@@ -318,6 +331,7 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
+        self.parked_at = (!reading.is_local).then_some(at);
         if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
             self.end_step(step, at, now);
         }

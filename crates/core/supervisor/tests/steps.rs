@@ -229,8 +229,8 @@ fn every_step_is_towards_the_position_in_force() {
 }
 
 #[test]
-fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
-    for is_local in [true, false] {
+fn a_stepper_that_stops_answering_is_held_unless_it_was_under_its_own_control() {
+    for (is_local, condition) in [(true, DeviceCondition::OutOfReach), (false, DeviceCondition::Fixed(0))] {
         let (now, mut outputs) = (Instant::default() + 10 * TICK, Vec::new());
         let terms = Terms { former_until: Some(Instant::default()), ..Terms::RENEW_ONLY };
         let mut supervisor = supervisor(now);
@@ -241,7 +241,7 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
             supervisor.poll(now, terms, &mut outputs);
         }
         let told = outputs.iter().rfind(|output| matches!(output, Output::Facts(..)));
-        assert_eq!(told, Some(&Output::Facts(0, DeviceCondition::OutOfReach.into())));
+        assert_eq!(told, Some(&Output::Facts(0, condition.into())));
         assert_eq!(supervisor.statuses(now)[0].position, None);
         assert_eq!(supervisor.statuses(now)[0].state, feederwide_supervisor::DeviceState::Unconfirmed);
     }

@@ -145,7 +145,7 @@ impl BusStatus {
         status.curtailed_kw = curtailed.map(|kw| kw.max(0.0)).reduce(f64::add);
 
         let hold_up = status.held_up_by.filter(|_| site.equipment().next().is_some());
-        let deviation = status.devices.iter().find_map(|device| match &status.applied {
+        let deviation = status.devices.iter().find_map(|device| match status.committed() {
             Some(applied) => deviation(applied, device),
             // A stepper stands somewhere whether or not it got its order, so what is found shows nothing.
             None if site.steppers().iter().any(|stepper| stepper.id == device.device) => {

@@ -93,6 +93,9 @@ impl<P: Payload> Agreement<P> {
             Receipt::Released(None) => self.switch.on_released(SessionId(0)),
             Receipt::Released(Some(commit)) => {
                 self.switch.on_released(commit.session);
+                if self.unreleased.0 <= commit.session {
+                    self.unreleased = Default::default();
+                }
                 self.open_sessions.close(commit.session);
                 let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);
                 out.push(Output::Report(Event::Released { commit, vote: chosen.map(|vote| vote.id) }));
@@ -178,6 +181,9 @@ impl<P: Payload> Agreement<P> {
             }
             Assessment::NotReady => return self.votes.abstain(now),
         };
+        if !self.fits_outer_votes(&setpoints) {
+            return self.votes.abstain(now);
+        }
         let inward = towards.map(|port| self.peers[port].bus);
         let vote =
             self.votes.draft(now, self.session, self.membership.view, (used, inward), setpoints, summary);

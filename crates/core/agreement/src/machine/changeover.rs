@@ -9,7 +9,7 @@
 
 use super::Agreement;
 use super::rewiring::Rewired;
-use crate::{Commit, Output, Payload};
+use crate::{Commit, Outcomes, Output, Payload};
 use feederwide_model::{Fingerprint, Instant};
 
 impl<P: Payload> Agreement<P> {
@@ -62,17 +62,23 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether this bus will apply the newest commit as soon as it and its neighbours have released.
     pub fn can_apply(&self) -> bool {
-        // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
-        // this one can say that it made no other.
-        let known = if self.commit_record.tree == self.membership.version {
+        !self.is_unsupplied && self.is_newest(&self.known_outcomes())
+    }
+
+    /// Only the tree that made a commit can say that it made no other.
+    pub(super) fn known_outcomes(&self) -> Outcomes<P::Obstacle> {
+        if self.commit_record.tree == self.membership.version {
             self.outcomes
         } else {
             self.outcomes.only_commit()
-        };
+        }
+    }
+
+    /// Whether the bus has its vote in the `known` commit, and no former incarnation can have applied a newer one.
+    pub(super) fn is_newest(&self, known: &Outcomes<P::Obstacle>) -> bool {
         let Some(vote) = self.applicable_vote() else { return false };
         let is_fresh = self.votes.has_drafted(vote.id);
-        self.recovery.may_apply(&known, self.highest_revision(None), self.membership.peak, is_fresh)
-            && !self.is_unsupplied
+        self.recovery.may_apply(known, self.highest_revision(None), self.membership.peak, is_fresh)
             && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

@@ -144,11 +144,12 @@ impl<P: Payload> Agreement<P> {
         peer.session = peer.session.max(message.session);
         peer.blocker = message.blocker;
         peer.verdict = message.verdict;
+        peer.is_lingering = message.is_lingering;
         if catching_up && message.subtree.is_some() {
             peer.hear_recovery_reply(reply);
         }
         if message.caught_up {
-            peer.path_delay = timing.path_delay;
+            (peer.path_delay, peer.stance) = (timing.path_delay, message.stance);
         }
         if message.offered_vote.is_some() {
             peer.voted = peer.voted.max(message.session);

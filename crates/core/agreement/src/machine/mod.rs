@@ -1,6 +1,7 @@
 //! The state machine that joins the parts: inputs in `hear`, progress in `advance`, messages in `tell`.
 
 mod advance;
+mod buffers;
 mod catch_up;
 mod changeover;
 mod hear;
@@ -54,6 +55,8 @@ pub struct Agreement<P: Payload> {
     sole: Option<Instant>,
     /// See [`set_unsupplied`](Self::set_unsupplied).
     is_unsupplied: bool,
+    /// See [`set_lingering`](Self::set_lingering).
+    is_lingering: bool,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: SessionId,
@@ -81,6 +84,8 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
+    /// A commit that the bus has yet to release for, and all the earlier orders that its devices can still be following.
+    unreleased: (SessionId, Vec<P::Setpoints>),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,
@@ -152,6 +157,7 @@ impl<P: Payload> Agreement<P> {
             undecided: None,
             sole: None,
             is_unsupplied: false,
+            is_lingering: false,
             session: SessionId(0),
             heard_at: Start::at(now),
             own_start: None,
@@ -167,6 +173,7 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
+            unreleased: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,

@@ -41,10 +41,11 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Whether the newest session has ended here. An apply has, once the devices have confirmed it, and a failure at the
-    /// deadline, when it is reported.
+    /// deadline, when it is reported. A buffer has nothing to wait for.
     pub fn is_between_sessions(&self, now: Instant) -> bool {
         match self.phase(now) {
             Phase::Applied => self.switch.confirmed() == self.session,
+            Phase::Released => self.is_buffer() && self.buffering().is_some(),
             phase => matches!(phase, Phase::Idle | Phase::LocalControl | Phase::Failed),
         }
     }

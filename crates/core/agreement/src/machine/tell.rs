@@ -4,8 +4,8 @@ use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::{
-    Informant, KnownCommits, Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Subtree, Vote,
-    VoteRef,
+    Informant, KnownCommits, Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Stance, Subtree,
+    Vote, VoteRef,
 };
 use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
@@ -42,6 +42,9 @@ impl<P: Payload> Agreement<P> {
                     .votes
                     .offered_vote(self.session, tallest)
                     .filter(|_| self.has_all_votes() && self.membership.sees_its_version());
+                if message.offered_vote.is_some() {
+                    message.stance = self.stance();
+                }
                 if self.report_blocker_at().is_some_and(|at| at <= now) {
                     message.blocker = self.blocker_behind();
                 }
@@ -118,6 +121,8 @@ impl<P: Payload> Agreement<P> {
             released: self.switch.released(),
             is_side_released: self.is_side_released(port),
             awaits_release: self.can_apply() && peer.released < self.outcomes.committed(),
+            is_lingering: self.is_lingering,
+            stance: Stance::default(),
             blocker: None,
             offered_vote: None,
         }

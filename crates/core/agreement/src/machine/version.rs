@@ -200,6 +200,7 @@ impl<P: Payload> Agreement<P> {
     /// Takes a commit of a `tree` that this bus has belonged to, in which it has this `chosen` vote.
     pub(super) fn add_commit(&mut self, commit: Commit, tree: Fingerprint, chosen: Option<VoteRef>) {
         if commit.session > self.outcomes.committed() {
+            self.keep_unreleased(commit.session);
             self.commit_record.tree = Some(tree);
             if commit.session == self.session && self.membership.version != Some(tree) {
                 self.set_version(tree);

@@ -4,7 +4,7 @@ use crate::history::{History, Promise};
 use crate::scenario::{Bug, Disk, Network, Scenario, buses_in, meant};
 use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, Clocks, Event, Intake, Order, Output, Payload, Reason, Receipt,
-    Record, Request, VoteRate,
+    Record, Request, Stance, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, SessionId, UnixTime};
 use std::collections::{BTreeMap, VecDeque};
@@ -22,12 +22,20 @@ pub struct Plan {
     pub session: SessionId,
     /// By bus; 0 for a bus that is not covered.
     pub setpoints: [u8; BUSES],
+    pub stances: [Stance; BUSES],
+    /// For a bus that lingers, the sessions whose setpoints the proof allows for, as a bit mask.
+    pub covered: [u8; BUSES],
+    voter: usize,
 }
 
 impl Payload for Toy {
     type Summary = Plan;
     type Setpoints = Plan;
     type Obstacle = ();
+
+    fn stance(plan: &Plan) -> Stance {
+        plan.stances[plan.voter]
+    }
 }
 
 type Saved = Record<Plan, Plan, ()>;
@@ -88,6 +96,11 @@ pub struct Bus {
     pub following: Option<SessionId>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
+    /// Whether its devices are out of reach, and whether this incarnation has found them so.
+    pub is_dark: bool,
+    pub is_lingering: bool,
+    /// What its next vote would count on and allow for.
+    outlook: (Stance, u8),
     /// For how long its clock has stood still.
     pub lost: Duration,
 }
@@ -110,6 +123,9 @@ impl Bus {
             orders: VecDeque::new(),
             following: None,
             has_lease: true,
+            is_dark: false,
+            is_lingering: false,
+            outlook: Default::default(),
             lost: Duration::ZERO,
         }
     }
@@ -152,7 +168,7 @@ impl Bus {
     }
 
     pub fn has_orders(&self) -> bool {
-        !self.orders.is_empty()
+        !self.orders.is_empty() && !self.is_dark
     }
 
     /// The disks that this bus could come back with.
@@ -194,6 +210,7 @@ impl Bus {
             }
         }
         self.incarnation += 1;
+        self.is_lingering = false;
         self.setpoints = 10 * self.incarnation + 1;
         self.agreement =
             boot(scenario, self.network(scenario), self.index, &self.store, self.incarnation, now);
@@ -255,6 +272,28 @@ impl Bus {
         self.agreement.on_setpoints_changed();
     }
 
+    pub fn probe(&mut self) {
+        self.is_lingering = self.is_dark;
+        self.agreement.set_lingering(self.is_dark);
+    }
+
+    fn review_outlook(&mut self, scenario: &Scenario) {
+        let bit = |session| 1 << meant(session).0;
+        let covered = match self.agreement.may_hold() {
+            Some(plans) => plans.fold(0, |mask, plan| mask | bit(plan.session)),
+            None if scenario.bug != Some(Bug::TrustedOrders) => u8::MAX,
+            None => bit(self.agreement.committed()),
+        };
+        let outlook = match (self.is_lingering, self.agreement.is_buffer()) {
+            (true, _) => (Stance::Lingering, covered),
+            (false, true) => (Stance::Passive, 0),
+            (false, false) => (Stance::Active, 0),
+        };
+        if std::mem::replace(&mut self.outlook, outlook) != outlook {
+            self.agreement.on_setpoints_changed();
+        }
+    }
+
     pub fn finish_write(&mut self, scenario: &Scenario) {
         self.back_up(scenario);
         self.store.slots.extend(self.writing.take());
@@ -279,10 +318,12 @@ impl Bus {
         }
         let mut ports = Vec::new();
         loop {
+            self.review_outlook(scenario);
+            let outlook = self.outlook;
             let (index, setpoints, forecast) = (self.index, self.setpoints, self.store.solving());
             let certify = |request: Request<'_, Plan>| {
                 history.check_request(scenario, index, &request, forecast, now);
-                assess(index, setpoints, &request)
+                assess(index, setpoints, outlook, &request)
             };
             let mut outputs = Vec::new();
             self.agreement.poll(now, certify, &mut outputs);
@@ -401,11 +442,25 @@ fn boot(
     agreement
 }
 
-fn assess(index: usize, setpoints: u8, request: &Request<'_, Plan>) -> Assessment<Toy> {
-    let mut plan = Plan { session: request.session, setpoints: [0; BUSES] };
+fn assess(
+    index: usize,
+    setpoints: u8,
+    outlook: (Stance, u8),
+    request: &Request<'_, Plan>,
+) -> Assessment<Toy> {
+    let mut plan = Plan {
+        session: request.session,
+        setpoints: [0; BUSES],
+        stances: Default::default(),
+        covered: [0; BUSES],
+        voter: index,
+    };
+    (plan.stances[index], plan.covered[index]) = outlook;
     plan.setpoints[index] = setpoints;
     for (_, behind) in request.heard {
         plan.setpoints = std::array::from_fn(|bus| plan.setpoints[bus].max(behind.setpoints[bus]));
+        plan.stances = std::array::from_fn(|bus| plan.stances[bus].max(behind.stances[bus]));
+        plan.covered = std::array::from_fn(|bus| plan.covered[bus] | behind.covered[bus]);
     }
     Assessment::Sound { setpoints: plan, summary: request.towards.map(|_| plan) }
 }

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub enum Promise {
     /// 1: a commit stands on a durable vote of every bus, and each applies just what was certified.
     Certified,
+    /// 1: a commit that knows of a lingering device allows for its setpoint, and counts on no orders beside it.
+    Buffered,
     /// 1: a session has one commit at most.
     DecidedOnce,
     /// 2: adjacent buses never apply different sessions.
@@ -187,7 +189,7 @@ impl Story {
     }
 
     /// The committed setpoints.
-    fn plan(&self) -> Option<Plan> {
+    pub fn plan(&self) -> Option<Plan> {
         self.candidates.iter().find(|(vote, _)| Some(*vote) == self.committed).map(|&(_, plan)| plan)
     }
 }

@@ -105,6 +105,12 @@ keeps_every_promise! {
     a_lost_shard_beside_the_centre: CHAIN_OF_4 { shard: 0b1100, restarts: 1, lossy_disks: true };
     a_tree_in_one_shard: CHAIN_OF_3 { shard: 0b111, restarts: 1, lossy_disks: true };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
+    dark_devices_at_a_leaf: CHAIN_OF_4 { history: 1, dark: 0b1000, flaps: 2, broadcast: true };
+    dark_devices_at_the_centre: CHAIN_OF_3 { history: 1, dark: 0b010, flaps: 2, broadcast: true };
+    dark_devices_in_two_sessions: PAIR { history: 1, sessions: 2, dark: 0b10, flaps: 1, restarts: 1, broadcast: true };
+    dark_site_with_an_old_copy: CHAIN_OF_3 {
+        history: 1, dark: 0b100, flaps: 1, restarts: 1, lossy_disks: true, takeovers: true, broadcast: true
+    };
     change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
     change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
     change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
@@ -124,6 +130,19 @@ keeps_every_promise! {
 keeps_every_promise! {
     ignored: true;
     deep_a_mistyped_number_and_two_lost_disks: PAIR { mistyped: true, history: 1, restarts: 2, lossy_disks: true, deadline: true };
+    deep_dark_site_with_the_centre: CHAIN_OF_3 {
+        history: 1, shard: 0b011, dark: 0b011, flaps: 1, restarts: 1, lossy_disks: true, takeovers: true, broadcast: true
+    };
+    deep_dark_sites_with_the_centre_and_its_timekeeper: CHAIN_OF_3 {
+        history: 1, dark: 0b010, flaps: 1, restarts: 2, broadcast: true
+    };
+    deep_dark_site_that_returns_with_any_disk: PAIR {
+        history: 1, dark: 0b10, flaps: 2, restarts: 2, lossy_disks: true, broadcast: true
+    };
+    deep_dark_site_at_the_deadline: PAIR {
+        history: 1, dark: 0b01, flaps: 2, restarts: 1, lossy_disks: true, takeovers: true, deadline: true
+    };
+    deep_dark_site_that_flaps: PAIR { history: 1, sessions: 2, dark: 0b10, flaps: 3, restarts: 1, broadcast: true };
     deep_namesakes_in_a_chain: CHAIN_OF_3 { namesakes: true, sessions: 2, deadline: true };
     deep_two_takeovers: CHAIN_OF_3 { restarts: 2, lossy_disks: true, takeovers: true };
     deep_a_lost_shard_with_a_relay: CHAIN_OF_4 { shard: 0b0111, restarts: 1 };
@@ -223,6 +242,10 @@ finds_the_bug! {
     finds_unsynced_votes: UnsyncedWrites breaks Certified on PAIR { slow_disks: true };
     finds_reused_vote_numbers: ReusedVoteNumbers breaks Certified on PAIR { restarts: 1, lossy_disks: true };
     finds_a_hasty_release: HastyRelease breaks Aligned on PAIR { history: 1, slow_devices: true };
+    finds_votes_that_cross_the_news_of_dark_devices: NoStances breaks Buffered on PAIR { history: 1, dark: 0b01, flaps: 1 };
+    finds_a_wrong_setpoint_in_dark_devices: TrustedOrders breaks Buffered on PAIR {
+        history: 1, dark: 0b10, flaps: 1, restarts: 1
+    };
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_a_missing_fence: NoFence breaks FailedForGood on PAIR { restarts: 1, deadline: true };
     finds_unconfirmed_failures: UnconfirmedFailures breaks FailedForGood on PAIR {

@@ -4,7 +4,7 @@ use crate::bus::Bus;
 use crate::history::{Promise, Story};
 use crate::scenario::{Scenario, buses_in, meant};
 use crate::world::{Step, World};
-use feederwide_agreement::Reason;
+use feederwide_agreement::{Reason, Stance};
 use feederwide_model::SessionId;
 use feederwide_model::tolerance::DEADLINE;
 use stateright::{Model, Property};
@@ -39,6 +39,7 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
     let is_quiet = world.due_steps(scenario).is_empty();
     (world.history.broken)
         .or_else(|| (!is_aligned(scenario, world, true)).then_some(Promise::Aligned))
+        .or_else(|| (!is_buffered(scenario, world)).then_some(Promise::Buffered))
         .or_else(|| (!statuses_are_true(world)).then_some(Promise::NothingStale))
         .or_else(|| broken_by_namesakes(world).filter(|_| scenario.namesakes))
         .or_else(|| (!is_answered(world)).then_some(Promise::Answered))
@@ -58,6 +59,22 @@ fn is_aligned(scenario: &Scenario, world: &World, may_wait: bool) -> bool {
     };
     let mut links = world.links(scenario).filter(counts);
     links.all(|(a, b)| world.buses[a].following.zip(world.buses[b].following).is_none_or(|(a, b)| a == b))
+}
+
+fn is_buffered(scenario: &Scenario, world: &World) -> bool {
+    let plans = || world.history.stories().filter_map(|(_, story)| story.plan());
+    plans().all(|plan| {
+        let is_covered = |bus: usize| {
+            let held = plans().find(|held| Some(held.session) == world.buses[bus].following);
+            let older =
+                held.filter(|held| held.session < plan.session && held.stances[bus] == Stance::Active);
+            older.is_none_or(|held| plan.covered[bus] & 1 << meant(held.session).0 != 0)
+        };
+        buses_in(scenario.dark).filter(|&bus| plan.stances[bus] == Stance::Lingering).all(|bus| {
+            let mut neighbours = scenario.named_in(plan.session).neighbours(bus);
+            is_covered(bus) && neighbours.all(|other| plan.stances[other] != Stance::Active)
+        })
+    })
 }
 
 /// If no forecast comes, the wait ends with a release wherever a line needs one.
@@ -127,9 +144,33 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
     let fresh = SessionId(scenario.history + scenario.sessions + 1);
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
+    if world.buses.iter().any(|bus| bus.is_dark) {
+        return broken_in_the_dark(scenario, healed, fresh);
+    }
     let is_applied = healed.buses.iter().all(|bus| bus.following.map(meant) == Some(fresh));
     let has_recovered = is_applied && outcomes_have_spread(scenario, world);
     healed.history.broken.or((!has_recovered).then_some(Promise::Recovers))
+}
+
+/// The `fresh` session is applied at once by every bus but the buffers, and by those when the devices are back.
+fn broken_in_the_dark(scenario: &Scenario, mut world: World, fresh: SessionId) -> Option<Promise> {
+    let waiting = |world: &World| {
+        Vec::from_iter(
+            (0..scenario.buses()).filter(|&bus| world.buses[bus].following.map(meant) != Some(fresh)),
+        )
+    };
+    let is_buffer =
+        |bus| scenario.changed().neighbours(bus).chain([bus]).any(|near| scenario.dark & 1 << near != 0);
+    if !is_buffered(scenario, &world) {
+        return Some(Promise::Buffered);
+    }
+    let has_served_the_rest = waiting(&world).into_iter().all(is_buffer);
+    world.take(scenario, Step::Flap);
+    world.settle(scenario);
+    world
+        .history
+        .broken
+        .or((!has_served_the_rest || !waiting(&world).is_empty()).then_some(Promise::Recovers))
 }
 
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {

@@ -54,6 +54,10 @@ pub struct Scenario {
     pub pause: bool,
     /// The buses of one shard, as a bit mask. If there are any, one of the restarts may be of them all at once.
     pub shard: u8,
+    /// The buses whose devices may all go out of reach together, as a bit mask. They then confirm no order.
+    pub dark: u8,
+    /// How often, in all, those devices are lost or found again.
+    pub flaps: u8,
     /// A bus that may doubt without a vote once it has been rewired. That is a known issue, which would end the search.
     pub doubter: Option<usize>,
     pub bug: Option<Bug>,
@@ -250,4 +254,8 @@ pub enum Bug {
     SureRefusal,
     /// A bus in the centre's shard takes a proposal.
     TimekeeperInShard,
+    /// A vote does not say what it counts on, so only the news of a lingering device makes a buffer.
+    NoStances,
+    /// A bus takes the commit on its disk for the only one that its devices can hold.
+    TrustedOrders,
 }

@@ -3,7 +3,7 @@
 use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario, buses_in};
-use feederwide_agreement::{Message, MessageTiming, Verdict};
+use feederwide_agreement::{Message, MessageTiming, Stance, Verdict};
 use feederwide_model::{Instant, SessionId};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
@@ -35,6 +35,10 @@ pub enum Step {
     },
     Sync(usize),
     Confirm(usize),
+    /// The devices that can go dark do so, or answer again.
+    Flap,
+    /// The bus finds that out.
+    Probe(usize),
     /// The bus learns the tree's time.
     Date(usize),
     Forecast(usize, SessionId),
@@ -118,6 +122,7 @@ pub struct World {
     ticks: usize,
     moves_left: u8,
     restarts_left: u8,
+    flaps_left: u8,
 }
 
 fn wire(scenario: &Scenario, from: usize, to: usize) -> usize {
@@ -135,6 +140,7 @@ impl World {
             ticks: 0,
             moves_left: scenario.moves,
             restarts_left: scenario.restarts,
+            flaps_left: scenario.flaps,
         };
         world.poll_all(scenario);
         if !scenario.from_boot {
@@ -182,6 +188,7 @@ impl World {
         for (index, bus) in self.buses.iter().enumerate() {
             steps.extend(bus.is_writing().then_some(Step::Sync(index)));
             steps.extend(bus.has_orders().then_some(Step::Confirm(index)));
+            steps.extend((bus.is_dark != bus.is_lingering).then_some(Step::Probe(index)));
             steps.extend(bus.lacks_time().then_some(Step::Date(index)));
             steps.extend(bus.is_outdated(scenario).then_some(Step::Install(index)));
         }
@@ -240,6 +247,7 @@ impl World {
             steps.extend(former.bus.has_orders().then_some(Step::FormerConfirm));
             steps.extend((self.ticks == 2 && !former.neighbours.is_empty()).then_some(Step::FormerProbe));
         }
+        steps.extend((self.flaps_left > 0).then_some(Step::Flap));
         let last_tick = if has_restarts { 2 } else { 3 };
         steps.extend(
             (scenario.deadline && self.ticks < last_tick || self.has_just_woken()).then_some(Step::Tick),
@@ -259,6 +267,11 @@ impl World {
             Step::Handshake { parent, child } => self.shake_hands(scenario, parent, child),
             Step::Sync(bus) => self.input(scenario, bus, |bus| bus.finish_write(scenario)),
             Step::Confirm(bus) => self.input(scenario, bus, Bus::confirm_order),
+            Step::Flap => {
+                self.flaps_left = self.flaps_left.saturating_sub(1);
+                buses_in(scenario.dark).for_each(|bus| self.input(scenario, bus, |bus| bus.is_dark ^= true));
+            }
+            Step::Probe(bus) => self.input(scenario, bus, Bus::probe),
             Step::Date(bus) => self.input(scenario, bus, |bus| bus.learn_time(now)),
             Step::Forecast(bus, session) => {
                 let issued = self.begin(scenario, session);
@@ -366,7 +379,7 @@ impl World {
         self.settle(scenario);
     }
 
-    fn settle(&mut self, scenario: &Scenario) {
+    pub fn settle(&mut self, scenario: &Scenario) {
         for _ in 0..10_000 {
             let mut steps = self.due_steps(scenario).into_iter();
             let Some(step) = steps.find(|step| !matches!(step, Step::Install(_))) else { return };
@@ -453,6 +466,7 @@ impl World {
                     proposal.is_for_relay = false;
                 }
             }
+            (Some(Bug::NoStances), _) => message.stance = Stance::Passive,
             (Some(Bug::NoAges), _) => timing = MessageTiming::default(),
             (Some(Bug::UntaggedVotes), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());

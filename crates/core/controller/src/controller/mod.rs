@@ -354,6 +354,7 @@ impl Controller {
         self.heed_voids();
         (0..self.links.len()).for_each(|port| self.pass_on(port, now));
         self.use_provisional_if_due(now);
+        self.iteration.review_lingering(&self.site, &mut self.voting.agreement);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         out.extend(self.overloads.tell(&self.site, &mut self.links, now).map(Action::Shed));
         self.voting.agreement.set_unsupplied(self.overloads.is_unsupplied);
@@ -364,6 +365,7 @@ impl Controller {
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
             self.vote_if_due(now, out),
+            self.iteration.review_lingering(&self.site, &mut self.voting.agreement).then_some(now),
             self.next_provisional(now).map(|(due, ..)| due),
             self.prepare_if_idle(now),
             self.transmit(now, out),
@@ -476,6 +478,7 @@ impl Controller {
             tree: self.voting.agreement.view(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
             applied: self.voting.applied(&self.site, &self.iteration, now),
+            buffering: self.voting.buffering(&self.site, &self.iteration, now),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),

@@ -92,6 +92,7 @@ impl State {
         self.seen_beyond(device, forecast)
             .into_iter()
             .flat_map(corners)
+            .chain(self.held.into_iter().flat_map(|held| held.extremes(device, forecast)))
             .fold(unmeasured, InjectionRange::including)
     }
 

@@ -8,9 +8,12 @@
 //! its release only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the
 //! device's revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
 //!
+//! If that would take too long, the device [lingers](lingering).
+//!
 //! [`problem`] has what all that does to the problem of a session.
 
 mod left_out;
+mod lingering;
 mod problem;
 mod rounding;
 
@@ -18,10 +21,11 @@ pub use left_out::LeftOut;
 pub(crate) use problem::Problem;
 pub(crate) use rounding::Sensitivity;
 
-use crate::DeviceFacts;
 use crate::steppers::{Course, Steering};
+use crate::{DeviceFacts, Lingering};
 use feederwide_model::{Capability, Position, Power, Resolution, Site};
 use left_out::Doubt;
+use lingering::Held;
 use serde::{Deserialize, Serialize};
 
 /// What a host has found out about one device.
@@ -68,6 +72,9 @@ pub(crate) struct Devices {
     has_changed: bool,
     /// Whether the session has given up proving the ranges.
     pub is_assuming: bool,
+    is_buffer: bool,
+    /// Whether a device cannot be released, and the bus has yet to learn what it was last told.
+    awaits_orders: bool,
     needs_probe: bool,
 }
 
@@ -86,6 +93,9 @@ struct State {
     capability: Capability,
     /// The least and the most that it was measured to inject while it would not obey.
     seen: Option<[Power; 2]>,
+    lingering: Option<Lingering>,
+    /// What that comes to, by the bus's past orders.
+    held: Option<Held>,
     doubt: Doubt,
     /// If it has two rates, the session keeps it to the convex part that is nearest to this.
     part_near: Option<Power>,
@@ -98,6 +108,8 @@ impl Devices {
             steppers: Steering::of(site),
             has_changed,
             is_assuming: false,
+            is_buffer: false,
+            awaits_orders: false,
             needs_probe: false,
         }
     }
@@ -147,12 +159,12 @@ impl Devices {
     pub fn set_bounds(
         &mut self,
         device: usize,
-        DeviceFacts { cap_mw, limits, seen, .. }: DeviceFacts,
+        DeviceFacts { cap_mw, limits, seen, lingering, .. }: DeviceFacts,
     ) -> bool {
         let Some(state) = self.states.get_mut(device) else { return false };
-        let before = (state.cap_mw, state.capability, state.seen);
-        (state.cap_mw, state.capability, state.seen) = (cap_mw, limits, seen);
-        before != (cap_mw, limits, seen)
+        let before = (state.cap_mw, state.capability, state.seen, state.lingering);
+        (state.cap_mw, state.capability, state.seen, state.lingering) = (cap_mw, limits, seen, lingering);
+        before != (cap_mw, limits, seen, lingering)
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
@@ -209,6 +221,7 @@ impl Devices {
         let is_unread = |one: &Steering| one.is_probing || one.condition == Some(DeviceCondition::Unknown);
         self.states.iter().all(|state| state.is_left_out || !is_awaited(state))
             && !self.steppers.iter().any(is_unread)
+            && !self.awaits_orders
     }
 }
 

@@ -12,6 +12,7 @@
 //! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
 
 use super::{Devices, LeftOut, Sensitivity};
+use feederwide_agreement::Stance;
 use feederwide_model::{DeviceRange, Forecast, InjectionRange, Power, Resolution, Setpoint, Site};
 use feederwide_solver::Estimate;
 
@@ -29,6 +30,7 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub left_out: Vec<LeftOut>,
+    pub stance: Stance,
     /// `None` for a device that gets no setpoint.
     resolutions: Vec<Option<Resolution>>,
 }
@@ -47,7 +49,7 @@ impl Devices {
         let mut parts = Vec::new();
         for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
             // A device that cannot be told any setpoint in its range is left out too.
-            let usable = self.states[place].resolution().and_then(|resolution| {
+            let usable = self.states[place].resolution().filter(|_| !self.is_buffer).and_then(|resolution| {
                 let (device, range) = resolution.confine(*device, *range)?;
                 let near = self.states[place].part_near;
                 let (part, of_part) = resolution.nearest_part(device, range, near.unwrap_or_default())?;
@@ -70,7 +72,7 @@ impl Devices {
         for (place, part) in parts {
             narrowed_site.get_or_insert_with(|| site.clone()).devices[place] = part;
         }
-        Problem { site, narrowed_site, forecast, narrowed, left_out, resolutions }
+        Problem { site, narrowed_site, forecast, narrowed, left_out, stance: self.stance(), resolutions }
     }
 }
 

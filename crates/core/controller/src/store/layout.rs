@@ -14,7 +14,7 @@ use crate::steppers::Course;
 use crate::tree_wide::{Digest, Parameter, SessionHeader};
 use crate::voting::{Hindrance, Objection, Plan, Premises, Record};
 use crate::{Followed, ForecastKind, ForecastRecord, Forecasts, tagged};
-use feederwide_agreement::{Commit, CommitRecord, CostGap, Failure, Reason, Vote, VoteId, VoteRef};
+use feederwide_agreement::{Commit, CommitRecord, CostGap, Failure, Reason, Stance, Vote, VoteId, VoteRef};
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_model::{
     BusId, Capability, Connection, DeviceId, DeviceKind, DeviceRange, Edition, Epoch, Fingerprint, Forecast,
@@ -69,8 +69,10 @@ tagged! {
 
     // 1 and 2 are retired.
     struct Plan {
-        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out,
+        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out, 7 stance,
     } unsaved { keeps_current_margin };
+
+    enum Stance { 0 Active, 1 Passive, 2 Lingering } else Self::Active;
 
     struct LeftOut { 0 device, 1 forecast, 2 range, 3 is_assumed };
 

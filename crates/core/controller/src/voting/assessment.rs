@@ -174,6 +174,7 @@ pub(super) fn assess(
     let setpoints = || Plan {
         setpoints: problem.setpoints(&injections, &own.estimate, slopes, widening_pu(own.site, own.spread)),
         left_out: problem.left_out.clone(),
+        stance: problem.stance,
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),

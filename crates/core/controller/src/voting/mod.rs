@@ -19,12 +19,13 @@ use crate::{Action, Cause, Order, Slot};
 use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
+    Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Stance, Verdict, Versions,
+    VoteRef,
 };
 use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
 use feederwide_model::timings::LONGEST_SURE_DELAY;
-use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
+use feederwide_model::{Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
 use std::time::Duration;
 
 /// The lane that carries the agreement's messages.
@@ -49,6 +50,7 @@ pub(crate) struct Plan {
     pub exceeded: Vec<Violation>,
     /// Whether its line has a margin, and stays out of it. After a restart the line sheds only above its rating.
     pub keeps_current_margin: bool,
+    pub stance: Stance,
 }
 
 /// What must be the same in all the votes of a commit.
@@ -67,6 +69,10 @@ impl agreement::Payload for Dispatch {
     type Summary = (Premises, Summary);
     type Setpoints = Plan;
     type Obstacle = Objection;
+
+    fn stance(plan: &Plan) -> Stance {
+        plan.stance
+    }
 }
 
 pub(crate) type Message = agreement::Message<(Premises, Summary), Objection>;
@@ -81,8 +87,8 @@ pub(crate) struct Voting {
     applied_at: Instant,
     /// When the devices were first told to release, if they have had no setpoints since.
     released_at: Option<Instant>,
-    /// The session that a former incarnation last applied, as far as the disk shows, and this bus's part in it.
-    applied_before_boot: Option<(SessionId, Plan)>,
+    /// The session that a former incarnation last applied, as far as the disk shows.
+    applied_before_boot: SessionId,
     /// At the centre: what was last proved of setpoints that it could commit.
     certificate: Option<Certificate>,
     /// The newest session that has been seen to reach one of the [`STAGES`], and the age of the last such stage.
@@ -120,6 +126,7 @@ struct UrgentPart {
     verdict: Option<Verdict>,
     released: SessionId,
     awaits_release: bool,
+    is_lingering: bool,
 }
 
 impl UrgentPart {
@@ -135,20 +142,24 @@ impl UrgentPart {
             verdict,
             released,
             awaits_release,
+            is_lingering: message.is_lingering,
         }
     }
 }
 
 impl Voting {
     pub fn boot(boot: Boot<Dispatch>, now: Instant) -> Self {
-        let applied_before_boot = boot.saved.iter().find_map(|record| applied_plan(record, boot.footing));
+        let applied_before_boot = boot.saved.iter().find_map(|record| match record {
+            Record::Commit(commit) => Some(commit.applied),
+            Record::Vote(_) => None,
+        });
         Self {
             peers: vec![VotePeer::default(); boot.neighbours.len()],
             agreement: Agreement::boot(boot, now),
             booted_at: now,
             applied_at: now,
             released_at: None,
-            applied_before_boot,
+            applied_before_boot: applied_before_boot.unwrap_or_default(),
             certificate: None,
             stage: (SessionId(0), Duration::ZERO),
         }
@@ -250,7 +261,8 @@ impl Voting {
                     });
                 }
                 Output::Command { receipt, order } => {
-                    let (order, already_released) = (self.order(order, now), self.already_released(receipt));
+                    let order = self.order(order, now);
+                    let already_released = self.already_released(receipt, basis.site.devices.len());
                     let ticket = pending_io.issue(IoRequest::Order(receipt));
                     out.push(Action::Command { ticket, order, already_released });
                 }
@@ -296,16 +308,15 @@ impl Voting {
     /// The devices that the release with this receipt need not wait for.
     ///
     /// After a boot, a driver must assume that every device has just been given a setpoint, and so would wait out the
-    /// revert timer of each one that is out of reach. But a device that was left out of session `n` had been released
-    /// before `n` was applied, and got no setpoint in it. If this incarnation has ordered `n` again, it knows that no
-    /// former one went further, however old the disk is.
-    fn already_released(&self, receipt: Receipt) -> Vec<usize> {
-        match (receipt, &self.applied_before_boot) {
-            (Receipt::Released(_), Some((applied, plan))) if *applied == self.agreement.ordered() => {
-                (0..plan.setpoints.len()).filter(|&device| plan.setpoints[device].is_none()).collect()
-            }
-            _ => Vec::new(),
-        }
+    /// holdover and the revert timer of each one that is out of reach. But one that the last orders left out has none, if
+    /// this incarnation knows that no former one went further. Once it has given an order, the driver knows as much itself.
+    fn already_released(&self, receipt: Receipt, devices: usize) -> Vec<usize> {
+        let agreement = &self.agreement;
+        let is_news = agreement.ordered() <= self.applied_before_boot && agreement.can_apply();
+        let plans = agreement.may_hold().filter(|_| is_news && matches!(receipt, Receipt::Released(_)));
+        let Some(plans) = plans else { return Vec::new() };
+        let has_none = |&device: &usize| plans.clone().all(|plan| plan.setpoints.get(device) == Some(&None));
+        (0..devices).filter(has_none).collect()
     }
 
     fn order(&mut self, order: agreement::Order<Plan>, now: Instant) -> Order {
@@ -399,19 +410,12 @@ fn decode(bytes: &[u8], wire_version: u8, before: Versions) -> Option<(MessageTi
     Some((timing, Message { versions, ..message })).filter(|(_, message)| message.is_coherent())
 }
 
-fn applied_plan(record: &Record, footing: Fingerprint) -> Option<(SessionId, Plan)> {
-    let Record::Commit(commit) = record else { return None };
-    let vote =
-        commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.footing == footing)?;
-    Some((vote.session, vote.setpoints.clone()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::WIRE_VERSION;
     use feederwide_agreement::{Commit, Proposal, Reason, RecoveryReply, VoteId};
-    use feederwide_model::{Session, UnixTime};
+    use feederwide_model::{Fingerprint, Session, UnixTime};
 
     /// Only its own session is held against the clocks, so no other may lie far beyond that.
     #[test]

@@ -38,8 +38,10 @@ pub enum Hindrance {
         "its host may not change the devices, since the hosts next to it have not all granted it the lease"
     )]
     NoLease,
-    /// A device may not be at the fallback that a proof would take it at.
-    #[error("a device is out of reach, and a host that has fallen silent may still be renewing its setpoint")]
+    /// No range covers a device that the bus no longer has.
+    #[error(
+        "a device has been removed, and a host that has fallen silent may still be renewing its setpoint"
+    )]
     HeldOver,
     /// Nobody would tell the devices anything.
     #[error("its home drives its devices, but the standby that runs it has the driver \"advisory\"")]

@@ -5,7 +5,7 @@ use crate::iteration::Iteration;
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, LeftOut};
 use feederwide_agreement as agreement;
-use feederwide_agreement::{Commit, CostGap, Reason, VoteId};
+use feederwide_agreement::{Commit, CostGap, Reason, Stance, VoteId};
 use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_model::{BusId, Instant, Limit, Reach, Site};
 use std::time::Duration;
@@ -77,13 +77,14 @@ fn number(vote: VoteId) -> u64 {
 
 impl Voting {
     pub fn held_up_by(&self, own: BusId, now: Instant) -> Option<HoldUp> {
-        self.released_at.filter(|&at| now - at > LONGEST_CHANGEOVER).map(|_| {
-            match self.agreement.awaited_release() {
-                Some(bus) if bus == own => HoldUp::OwnDevice,
-                Some(bus) => HoldUp::Neighbour(bus),
-                None => HoldUp::UnknownSetpoints,
-            }
-        })
+        self.released_at.filter(|&at| now - at > LONGEST_CHANGEOVER)?;
+        match (self.agreement.awaited_release(), self.agreement.buffering().map(|(_, plan)| plan.stance)) {
+            (_, Some(Stance::Lingering)) => None,
+            (Some(bus), _) if bus == own => Some(HoldUp::OwnDevice),
+            (_, Some(_)) => None,
+            (Some(bus), None) => Some(HoldUp::Neighbour(bus)),
+            (None, None) => Some(HoldUp::UnknownSetpoints),
+        }
     }
 
     pub fn lacks_setpoints(&self) -> bool {
@@ -93,7 +94,17 @@ impl Voting {
 
     /// The `iteration` has what is known now of the devices.
     pub fn applied(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
-        let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
+        Some(Self::shown(self.agreement.applying()?, site, iteration, now - self.applied_at))
+    }
+
+    /// Likewise for a commit in which the bus is a buffer.
+    pub fn buffering(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
+        let since = self.released_at.filter(|_| self.agreement.is_buffer())?;
+        Some(Self::shown(self.agreement.buffering()?, site, iteration, now - since))
+    }
+
+    fn shown((commit, plan): (Commit, &Plan), site: &Site, iteration: &Iteration, age: Duration) -> Applied {
+        let Commit { session, unproved, .. } = commit;
         let doubts = site.steppers().iter().zip(iteration.doubts());
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
@@ -102,13 +113,13 @@ impl Voting {
             let counted = plan.left_out.iter().filter(|one| counts(one));
             counted.filter_map(|one| Some(site.devices.get(one.device)?.id)).collect()
         };
-        Some(Applied {
+        Applied {
             assumed: left_out(&|one| one.is_assumed),
             unsure_caps: left_out(&|one| !iteration.bears_out(site, one)),
             unsure_positions: doubts.filter_map(|(stepper, at)| at.and(Some(stepper.id))).collect(),
             session: session.number(),
             issued_unix_ms: session.issued_ms(),
-            age_s: (now - self.applied_at).as_secs_f64(),
+            age_s: age.as_secs_f64(),
             is_provisional: plan.is_provisional,
             exceeded: exceeded.collect(),
             is_unproved: unproved.is_some(),
@@ -118,7 +129,7 @@ impl Voting {
                 .collect(),
             left_out: devices().filter_map(|(device, told)| told.is_none().then_some(device)).collect(),
             positions: steppers.zip(plan.positions.iter().copied()).collect(),
-        })
+        }
     }
 
     /// The most current that the setpoints in force were proved to draw on the bus's line, if that has a rating.

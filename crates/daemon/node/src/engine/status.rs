@@ -31,6 +31,7 @@ impl Engine {
             *devices.entry(device.state).or_default() += 1;
         }
         let applied = || buses.iter().flat_map(|bus| &bus.applied);
+        let committed = || buses.iter().filter_map(|bus| bus.committed());
         let clock_errors_s = buses.iter().filter_map(|bus| bus.clock_error_s);
         NodeStatus {
             name: self.bundle.config.name.clone(),
@@ -49,8 +50,8 @@ impl Engine {
             provisional_buses: applied().filter(|applied| applied.is_provisional).count(),
             phases,
             devices,
-            left_out_devices: applied().map(|applied| applied.left_out.len()).sum(),
-            assumed_devices: applied().map(|applied| applied.assumed.len()).sum(),
+            left_out_devices: committed().map(|applied| applied.left_out.len()).sum(),
+            assumed_devices: committed().map(|applied| applied.assumed.len()).sum(),
             ordered_devices: buses
                 .iter()
                 .flat_map(|bus| &bus.devices)

@@ -89,7 +89,8 @@ impl Page {
         self.gauge("applied_session", "The oldest session whose setpoints are in force", oldest);
         let ages = applied().map(|applied| applied.age_s);
         self.gauge("applied_age_seconds", "The age of the oldest setpoints in force", ages);
-        self.count("local_control_buses", "Buses that apply no session", buses.len() - applied().count());
+        let unplanned = buses.iter().filter(|bus| bus.committed().is_none()).count();
+        self.count("local_control_buses", "Buses that apply no session, and are not buffers", unplanned);
         let provisional = node.provisional_buses;
         self.count("provisional_buses", "Buses whose setpoints rest on a provisional forecast", provisional);
         let unproved = node.unproved_buses;

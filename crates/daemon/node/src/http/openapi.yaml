@@ -366,6 +366,11 @@ components:
               description: Those of them, if any, for which the limits could be proved only at one assumed point. The bus then has a proof_void too.
               type: array
               items: { type: integer }
+        buffering:
+          description: >-
+            Its part in the newest commit, with the fields of applied, while a silent device here or at an adjacent bus may still hold
+            an older setpoint. That commit leaves all its devices out.
+          type: object
         beyond_limit: { type: [string, "null"], description: The voltage or current that its meter or a device measures beyond a limit. }
         proof_void: { type: [string, "null"], description: "Why the newest proof does not describe what its devices do." }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }

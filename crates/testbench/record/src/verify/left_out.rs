@@ -6,6 +6,7 @@ use crate::Kind;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// A bus learns within this time that a device has taken its release.
 const CONFIRMED_WITHIN_S: f64 = 1.0;
@@ -33,8 +34,26 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
     in_sessions.chain(unexplained).collect()
 }
 
+/// A fault has hidden the device, or another that lingers at an adjacent bus.
 fn may_leave_out(history: &History, faults: &Faults, session: Session, device: usize) -> bool {
-    faults.hit_devices(history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()))
+    let (bus, span_s) = (history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()));
+    let is_hit = |bus| faults.hit_devices(bus, span_s.clone());
+    is_hit(bus)
+        || history.neighbours(bus).any(|other| is_hit(other) && may_linger(history, session, other, &span_s))
+}
+
+/// Whether `session` leaves out a device of `bus` that its controller cannot know to have dropped its setpoint. One that has
+/// released for an earlier session without the device knows that.
+fn may_linger(history: &History, session: Session, bus: usize, span_s: &Range<f64>) -> bool {
+    let started = history.changes.iter().rfind(|&&(time_s, at, _)| at == bus && time_s <= span_s.end);
+    let released = history.moves.iter().rfind(|event| event.bus == bus && event.time_s < span_s.start);
+    let released = released.filter(|event| started.is_none_or(|&(time_s, ..)| time_s < event.time_s));
+    let is_left_out = |session, device| history.sessions[&session].left_out.contains(&device);
+    let mut devices = history.case.network().devices_at(history.tree.buses.start + bus);
+    devices.any(|device| {
+        let device = device - history.tree.devices.start;
+        is_left_out(session, device) && !released.is_some_and(|event| is_left_out(event.session, device))
+    })
 }
 
 /// If a fallback is the device's release, the session that has left it out since, or that did so just before

@@ -98,11 +98,11 @@ fn an_outage_leaves_no_steps_to_catch_up_on() {
 }
 
 #[test]
-fn nothing_is_committed_while_one_is_out_of_reach() {
+fn one_that_is_out_of_reach_is_held_where_it_was_even_through_a_restart() {
     let lost = script("session = 1; who = { devices = [900] }; after_s = 200; for_s = 690", "'unreachable'")
         + &at_bus(1, "session = 2; after_s = 100; for_s = 1", "'kill'");
     let (steps, verdicts) = steps(&feeder(REGULATOR, 0.96, 5), &with_script(&lost));
-    assert_eq!(verdicts, [Applied, Failed, Failed, Applied, Applied]);
+    assert_eq!(verdicts, [Applied; 5]);
     assert!(!steps.is_empty() && steps.iter().all(|&(session, _)| session > 3), "{steps:?}");
 }
 

@@ -68,7 +68,7 @@ fn a_device_that_restarts_during_a_takeover_is_still_waited_out() {
     fleet.run_for(20);
     fleet.publish(3, fleet.wall());
     fleet.run_for(100);
-    assert_eq!(fleet.held(0..5), [Some(2)]);
+    assert_eq!(held_round_the_middle(&fleet), [Some(3), None, Some(2)]);
 }
 
 /// The home wakes cut off, after its shard has been started so often elsewhere, and the holder then loses the device.

@@ -62,7 +62,7 @@ fn known_issue_a_split_in_a_changeover_leaves_it_unfinished() {
 
 /// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
 #[test]
-fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back() {
+fn a_site_that_is_lost_with_its_devices_costs_only_its_neighbours_until_those_have_surely_fallen_back() {
     for is_alive in [true, false] {
         let mut fleet = with_standbys();
         [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
@@ -73,8 +73,11 @@ fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_f
         }
         fleet.run_for(60);
         fleet.run_session(2);
-        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(1)], vec![is_alive.then_some(1)]));
-        assert_eq!(fleet.statuses(0)[0].phase, Phase::Failed);
+        assert_eq!(held_round_the_middle(&fleet), [Some(2), None, is_alive.then_some(1)]);
+        for status in [0, 1, 3, 4].into_iter().flat_map(|machine| fleet.statuses(machine)) {
+            let left_out = status.buffering.map(|commit| commit.left_out.len());
+            assert_eq!((left_out, status.held_up_by), ((1..4).contains(&status.bus.0).then_some(1), None));
+        }
         fleet.run_for(380);
         fleet.run_session(3);
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
@@ -88,7 +91,7 @@ fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
         let mut fleet = with_a_lonely_site(revert_s);
         fleet.machines[2].is_cut = true;
         let (began, mut held_s, mut published_s) = (fleet.now(), 0, 0);
-        while fleet.held([0, 1, 3, 4]) != [Some(3)] {
+        while fleet.statuses(1).iter().any(|it| (it.session, it.phase) != (Session(3), Phase::Applied)) {
             fleet.pause(2, pause_s);
             fleet.machines[2].wall_lag_s += if stops_wall_clock { pause_s as f64 } else { 0.0 };
             fleet.run_for(run_s);

@@ -96,6 +96,18 @@ fn with_a_lonely_site(revert_s: u64) -> Fleet {
     fleet
 }
 
+/// Whether every bus of five has applied `session`, so that the middle device has been waited out and holds nothing.
+fn has_gone_without_the_middle_device(fleet: &Fleet, session: u32) -> bool {
+    let applied = (0..5).flat_map(|machine| fleet.statuses(machine)).filter_map(|status| status.applied);
+    applied.filter(|applied| applied.session == Session(session)).count() == 5
+        && (fleet.held([0]), fleet.held([2])) == (vec![Some(session)], vec![None])
+}
+
+/// What the ends of five buses hold, the two between, and the middle one.
+fn held_round_the_middle(fleet: &Fleet) -> Vec<Option<u32>> {
+    [fleet.held([0, 4]), fleet.held([1, 3]), fleet.held([2])].concat()
+}
+
 /// Runs until some machine has started the controller of the middle bus.
 fn await_middle_bus(fleet: &mut Fleet) {
     let end = fleet.now() + Duration::from_secs(30);

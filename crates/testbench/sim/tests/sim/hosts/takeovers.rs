@@ -45,8 +45,7 @@ fn a_successor_waits_out_a_holdover_unless_it_has_heard_of_its_end() {
         fleet.run_for(seconds);
         fleet.machines[2].is_cut = true;
         fleet.run_for(100);
-        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
-        assert!(seconds < 9 || held == (vec![Some(3)], vec![None]), "{held:?}");
+        assert!(seconds < 9 || has_gone_without_the_middle_device(&fleet, 3));
     }
 }
 
@@ -105,9 +104,8 @@ fn a_home_waits_for_the_standby_to_leave_a_device_that_only_that_reaches() {
         fleet.run_for(seconds);
         fleet.machines[3].is_cut = true;
         fleet.run_for(100);
-        let held = (fleet.held([0, 1, 3, 4]), fleet.held([2]));
-        assert!(seconds > 1 || held == (vec![Some(1)], vec![Some(1)]), "{held:?}");
-        assert!(seconds < 9 || held == (vec![Some(2)], vec![None]), "{held:?}");
+        assert!(seconds > 1 || held_round_the_middle(&fleet) == [Some(2), None, Some(1)]);
+        assert!(seconds < 9 || has_gone_without_the_middle_device(&fleet, 2));
     }
 }
 

@@ -33,7 +33,7 @@ fn a_longer_timer_that_was_found_outlasts_a_reload() {
     fleet.run_for(20);
     fleet.run_session(2);
     fleet.run_for(200);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
+    assert!(has_gone_without_the_middle_device(&fleet, 2));
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn and_a_takeover() {
     fleet.machines[2].is_cut = false;
     fleet.run_session(3);
     fleet.run_for(300);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    assert!(has_gone_without_the_middle_device(&fleet, 3));
 }
 
 /// The home is heard throughout, and hands over since its bundle is behind. Every step of the fleet checks the second promise.
@@ -72,7 +72,7 @@ fn a_standby_waits_out_the_longer_timer_of_a_home_that_hands_over() {
     fleet.run_for(30);
     fleet.run_session(4);
     fleet.run_for(70);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(4)], vec![None]));
+    assert!(has_gone_without_the_middle_device(&fleet, 4));
 }
 
 fn commit_after_a_home_with_a_long_timer_dies(fault: impl Fn(&mut Fleet, usize)) {
@@ -82,7 +82,7 @@ fn commit_after_a_home_with_a_long_timer_dies(fault: impl Fn(&mut Fleet, usize))
     fleet.run_for(560);
     fleet.run_session(4);
     fleet.run_for(900);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(4)], vec![None]));
+    assert!(has_gone_without_the_middle_device(&fleet, 4));
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn and_that_of_a_home_that_has_been_retired() {
         fleet.run_for(60);
         fleet.run_session(4);
         fleet.run_for(300);
-        assert_eq!((fleet.held([0, 1, 4]), fleet.held([2, 3])), (vec![Some(4)], vec![None]));
+        assert!(has_gone_without_the_middle_device(&fleet, 4) && fleet.held([3]) == [None]);
     }
 }
 

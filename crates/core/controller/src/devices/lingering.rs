@@ -1,0 +1,91 @@
+//! Devices that cannot be released in time for the next commit.
+//!
+//! Such a device may keep an older setpoint, so its range holds that too. Its bus and the adjacent ones are *buffers*, which
+//! leave all their devices out and hold their steppers.
+
+use super::{Devices, Driving};
+use crate::Lingering;
+use crate::voting::Dispatch;
+use feederwide_agreement::{Agreement, Stance};
+use feederwide_model::{Device, DeviceKind, DeviceRange, Power, Setpoint};
+
+/// What the setpoints tell a device that it may still hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Held {
+    /// The least and the most, anywhere on their curves and up to their caps.
+    Between([Power; 2]),
+    Anything,
+}
+
+impl Held {
+    /// Nothing if there are no `setpoints`.
+    fn of(setpoints: impl Iterator<Item = Setpoint>) -> Option<Self> {
+        let points =
+            setpoints.flat_map(|told| told.curve().0.map(|at| [Power { p: told.told_p(), q: at.q }; 2]));
+        let hull = points.reduce(|[least, most], [Power { p, q }, _]| {
+            [Power { p: least.p.min(p), q: least.q.min(q) }, Power { p: most.p.max(p), q: most.q.max(q) }]
+        });
+        hull.map(Self::Between)
+    }
+
+    /// The least and the most that they make `device` inject. No setpoint gives an inverter more than its sun.
+    pub fn extremes(self, device: &Device, forecast: DeviceRange) -> [Power; 2] {
+        let (most_p, (least_q, most_q)) = (device.most_p(), device.q_range(0.0));
+        let ends = match self {
+            Self::Between(ends) => ends,
+            Self::Anything => [Power { p: -most_p, q: least_q }, Power { p: most_p, q: most_q }],
+        };
+        ends.map(|Power { p, q }| {
+            let p = match device.kind {
+                DeviceKind::Solar => p.min(forecast.p_ref.max(forecast.p_max)).max(0.0),
+                DeviceKind::Battery | DeviceKind::Flex => p,
+            };
+            Power { p, q: device.q_per_p.map_or(q, |ratio| ratio * p) }
+        })
+    }
+}
+
+impl Devices {
+    /// Returns whether the problem has changed. Only a bus that has caught up can tell what its devices may hold.
+    pub fn review_lingering(&mut self, agreement: &mut Agreement<Dispatch>) -> bool {
+        let may_linger = self.states.iter().any(|state| state.lingering.is_some() || state.held.is_some());
+        let before = (self.stance(), self.awaits_orders);
+        self.awaits_orders = may_linger && !agreement.is_caught_up();
+        let has_other_ranges = may_linger && !self.awaits_orders && {
+            let orders =
+                agreement.may_hold().map(|plans| Vec::from_iter(plans.map(|plan| &plan.setpoints[..])));
+            self.note_orders(orders.as_deref())
+        };
+        agreement.set_lingering(self.is_lingering());
+        self.is_buffer = agreement.is_buffer();
+        self.steppers.iter_mut().for_each(|stepper| stepper.is_held = self.is_buffer);
+        has_other_ranges || (self.stance(), self.awaits_orders) != before
+    }
+
+    /// Takes all the `orders` that the devices can still be following, if those are known. Returns whether that changes the problem.
+    fn note_orders(&mut self, orders: Option<&[&[Option<Setpoint>]]>) -> bool {
+        let mut is_news = false;
+        for (place, state) in self.states.iter_mut().enumerate() {
+            let held = state.lingering.and_then(|lingering| match (lingering, orders) {
+                (Lingering::Ordered, Some(orders)) => {
+                    Held::of(orders.iter().filter_map(|one| *one.get(place)?))
+                }
+                _ => Some(Held::Anything),
+            });
+            is_news |= std::mem::replace(&mut state.held, held) != held;
+        }
+        is_news
+    }
+
+    fn is_lingering(&self) -> bool {
+        self.states.iter().any(|state| state.held.is_some())
+    }
+
+    pub(super) fn stance(&self) -> Stance {
+        match (self.is_buffer, self.is_lingering()) {
+            (true, true) => Stance::Lingering,
+            (false, _) if self.driving() != Driving::NoDevices => Stance::Active,
+            _ => Stance::Passive,
+        }
+    }
+}
