@@ -26,6 +26,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Deep networks](deep-networks.md): margins, corrected votes, equivalent networks and other attempts to save a round trip.
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
 - [Sessions that fail](missed-sessions.md): their causes, dropping an iterate that leads nowhere, and when a limit is blamed.
+- [A session without a solution](no-solution.md): finding the least excess at bounded prices, so that the right limit is blamed.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, loads that depend on their voltages, and deep or cold feeders.
 
 ## Proving them right

@@ -88,6 +88,8 @@ Under faults the rule has a small price. Of the 10,000 sessions of `feederwide s
 
 ## When a failure blames a limit
 
+[The search for the least excess](no-solution.md) has replaced the rule below.
+
 An operator must do opposite things about two failures: wait if the solver was late, and change something if no setpoints exist.
 The reason was the last obstacle that the certificate had met, and it misled both ways. The IEEE 13, 34 and 37-node feeders are
 infeasible as they come, and failed with "the iteration has not converged". And a late session said "a voltage is below its limit"

@@ -471,7 +471,10 @@ impl Iteration {
                     .news(port, said)
                     .max(f64::from(has_chosen))
                     .max(self.spreads.message(port).news(spread));
-                (news >= 1.0).then(|| (peer.said_at + Pace::of(link).iterate_interval(news, urgency), news))
+                // The next session does not start from the iterate of one without a solution.
+                let is_useless = urgency == Urgency::BetweenSessions && self.solver.miss().is_some();
+                let interval = Pace::of(link).iterate_interval(news, urgency);
+                (news >= 1.0 && (!is_useless || news.is_infinite())).then(|| (peer.said_at + interval, news))
             }
             _ => Some((now, f64::INFINITY)),
         }

@@ -18,9 +18,8 @@
 //! on a flat voltage profile hundreds are nearly binding at once. So the state of a corner whose gap is too large goes
 //! below zero, which moves it outwards, and returns to zero when that is harmless.
 //!
-//! If no setpoints keep a limit that has no price, its multiplier grows without bound, and if some do, it stays finite. So a
-//! limit is blamed for a failed session once its multiplier has *run away*: it is as great as [`MOST_STATE`] makes it, about a
-//! million times the usual. Any other excess says only that the iteration has further to go.
+//! If no setpoints keep a limit that has no price, its multiplier grows without bound, and if some do, it stays finite. Once it has
+//! *run away*, and is as great as [`MOST_STATE`] makes it, the feeder turns to its [nearest miss](crate::nearest_miss).
 //!
 //! A deep tree's [margin](crate::margin) moves each corner inwards, and so does a [spread](crate::spread), unless its state shows that it is hard to keep as it is.
 
@@ -125,6 +124,11 @@ impl Corner {
     /// A corner without a price, which begins to push five widths inside `at`.
     pub fn wall(at: f64, width: f64, gain: f64) -> Self {
         Self { at, width, gain, shift: 3.0, price: f64::INFINITY, top_state: MOST_STATE, margin_unit: 0.0 }
+    }
+
+    /// A corner without a price or a state.
+    pub fn fixed(at: f64, width: f64, gain: f64) -> Self {
+        Self { shift: 0.0, ..Self::wall(at, width, gain) }
     }
 
     /// The multiplier at `x`, negative for a lower limit.

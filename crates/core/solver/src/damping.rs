@@ -28,6 +28,11 @@ const OSCILLATION_THRESHOLD: f64 = 3.0;
 const HALF_OSCILLATION: f64 = 5.0;
 /// How far anchors lag their setpoints.
 const ANCHOR_LAG_S: f64 = 0.7;
+/// Beyond this many typical prices, the proximal weight grows with the premium. The slopes leave out terms that grow with it,
+/// and those would otherwise outweigh the devices' own curvature, so that the iteration diverges.
+const ORDINARY_PREMIUM: f64 = 5.0;
+/// An anchor rests while it distorts such a premium by less than this share.
+const HARMLESS_SHARE: f64 = 1e-3;
 
 /// What a bus remembers of its `N` prices, as premiums over the energy price, and its devices' anchors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +90,15 @@ impl<const N: usize> Damping<N> {
     fn proximal_weight(&self, scale: PriceScale) -> f64 {
         // Behind a limit that gives way, prices swing by thousands of typical ones.
         let swing = scale.typical.max(0.1 * self.mean_premium.norm());
-        3.0 * scale.resolution + 0.3 * self.price_deviation + 4.0 * self.oscillation() * swing
+        2.0 * self.strain(scale)
+            + 3.0 * scale.resolution
+            + 0.3 * self.price_deviation
+            + 4.0 * self.oscillation() * swing
+    }
+
+    /// By how much the bus's prices exceed the ordinary ones.
+    fn strain(&self, scale: PriceScale) -> f64 {
+        (self.last_premium.norm() - ORDINARY_PREMIUM * scale.typical).max(0.0)
     }
 
     /// The swing of price that the reported slopes allow for, now that the prices stand at `premium`.
@@ -132,11 +145,11 @@ impl<const N: usize> Damping<N> {
         elapsed_s: f64,
     ) -> bool {
         let proximal_weight = self.proximal_weight(scale);
-        let mut moving = false;
+        let (mut moving, harmless) = (false, 0.3 * scale.resolution + HARMLESS_SHARE * self.strain(scale));
         for ((anchor, setpoint), device) in self.anchors.iter_mut().zip(setpoints).zip(&site.devices) {
             let lag = Vector2::new(setpoint.p, setpoint.q) - *anchor;
             let distortion = 2.0 * proximal_curvature(device, proximal_weight).dot(&lag.abs());
-            if distortion > 0.3 * scale.resolution {
+            if distortion > harmless {
                 *anchor += share(elapsed_s, ANCHOR_LAG_S) * lag;
                 moving = true;
             }

@@ -27,6 +27,7 @@ mod limits;
 mod line_end;
 mod margin;
 mod method;
+mod nearest_miss;
 mod response;
 mod scale;
 mod search;

@@ -14,6 +14,9 @@ const LEAST_V: f64 = 1e-5;
 const LEAST_RESOLUTIONS: f64 = 0.1;
 const LEAST_STEERING: f64 = 0.1;
 
+/// The [nearest miss](crate::nearest_miss) is wanted only to a share of itself. For each of its tolerances, those moves are this much greater.
+const COARSENESS: f64 = 5.0;
+
 /// What only steers the search can be worth a message, but is never urgent.
 const MOST_STEERING_NEWS: f64 = 2.0;
 
@@ -154,6 +157,7 @@ impl<M: LineMessage<D>, const D: usize> LineEnd<M, D> {
         let moved = flow / (LEAST_SHARE * self.size)
             + v / LEAST_V
             + (price + scales.impedance * voltage_price) / least_price;
+        let moved = moved / scales.miss().map_or(1.0, |worst| COARSENESS * worst);
         if moved >= MOST_STEERING_NEWS {
             return moved;
         }

@@ -17,6 +17,13 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A bus whose residual is above this steps again unprompted.
 const AT_REST: f64 = 1e-3;
 
+/// A limit is blamed only if it is missed by this share of the tree's worst excess.
+const NEARLY_WORST: f64 = 0.9;
+
+/// A slow tree can seem to miss its limits for long, but not by this many tolerances.
+const GROSS_MISS: f64 = 150.0;
+const HOPELESS_AFTER: Duration = Duration::from_secs(15);
+
 /// One bus's solver, on either kind of feeder. Saving it saves everything needed to carry on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Solver {
@@ -42,6 +49,9 @@ pub struct Solver {
     /// As its site was at the last step.
     #[serde(skip)]
     is_best_effort: bool,
+    /// How long this session has had a [`GROSS_MISS`].
+    #[serde(skip)]
+    missed_for: Duration,
     #[serde(skip)]
     last_step: Instant,
     #[serde(skip)]
@@ -79,6 +89,7 @@ impl Solver {
             edge_share: None,
             follows_infeasible: false,
             is_best_effort: false,
+            missed_for: Duration::ZERO,
             last_step: Instant::default(),
             next_step: None,
         }
@@ -98,6 +109,7 @@ impl Solver {
             *self = Self { is_deep: self.is_deep, ..*fallback };
         }
         (self.follows_infeasible, self.is_last_call, self.edge_share) = (was_infeasible, false, None);
+        self.missed_for = Duration::ZERO;
         self.fallback = Some(Box::new(self.clone()));
         // No unbalanced message holds the energy price, so there a new one needs no correction.
         if let Iterate::Balanced(iterate) = &mut self.iterate {
@@ -215,6 +227,11 @@ impl Solver {
         let elapsed_s = elapsed.min(2 * UPDATE_INTERVAL).as_secs_f64();
         let is_moving = of_any_kind!(&mut self.iterate, iterate => iterate.step(task, elapsed_s))
             | self.cold_start.advance(elapsed.as_secs_f64());
+        self.missed_for += if self.miss() > Some(GROSS_MISS) {
+            (now - self.last_step).min(2 * UPDATE_INTERVAL)
+        } else {
+            Duration::ZERO
+        };
         (self.last_step, self.is_best_effort) = (now, site.softness.is_best_effort);
         self.next_step = (is_moving || self.residual() > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale);
     }
@@ -262,9 +279,21 @@ impl Solver {
         )
     }
 
-    /// The worst limit of this `bus` that the tree's devices have failed to keep at any price.
+    /// The worst limit of this `bus` that the tree's devices cannot keep, unless another of the tree's is clearly worse.
     pub fn violation(&self, bus: BusId) -> Option<Violation> {
+        let least = NEARLY_WORST * self.miss().unwrap_or(0.0);
         of_any_kind!(&self.iterate, iterate => iterate.limits.violation(bus))
+            .filter(|own| f64::from(own.tolerances()) >= least)
+    }
+
+    /// Whether the nearest miss has been so gross for so long that there is no solution, even if no limit can be blamed.
+    pub fn is_hopeless(&self) -> bool {
+        self.missed_for > HOPELESS_AFTER && self.is_infeasible()
+    }
+
+    /// If the tree's limits cannot all be kept: its [worst excess](crate::nearest_miss) so far, in tolerances.
+    pub fn miss(&self) -> Option<f64> {
+        of_any_kind!(&self.iterate, iterate => iterate.scales.miss())
     }
 
     /// For each device, its prices of real and reactive power less the energy price.

@@ -271,9 +271,11 @@ impl Controller {
     pub(super) fn objection(&self) -> Option<Objection> {
         let neighbours = &self.site.neighbours;
         let mismatch = self.tree_wide.mismatch();
-        let violation = self.iteration.solver().violation(self.site.bus);
+        let solver = self.iteration.solver();
+        let violation = solver.violation(self.site.bus).map(Objection::Infeasible);
+        let infeasible = violation.or(solver.is_hopeless().then_some(Objection::NoSolution));
         mismatch
             .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))
-            .or(violation.filter(|_| !self.voting.agreement.is_session_over()).map(Objection::Infeasible))
+            .or(infeasible.filter(|_| !self.voting.agreement.is_session_over()))
     }
 }

@@ -137,6 +137,9 @@ pub(super) fn assess(
         return Assessment::NotReady;
     }
     let solver = iteration.solver();
+    if solver.miss().is_some() {
+        return Assessment::Blocked(Obstacle::Residual.into());
+    }
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
     let (wanted, estimate) = proposal(solver, problem.narrowed_site(), &heard);
     let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);

@@ -20,9 +20,12 @@ pub(crate) enum Objection {
     /// It could not carry out a commit.
     #[error(transparent)]
     Hindered(Hindrance),
-    /// The solver has not kept this limit at any price. Its iterate may swing, or trade this limit against another.
-    #[error("{0} in the iteration, but the true excess or the limit at fault may differ")]
+    /// The limits cannot all be kept. The setpoints that come nearest miss this one most.
+    #[error("{0} at the best setpoints that were found")]
     Infeasible(Violation),
+    /// The same, but the search for those setpoints has not settled.
+    #[error("no setpoints were found that keep all the limits")]
+    NoSolution,
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),

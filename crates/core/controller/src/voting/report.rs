@@ -171,7 +171,7 @@ impl From<Objection> for Cause {
             Objection::Mismatch(Parameter::Prices | Parameter::JumpFactor, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Mismatch(Parameter::Edition, _) => Self::DifferentTables,
-            Objection::Infeasible(_) | Objection::Unsound(DeviceRange) => Self::Limit,
+            Objection::Infeasible(_) | Objection::NoSolution | Objection::Unsound(DeviceRange) => Self::Limit,
             Objection::Unsound(Inexact { .. }) => Self::Inexact,
             Objection::Unsound(_) => Self::Unproved,
         }

@@ -119,6 +119,7 @@ impl Iterate {
     pub fn step(&mut self, task: Task, elapsed_s: f64) -> bool {
         let Task { site, forecast, .. } = task;
         assert_eq!(self.ends.len(), site.neighbours.len(), "an iterate belongs to one site");
+        self.outlay.miss = self.limits.miss();
         self.scales.update(site, forecast, &self.setpoints, self.outlay, |port| self.ends[port].side());
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
         let step = Step {
@@ -152,7 +153,9 @@ impl Iterate {
     }
 
     pub fn infeasible_reports(&self) -> usize {
-        let is_own = self.scales.is_absurd(self.point.supply.xy().norm()) || self.limits.is_saturated();
+        let is_own = self.scales.is_absurd(self.point.supply.xy().norm())
+            || self.limits.is_saturated()
+            || self.scales.miss().is_some();
         usize::from(is_own) + self.ends.iter().filter(|end| end.reports_infeasible()).count()
     }
 
@@ -236,6 +239,7 @@ impl Iterate {
         let surcharge = penalties.complementarity_gap(supply.z, current)
             / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
+            miss: self.outlay.miss,
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
             margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };
@@ -244,7 +248,7 @@ impl Iterate {
         let reply = Reply {
             content: expansion.demand_at_parent,
             input: self.point.parent_supply,
-            side: self.scales.for_parent(),
+            side: self.scales.for_parent(self.ends[0].side()),
             size: problem.size,
         };
         self.set_outgoing(step.site, 0, reply, self.infeasible_reports());
@@ -263,7 +267,7 @@ impl Iterate {
             let end = &self.ends[port];
             let child = end.response();
             let others = solved.demand - child;
-            let mut side = self.scales.for_child(end.side().totals);
+            let mut side = self.scales.for_child(end.side());
             if self.method == Method::Curvature {
                 side.price_attenuation =
                     1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
@@ -299,7 +303,14 @@ impl Iterate {
         // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
         let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
         let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
-        self.limits.update(penalties, supply.z, current, [part * allowance, allowance], rate * step.elapsed_s)
+        self.limits.update(
+            penalties,
+            &self.scales,
+            supply.z,
+            [current, self.point.magnitudes().1],
+            [part * allowance, allowance],
+            rate * step.elapsed_s,
+        )
     }
 
     /// The nodal prices less the energy price: what losses and binding limits add here.

@@ -1,12 +1,12 @@
 //! A failed session blames a limit if no setpoints keep it, and not otherwise.
 
-use crate::{checked, script, sunny, with_script};
+use crate::{checked, passed, script, sunny, verdicts, with_script};
 use feederwide_central::solve_sessions;
 use feederwide_family::{Member, Quirk};
-use feederwide_grid::generate::Recipe;
+use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_grid::{BusSpec, Case, Network};
-use feederwide_model::{BusId, DeviceRange};
+use feederwide_model::{BusId, DeviceRange, tolerance};
 use feederwide_sim::{Options, Verdict, trial};
 
 /// A lightly loaded network with small devices, in which only the limit that `spoil` sets at one bus is out of reach.
@@ -55,17 +55,33 @@ fn the_controllers_and_the_central_solver_name_the_limit_that_cannot_be_kept() {
     }
 }
 
-/// Its iterate swings, and overloads a line many times. The central solver finds a voltage 0.03 pu too high.
+/// The excess that a reason names, in tolerances.
+fn tolerances(reason: &str) -> f64 {
+    let figure = reason.split(" stays ").nth(1).and_then(|rest| rest.split(' ').next()).expect(reason);
+    match figure.strip_suffix('%') {
+        Some(percent) => percent.parse::<f64>().unwrap() / 100.0 / tolerance::CURRENT_SHARE,
+        None => figure.parse::<f64>().unwrap() / tolerance::VOLTAGE_PU,
+    }
+}
+
+/// In the evening many limits conflict. In the morning, before and after it, all can be kept.
 #[test]
-fn a_reason_does_not_pass_off_an_iterate_as_the_truth() {
-    let (case, options) = feederwide_sim::small_scenario(117);
-    let options = Options { faults: feederwide_sim::Faults::None, ..options };
-    let (network, conditions) = case.unbalanced(117).strained(117).into_parts();
-    let only = checked(&Case::new(network, conditions[..1].to_vec()), &options).remove(0);
-    assert!(
-        only.reason.as_ref().is_some_and(|why| why.contains("the limit at fault may differ")),
-        "{only:?}"
-    );
+fn a_session_without_a_solution_names_the_least_excess_and_spoils_no_other() {
+    for seed in [1, 2, 3, 5, 6] {
+        let at = |start_hour| {
+            let recipe = Recipe { buses: 60, depth: 10, sessions: 3, start_hour, seed, ..Recipe::default() };
+            generate(&recipe).unwrap().unbalanced(seed).into_parts()
+        };
+        let (network, mut conditions) = at(9.0);
+        conditions[1] = at(18.5).1.remove(1);
+        let case = Case::new(network, conditions);
+        let summary = passed(&case, &Options::default()).summary;
+        assert_eq!(verdicts(&summary.sessions), [Verdict::Applied, Verdict::Failed, Verdict::Applied]);
+        let central = solve_sessions(&case, None, UNWATCHED).unwrap().0.remove(1).reason.unwrap();
+        let reason = summary.sessions[1].reason.as_ref().unwrap();
+        let (own, least) = (tolerances(reason), tolerances(&central));
+        assert!((own - least).abs() <= 2.0 + 0.2 * least, "{reason}, but {central}");
+    }
 }
 
 #[test]
@@ -83,15 +99,12 @@ fn a_feasible_session_that_runs_out_of_time_blames_no_limit() {
     }
 }
 
-/// Its relaxation is inexact, and the iterate is left without any voltage. Its true voltages are too high.
+/// Its relaxation is inexact, and its prices are so high that only the proximal terms keep the iterate from diverging.
 #[test]
-fn an_iterate_that_has_diverged_blames_no_limit() {
+fn best_effort_commits_at_prices_far_beyond_the_ordinary() {
     let (case, options) = feederwide_sim::small_scenario(20206759);
     let (case, options) =
         feederwide_sim::strained(case, Options { faults: feederwide_sim::Faults::None, ..options });
     let reasons = Vec::from_iter(checked(&case, &options).into_iter().filter_map(|session| session.reason));
-    assert!(
-        !reasons.is_empty() && reasons.iter().all(|reason| !reason.contains("below its limit")),
-        "{reasons:?}"
-    );
+    assert_eq!(reasons, [""; 0]);
 }

@@ -56,6 +56,7 @@ impl<const D: usize> Iterate<D> {
         self.outlay = Outlay {
             loss_mw: wiring.branch.as_ref().map_or(0.0, |branch| loss_mw(branch, &self.point.demand)),
             margin_price: penalties.margin_price(&self.point.supply, &self.point.demand),
+            ..self.outlay
         };
         if let Some(feed) = feed {
             self.reply_to_parent(site, &feed, &solved);
@@ -106,7 +107,7 @@ impl<const D: usize> Iterate<D> {
         let reply = Reply {
             content: feed.ratio.reversed().transform(demand).into(),
             input: feed.parent.linear.at(&feed.ratio.reversed().apply(&self.point.demand)),
-            side: self.scales.for_parent(),
+            side: self.scales.for_parent(self.ends[0].side()),
             size: self.scales.subtree.size(),
         };
         let infeasible_reports = self.infeasible_reports();
@@ -138,7 +139,7 @@ impl<const D: usize> Iterate<D> {
             let reply = Reply {
                 content: rest.transformed(&child.selection),
                 input: child.selection.apply(&child.demand.at(&self.point.supply)),
-                side: self.scales.for_child(self.ends[port].side().totals),
+                side: self.scales.for_child(self.ends[port].side()),
                 size,
             };
             self.ends[port].set_outgoing(reply, site, infeasible_reports);

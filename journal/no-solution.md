@@ -1,0 +1,34 @@
+# A session without a solution
+
+A tree that cannot keep its limits turns to another problem: by how few tolerances all of them would have to be loosened. That has bounded prices, so it settles,
+names the limit that `solve` names, and falls silent. It still costs about two and a half times an ordinary session, and a slow tree may not settle in time.
+
+## The problem
+
+The multiplier of such a limit grew a millionfold, and the iterate then swung or overflowed for good. The reason named whichever limit a swing had taken furthest.
+The cases are `generate --unbalanced --buses 300 --depth 25 --start 18.3 --sessions 2`, on `field`. An ordinary noon session of seed 1 puts 535 kB on a link.
+
+| seed | `solve`, for the two sessions | named before | kB a link | named now | kB a link |
+| --- | --- | --- | --- | --- | --- |
+| 1 | line 7: 28.0%, 38.0% | line 5: 14.0%; line 4: 11.5% | 5,766 | line 7: 32.0%, 40.5% | 1,302 |
+| 4 | line 35: 16.0%; bus 25: 0.027 pu | line 8: 44.5%; bus 287: 0.013 pu | 6,881 | line 35: 15.0%, 13.5% | 1,432 |
+| 9 | line 231: 37.0%; bus 246: 0.046 pu | bus 35: 0.305 pu; line 42: 1,144% | 6,437 | bus 246: 0.074 pu; none | 1,449 |
+| 12 | line 198: 37.5%, 44.0% | line 89: 445.5%; line 122: 16.0% | 8,538 | line 198: 28.0%, 41.0% | 1,280 |
+
+Conflicting limits are missed by the same number of tolerances, so 13.5% and 0.027 pu are one answer, as are 37% and 0.074 pu. In seed 12 the controllers are right and `solve` is not:
+the exact power flow of their setpoints misses by 28.1%. Between sessions a link now carries 56 bytes a second, as usual, where it carried 2,200 to 2,800. These seeds were used in development.
+
+## What it took
+
+- **The iteration diverged at high prices, whatever the limits did.** In seed 4 it was within 4% of the least excess at a price of 2,400, and lost that beyond 100,000. The slopes leave out
+  terms that grow with the price, and only the devices' own curvature held those down. The proximal weight now grows with the premium. That alone lets best effort commit these sessions: 8 of 8,
+  against 5 of 6 before, all as unproved at the last resort.
+- **The worst excess crosses the source.** At first each feeder kept its own, as the flag for infeasibility does. The other feeders then ran away one after another, for nothing, since one session covers them all.
+- **Only what stands still is blamed,** and only if it is nearly the tree's worst.
+
+## What failed
+
+- **Pacing such a session as if it were over.** It saved a fifth of the data (1,028 to 1,288 kB), but the delay made the search swing: three of ten sessions named nothing, and one named 24% for 38%.
+- **Settling with hops of 250 ms.** In lockstep, one or two of six sessions named a limit within 50 s. Corners 2.5 times as wide settled four, but overstated by up to 45%. A proximal weight that remembers its peak
+  froze one search at 81.5% for 28%, which is worse than no answer. So a slow tree with conflicting limits says "not converged".
+- **Saying that there is no solution after 15 s of any miss.** With 2 s added to each hop, one of six late but feasible sessions said so. That is now kept for a miss of over 150 tolerances, as when the voltage collapses.
