@@ -92,7 +92,7 @@ fn votes_whose_copies_missed_one_standby_come_from_the_others() {
 
 #[test]
 fn a_home_and_two_of_its_standbys_may_die_together() {
-    assert_eq!(endings_with(&kill_for_good([7, 9, 3])), [Applied; 3]);
+    assert_eq!(endings_with(&kill_for_good([7, 9, 1])), [Applied; 3]);
 }
 
 #[test]
