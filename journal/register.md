@@ -89,3 +89,17 @@ A draft has the timers in its first row. A tester removed that device and delete
 
 The register worked out the trees' fingerprints again after dating the sites, and so lost the identities that the sites of 0.2.0 keep. Such a fleet would have committed nothing after taking a register.
 Reading the code found it (`the_publisher_gets_the_fingerprint_that_the_hosts_will_have`).
+
+## Can a node make up for a table that is written by hand?
+
+We went through the five known wrong answers again, asking what more a node could learn by itself. This was argued, and nothing was built. Each has a safe twin that looks the same to the node, and must commit.
+
+| wrong answer | what the node does already | the twin | what is left to try, and why not |
+| --- | --- | --- | --- |
+| swapped addresses | saves the first serial of each device, and copies it to the standbys | two like devices, rightly addressed, at a first start | A trial setpoint, watched on a meter. Most buses have none, and it would be a setpoint that nobody has proved. |
+| a moved device's longer timer | reads the timer from any device that it reaches | the same move with equal timers | Hosts could tell their whole tree their timers. The former host may be in another tree, or off. |
+| a standby's short wait | hears the home's timers, and saves them | a dead home with the same timers | The other members could pass them on. That fails if the timer was raised while the home was cut off. The longest allowed timer, an hour, would be safe. |
+| an advisory standby | hears that the home drives, and saves that | an advisory fleet whose home has never been up | The same, with the same gap. Refusing both fails a test of the released behaviour. |
+| a short `revert_s` | marks each device with its lease, in the spare seconds of the timer | none: a short timer has too few spare seconds | Refusing timers under 23 s, which files of the last release may have. |
+
+So the register stays the remedy.

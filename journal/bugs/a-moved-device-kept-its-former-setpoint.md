@@ -48,10 +48,16 @@ and no fault, after an ordinary addition and removal. The old bug takes a move t
 A developer read that `moved_in` went only with the buses that had supply, and not into a new fleet. So it was lost if the new bus was switched out and in, or the fleet provisioned anew, before the former host had got the move.
 Now it is kept as the earlier caps are (`a_move_outlasts_a_switching_and_a_new_fleet`). In the new fleet, such a device costs what one from another host does.
 
+## Without the old bundles
+
+A new fleet then looks like a first one. At first the procedure had the operator wait. Now `provision` notes every device as moved, unless it is told `--first-fleet` or is making a bench.
+That delays the first commit, and the one after each lost disk, by a revert timer, but only beside a device that does not answer. The test is `a_new_fleet_without_the_old_bundles_waits_for_a_former_host_too`.
+
+The other way was for a node that finds another fleet's store to stay silent until its former setpoints have run out. That does nothing if it is now in another tree, or its disk was cleared with its bundle, so it was not built.
+
 ## What is left
 
-Without the old bundles, a new fleet looks like a first one. To treat every device as moved would delay any fleet's first commit, and that after each lost disk, beside every device that does not answer. So the procedure waits instead.
-The test is `known_issue_a_new_fleet_without_the_old_bundles_does_not_wait_for_a_former_host`.
+Without the old bundles, nothing tells a former host's longer timer.
 
 Two hosts that both reach a moved device undo each other's writes until the former has reloaded. That one knows nothing of the change, and takes the release for a device that has dropped its setpoint, which it must restore.
 The new one cannot tell whether another renewal is to come. It could withhold `released` until the next commit, but the procedure needs that before it. So `released` is to be believed only in step 5, after every host has reloaded.

@@ -15,9 +15,16 @@ A digest of the site would not do: a bus that is moved and moved back has the sa
 
 **What is left.** A revision is still too low if the bundles are old and the clock is before an earlier change's date, because it is behind now or was ahead then.
 `change` sees the same bundles and the same clock in a run where the backup is the newest, and no number is sure to be above one that it has never seen.
-The tests are `known_issue_bundles_from_a_backup_use_a_revision_again_after_a_wrong_clock` and `known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints`.
 
-`change` now [asks the hosts](../register.md#revisions), so this is left only where it cannot.
+`change` then [asked the hosts](../register.md#revisions), which left this only where it cannot.
+
+**Second fix.** The bus no longer trusts the order. One that has its vote compares sites anyway. One that has lost it, and whose site has ever been altered, compares its tree's fingerprint with the commit's.
+If they differ and no revision in the tree is above the commit's, it releases at once. If some revision is, it cannot tell, and waits for a forecast or six minutes like any other bus that cannot.
+A mark outside the folder of bundles was considered, but the backup of a whole workstation takes that back too.
+
+**Cost.** A bus that was once altered, and loses its disk between another bus's change and the next commit, may release its devices for nothing.
+
+**Test.** `a_bus_that_is_changed_under_a_used_revision_releases_too`. The expected failure that showed `change` using a number twice is gone, since it still does so and the release no longer rests on that.
 
 ## They also forgot caps and curves
 

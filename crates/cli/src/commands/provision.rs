@@ -32,6 +32,11 @@ pub struct Args {
     /// those in `bundles`, if it holds any.
     #[arg(long, value_name = "DIR")]
     replaces: Option<PathBuf>,
+    /// No other fleet has driven these devices, or all its hosts are off.
+    // Gains a revert timer at the first commit, beside each device that does not answer. Off since a former fleet whose
+    // bundles are lost looks like none. Give it when it is true. See journal/bugs/a-moved-device-kept-its-former-setpoint.md.
+    #[arg(long, conflicts_with = "replaces")]
+    first_fleet: bool,
     #[command(flatten)]
     hosts: HostList,
     /// Write each bundle's `[devices]` from this register, which `feederwide register` drafts. Without one, the hosts only advise.
@@ -180,13 +185,14 @@ pub fn run(args: &Args) -> Result<Exit> {
 
 fn past(args: &Args) -> Result<Past> {
     let usual = Path::new(USUAL_FOLDER);
+    let without_bundles = if args.first_fleet || args.bench { Past::default() } else { Past::unknown() };
     match &args.replaces {
         Some(dir) => Past::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
         None if usual.is_dir() && args.out != usual => {
             let hint = "the new fleet takes its meters' lines and its devices' former hosts from bundles. Mend that folder, or move it away if it is not replaced";
-            Ok(Past::read(usual).context(hint)?.unwrap_or_default())
+            Ok(Past::read(usual).context(hint)?.unwrap_or(without_bundles))
         }
-        None => Ok(Past::default()),
+        None => Ok(without_bundles),
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Past {
     devices_on: BTreeMap<String, BTreeSet<DeviceId>>,
     /// Those that had been moved there. Their former hosts may not have got that change.
     moved: BTreeSet<DeviceId>,
+    /// Whether there may have been a fleet whose bundles are lost.
+    is_unknown: bool,
     /// The longest timers of the hosts that can drive each device.
     timers: BTreeMap<DeviceId, Timers>,
 }
@@ -50,6 +52,11 @@ struct AnyDevice {
 }
 
 impl Past {
+    /// Nothing shows whether there was a fleet before, so any host may be driving any device.
+    pub fn unknown() -> Self {
+        Self { is_unknown: true, ..Self::default() }
+    }
+
     /// That of the bundles in `dir`, unless it holds none.
     pub fn read(dir: &Path) -> Result<Option<Self>> {
         let mut all = None::<Self>;
@@ -97,7 +104,7 @@ impl Past {
     /// Whether a fleet is being replaced in which another host than this one may be driving this device.
     pub(crate) fn is_new_to(&self, host: &str, device: DeviceId) -> bool {
         let is_own = self.devices_on.get(host).is_some_and(|own| own.contains(&device));
-        self.moved.contains(&device) || (!self.devices_on.is_empty() && !is_own)
+        self.is_unknown || self.moved.contains(&device) || (!self.devices_on.is_empty() && !is_own)
     }
 
     /// A host with these timers can drive these devices.

@@ -465,16 +465,14 @@ fn a_clock_that_has_gone_back_lowers_no_revision() {
     assert_eq!(alter(dir.path(), host, former), ahead + 1);
 }
 
-/// The backup has a revision from a clock that was a day ahead.
 #[test]
-#[should_panic(expected = "the second change has a higher revision")]
-fn known_issue_bundles_from_a_backup_use_a_revision_again_after_a_wrong_clock() {
-    let dir = tempfile::tempdir().unwrap();
-    let host = &provision(dir.path())[0];
-    let mut backup = host.part.clone();
-    backup.revisions.insert(backup.sites[0].bus, unix_ms() + 86_400_000);
-    let [first, second] = [(); 2].map(|()| alter(dir.path(), host, backup.clone()));
-    assert!(second > first, "the second change has a higher revision");
+fn without_the_old_bundles_any_device_may_come_from_another_host() {
+    let case = case();
+    let division = Division::new(&case, Host::on_loopback(3, 0, 1)).unwrap().after(Past::unknown());
+    let moved =
+        division.bundles("".as_ref(), &Settings::default()).into_iter().flat_map(|it| it.part.moved_in);
+    let all = case.network().devices().iter().map(|(_, device)| (device.id, 0));
+    assert_eq!(BTreeMap::from_iter(moved), BTreeMap::from_iter(all));
 }
 
 /// The bundles are put back after the first change.

@@ -68,7 +68,7 @@ impl<P: Payload> Agreement<P> {
             };
         }
         let Some((commit, vote)) = self.outcomes.commit.zip(self.commit_record.chosen.as_ref()) else {
-            return Rewired::No;
+            return self.rewired_by_fingerprint();
         };
         // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
         let is_outdated = self.membership.revision < commit.revision;
@@ -79,6 +79,22 @@ impl<P: Payload> Agreement<P> {
             Rewired::Yes
         } else if self.peers.iter().all(|peer| vote.was_next_to(peer.bus)) {
             Rewired::No
+        } else {
+            Rewired::Perhaps
+        }
+    }
+
+    /// Bundles from a backup can alter a site under a revision that is no higher than the commit's. So a bus without its vote,
+    /// whose site has ever been altered, goes by its revision only while its tree is the one that made the commit.
+    fn rewired_by_fingerprint(&self) -> Rewired {
+        let (commits, view) = (self.membership.commits, self.membership.first_view);
+        let (newest, tree) = commits.newest;
+        let is_newest = newest > SessionId(0) && self.outcomes.committed() == newest;
+        if self.membership.revision == 0 || !is_newest || view.is_none_or(|view| view == tree) {
+            Rewired::No
+        } else if self.highest_revision(None) <= commits.revision && self.recovery.covers_all_after(newest) {
+            // No revision accounts for the difference.
+            Rewired::Yes
         } else {
             Rewired::Perhaps
         }

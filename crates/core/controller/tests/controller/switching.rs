@@ -241,9 +241,9 @@ fn a_bus_that_is_changed_after_the_commit_releases_although_it_has_lost_its_disk
 
 /// That takes bundles from a backup, and a wrong clock.
 #[test]
-#[should_panic(expected = "it releases with revision 3")]
-fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints() {
+fn a_bus_that_is_changed_under_a_used_revision_releases_too() {
     assert_release_after_a_change(3);
+    assert_release_after_a_change(1);
 }
 
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.

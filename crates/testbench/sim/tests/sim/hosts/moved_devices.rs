@@ -84,10 +84,10 @@ fn a_new_fleet_waits_out_a_device_that_has_come_from_another_host() {
     assert_eq!(fleet.held([3]), [Some(3)]);
 }
 
+/// `provision` then notes every device.
 #[test]
-#[should_panic(expected = "hold different sessions")]
-fn known_issue_a_new_fleet_without_the_old_bundles_does_not_wait_for_a_former_host() {
-    provision_anew(&[]);
+fn a_new_fleet_without_the_old_bundles_waits_for_a_former_host_too() {
+    provision_anew(&Vec::from_iter((0..6).map(|device| (DeviceId(device), 0))));
 }
 
 /// The battery of bus 1 goes to bus 4, whose host reloads first.
