@@ -178,7 +178,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
-    report.extend(warning_of_exposure(&division));
+    report.extend(warning_of_exposure(&division).or_else(|| warning_of_whole_tree(&division)));
     folders::commit(transaction, &report)?;
     Ok(Exit::Success)
 }
@@ -226,9 +226,11 @@ fn describe_exposure(division: &Division) -> String {
 
 pub fn warning_of_exposure(division: &Division) -> Option<String> {
     let (Host { name, .. }, buses) = division.most_exposed();
-    if buses == division.case().sites().len() {
-        return Some(format!("warning: {name} sees the whole network."));
-    }
+    (buses == division.case().sites().len()).then(|| format!("warning: {name} sees the whole network."))
+}
+
+/// Only a new fleet can be given other hosts for that.
+fn warning_of_whole_tree(division: &Division) -> Option<String> {
     let (Host { name, .. }, source) = division.seeing_a_whole_tree()?;
     Some(format!("warning: {name} sees the whole tree that bus {source} feeds."))
 }
