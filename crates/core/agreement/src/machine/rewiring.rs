@@ -14,10 +14,11 @@
 //! operator is waiting, and the setpoints stay until the next commit. If none comes in [`PATIENCE`], the bus releases.
 
 use super::Agreement;
-use crate::Payload;
+use crate::membership::Membership;
 use crate::peer::Peer;
+use crate::{KnownCommits, Payload};
 use feederwide_model::timings::{DEADLINE, PERIOD};
-use feederwide_model::{Instant, SessionId};
+use feederwide_model::{Fingerprint, Instant, SessionId};
 use std::time::Duration;
 
 /// From the boot until the next forecast is overdue.
@@ -68,7 +69,7 @@ impl<P: Payload> Agreement<P> {
             };
         }
         let Some((commit, vote)) = self.outcomes.commit.zip(self.commit_record.chosen.as_ref()) else {
-            return self.rewired_by_fingerprint();
+            return if self.has_reused_revision() { Rewired::Yes } else { Rewired::No };
         };
         // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
         let is_outdated = self.membership.revision < commit.revision;
@@ -85,19 +86,20 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Bundles from a backup can alter a site under a revision that is no higher than the commit's. So a bus without its vote,
-    /// whose site has ever been altered, goes by its revision only while its tree is the one that made the commit.
-    fn rewired_by_fingerprint(&self) -> Rewired {
-        let (commits, view) = (self.membership.commits, self.membership.first_view);
-        let (newest, tree) = commits.newest;
-        let is_newest = newest > SessionId(0) && self.outcomes.committed() == newest;
-        if self.membership.revision == 0 || !is_newest || view.is_none_or(|view| view == tree) {
-            Rewired::No
-        } else if self.highest_revision(None) <= commits.revision && self.recovery.covers_all_after(newest) {
-            // No revision accounts for the difference.
-            Rewired::Yes
-        } else {
-            Rewired::Perhaps
-        }
+    /// whose site has ever been altered, goes by its revision only if it has seen the `tree` that made the commit.
+    fn may_be_altered_since(&self, tree: Fingerprint) -> bool {
+        let Membership { revision, first_view, view, .. } = self.membership;
+        revision > 0 && first_view.is_some_and(|first| first != tree && view != tree)
+    }
+
+    /// Whether, besides, no revision in the tree accounts for the difference.
+    fn has_reused_revision(&self) -> bool {
+        let KnownCommits { newest: (newest, tree), revision } = self.membership.commits;
+        newest > SessionId(0)
+            && self.outcomes.committed() == newest
+            && self.may_be_altered_since(tree)
+            && self.highest_revision(None) <= revision
+            && self.recovery.covers_all_after(newest)
     }
 
     /// Old bundles can bring a line back, and no revision shows where. Any bus may be at its end, if the newest commit
@@ -106,6 +108,7 @@ impl<P: Payload> Agreement<P> {
         let (newest, tree) = self.membership.commits.newest;
         self.applicable_vote().map_or(SessionId(0), |vote| vote.session) < newest
             && self.outcomes.committed() <= newest
-            && self.membership.first_view.is_some_and(|view| !view.has_buses_of(tree))
+            && (self.membership.first_view.is_some_and(|view| !view.has_buses_of(tree))
+                || self.may_be_altered_since(tree))
     }
 }
