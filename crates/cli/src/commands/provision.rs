@@ -93,12 +93,13 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, args.solver)?;
-    let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
+    let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
+    let division =
+        Division::keeping_cut(&case, args.hosts.read().map_err(bad_input)?, replaced).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let division = division.after(past(args).map_err(bad_input)?);
     // The case is valid, but a column that nothing uses may be in another encoding.
     let names = Names::read(&args.case).unwrap_or_default();
-    let replaced = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER));
     let register = args.register.as_ref().map(|path| Register::read(path, &case, &names)).transpose()?;
     let numbering = Numbering::read(replaced, &[], register.as_ref()).map_err(bad_input)?;
     let division = match &register {

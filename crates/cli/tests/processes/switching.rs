@@ -345,6 +345,31 @@ fn with_standbys_hosts_come_and_go_and_nobody_loses_a_lease() {
 }
 
 #[test]
+fn a_running_fleet_gets_new_groups_in_two_steps() {
+    let (bench, mut hosts) = two_running_feeders("--links lan --failover");
+    let zoned = (1..=8).map(|nth| format!("{} zone=mast-{}\n", hosts[0].address_ending_in(nth), nth % 3));
+    bench.write("zones.txt", &String::from_iter(zoned));
+    let affected = change(&bench, &hosts, "--regroup --zones zones.txt --plain-http");
+    assert_eq!(change(&bench, &hosts, "--regroup"), [0; 0]);
+    reload(&bench, &hosts, &affected[1..]);
+    let line = "change case --bundles bundles --plain-http";
+    bench.refuses(
+        &format!("{line} --finish-regroup --vouch-for all"),
+        "1 hosts are not known to run these bundles",
+    );
+    bench.refuses(&format!("{line} {}", add_bus_on_new_host(&hosts).0), "no host can join or leave");
+    reload(&bench, &hosts, &affected[..1]);
+    commit(&bench, &hosts, 2);
+
+    assert!(!change_and_reload(&bench, &hosts, "--finish-regroup --plain-http").is_empty());
+    assert_eq!(change(&bench, &hosts, "--regroup"), [0; 0]);
+    let all = Vec::from_iter(hosts.iter().map(|host| host.bundle.clone())).join(" ");
+    assert!(bench.succeed(&format!("validate {all}")).contains("any one zone would stop no shard"));
+    [6, 3, 0].into_iter().for_each(|host| hosts.remove(host).kill());
+    commit(&bench, &hosts, 3);
+}
+
+#[test]
 fn what_would_cost_a_group_its_majority_is_warned_of_or_refused() {
     let (bench, _) = two_feeders("--failover");
     bench.edit("case/switches.csv", |text| text + "3,2,3,true,0,0,\n4,14,15,true,0,0,\n");

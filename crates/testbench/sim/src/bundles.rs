@@ -49,7 +49,9 @@ impl Bundles {
 
     /// Does as `change` does, for a case with the same buses. Returns the hosts whose bundles it has changed.
     pub fn change(&mut self, case: &Case, occasion: Occasion) -> Vec<HostId> {
-        self.fleet.change(case, &BTreeMap::new(), false, occasion).expect("no host comes or goes")
+        self.fleet
+            .change(case, &BTreeMap::new(), Default::default(), occasion)
+            .expect("no host comes or goes")
     }
 
     /// What a node makes of the bundle of `host`.

@@ -49,7 +49,15 @@ impl Division<'_> {
 
     /// How many groups have a vacant seat.
     pub fn groups_with_vacancies(&self) -> usize {
-        self.groups.iter().filter(|group| group.vacant > 0).count()
+        self.groups
+            .iter()
+            .filter(|group| group.vacant > 0 && !self.next_groups.contains_key(&group.home))
+            .count()
+    }
+
+    /// How many groups have both their old members and their new ones.
+    pub fn joint_groups(&self) -> usize {
+        self.next_groups.len()
     }
 
     /// Takes one group for each host, or none at all.
@@ -101,8 +109,17 @@ impl Division<'_> {
             groups.iter().flat_map(Group::members).chain(candidates.values().flatten().copied()).collect();
         let others = named.into_iter().filter(|&other| other != host);
         let addresses = others.map(|other| (other, self.hosts[other.0 as usize].address.clone())).collect();
-        let zone = self.hosts[index].zone.clone();
-        Some(FailoverPlan { host, zone, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
+        let (zone, next_group) = (self.hosts[index].zone.clone(), self.next_groups.get(&host).cloned());
+        Some(FailoverPlan {
+            host,
+            zone,
+            groups,
+            next_group,
+            shards,
+            candidates,
+            addresses,
+            revisions: BTreeMap::new(),
+        })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::share::{Share, Shares};
 use crate::update::config_like;
-use crate::{Division, Host, Occasion, Settings};
+use crate::{Division, Grouping, Host, Occasion, Settings};
 use anyhow::Result;
 use feederwide_grid::Case;
 use feederwide_model::{BusId, Fingerprint, HostId};
@@ -35,13 +35,13 @@ impl Fleet {
         &mut self,
         case: &Case,
         placed: &BTreeMap<BusId, Host>,
-        are_retired_off: bool,
+        grouping: Grouping,
         occasion: Occasion,
     ) -> Result<Vec<HostId>> {
         let share =
             |it: &Bundle| Share { timers: self.timers, ..Share::new(it.part.clone(), it.keys.clone()) };
         let old: Shares = self.bundles.iter().map(|(&number, bundle)| (number, share(bundle))).collect();
-        let division = Division::following(case, &self.hosts, &old, placed, are_retired_off)?.at(occasion);
+        let division = Division::following(case, &self.hosts, &old, placed, grouping)?.at(occasion);
         let like = self.bundles.values().next().expect("a fleet has a host").config.clone();
         let mut affected = Vec::new();
         for (number, share) in division.shares(&old) {

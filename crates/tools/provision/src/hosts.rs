@@ -45,7 +45,7 @@ impl Host {
     /// Reads one `host` or `host:port` a line, and any `zone=NAME` and buses after it. Blank lines, and whatever follows a `#`, are ignored.
     pub fn parse_list(text: &str) -> Result<Vec<Self>> {
         let (mut hosts, mut addresses) = (Vec::new(), BTreeSet::new());
-        for (index, line) in text.lines().enumerate() {
+        for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
             let entry = line.split('#').next().unwrap_or_default().trim();
             if entry.is_empty() {
                 continue;

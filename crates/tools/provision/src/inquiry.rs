@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Inquiry {
     /// The revision of the bundle that each host runs, by its `host:port`.
     pub running: BTreeMap<String, u64>,
-    /// The names or addresses of hosts that run their newest bundles, or are off until they do.
+    /// The names or addresses of hosts that run their newest bundles, or are off until they do. `all` stands for every one.
     pub vouched_for: BTreeSet<String>,
 }
 
@@ -16,7 +16,7 @@ impl Inquiry {
     pub(crate) fn has_taken(&self, name: &str, address: &str, revision: u64) -> bool {
         match self.running.get(address) {
             Some(&running) => running >= revision,
-            None => self.vouched_for.contains(name) || self.vouched_for.contains(address),
+            None => [name, address, "all"].into_iter().any(|word| self.vouched_for.contains(word)),
         }
     }
 }

@@ -13,8 +13,10 @@ mod partition;
 mod past;
 mod register;
 mod regroup;
+mod replan;
 mod roster;
 mod rotation;
+mod shallow_cut;
 mod share;
 mod spread;
 #[cfg(test)]
@@ -32,6 +34,7 @@ pub use occasion::Occasion;
 pub use partition::partition;
 pub use past::Past;
 pub use register::{Draft, REGISTER_FILE, Register, draft_register};
+pub use replan::Grouping;
 pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
 pub use spread::{failover_groups, failover_groups_in_zones};
@@ -91,6 +94,8 @@ pub struct Division<'a> {
     buses_of: Vec<Vec<usize>>,
     /// By host: the group that decides who runs its buses. There are none without standbys.
     groups: Vec<Group>,
+    /// Those that the groups are on their way to.
+    next_groups: replan::NextGroups,
     /// By host: its own buses, and then those that it stands by for.
     runnable_on: Vec<Vec<usize>>,
     /// By host: the token that a new bundle of it gets.
@@ -122,10 +127,25 @@ impl<'a> Division<'a> {
             runnable_on: buses_of.clone(),
             buses_of,
             groups: Vec::new(),
+            next_groups: BTreeMap::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
             past: Past::default(),
             occasion: Occasion::real(),
         })
+    }
+
+    /// The same, but hosts that name no buses keep those that they have in the roster in `dir`, if it has just these hosts and buses.
+    pub fn keeping_cut(case: &'a Case, hosts: Vec<Host>, dir: &Path) -> Result<Self> {
+        let former = hosts_in(dir).unwrap_or_default().into_iter().map(|host| (host.address, host.buses));
+        let mut former = BTreeMap::from_iter(former);
+        let as_before = |host: &Host| {
+            Some(Host {
+                buses: former.remove(&host.address).filter(|_| host.buses.is_empty())?,
+                ..host.clone()
+            })
+        };
+        let named: Option<Vec<Host>> = hosts.iter().map(as_before).collect();
+        named.and_then(|named| Self::new(case, named).ok()).map_or_else(|| Self::new(case, hosts), Ok)
     }
 
     /// The same in place of a fleet with this past.
@@ -274,6 +294,13 @@ impl<'a> Division<'a> {
     /// The host of each bus, by bus index.
     pub fn host_of(&self) -> &[usize] {
         &self.host_of
+    }
+
+    /// Each way in which a running fleet of these hosts may have been divided, if they do not name their buses.
+    pub fn possible_cuts(&self) -> Vec<Vec<usize>> {
+        let is_open = self.hosts.iter().all(|host| host.buses.is_empty());
+        let earlier = is_open.then(|| partition::in_runs(self.case.network(), self.hosts.len()));
+        [self.host_of.clone()].into_iter().chain(earlier.filter(|cut| *cut != self.host_of)).collect()
     }
 
     /// The bus indices of each host.

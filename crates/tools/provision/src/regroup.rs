@@ -8,6 +8,8 @@
 //! | a host is added | it gets a group of its own, and joins no other | always |
 //! | a member is retired | its seat stays, vacant, so a claim needs as many grants as before | always: each new majority is an old one |
 //! | the groups are refilled | another host takes the seat. If there is none, the seat is given up | once the former member is off: two majorities share a seat, and only one of its occupants is alive. Also while it is on, unless a member that has had the new bundle goes back to an old one: until enough have, the hosts count the seat as vacant |
+//! | the groups are planned afresh, first step | its new members join, and a claim needs all but a minority of either group: 10 of 13 | always: that holds a majority of the old group, and one of the new |
+//! | second step | its old members leave | once no host will run a bundle from before the first step |
 
 use feederwide_failover::{Group, Refill};
 use feederwide_model::HostId;
@@ -25,6 +27,22 @@ pub(crate) fn refill(group: &mut Group, planned: &Group) {
         let number = group.refill.as_ref().map_or(1, |last| last.number + 1);
         group.refill = Some(Refill { number, newcomers, former_seats });
     }
+}
+
+/// The version between a `group` and the `next`. Its old standbys stay, and its vacant seats only raise its quorum.
+pub(crate) fn joint(group: &Group, next: &Group) -> Group {
+    let mut joint = Group { vacant: 0, ..group.clone() };
+    joint.witnesses.extend(next.members().filter(|&host| !group.includes(host)));
+    let members = joint.seats();
+    let quorum = members + 1 - group.quorums().to_gain.min(next.quorums().to_gain);
+    joint.vacant = (2 * (quorum - 1)).saturating_sub(members);
+    succeeding(group, joint)
+}
+
+/// The `next` version, numbered so that a running host refuses to go back to the `former`.
+pub(crate) fn succeeding(former: &Group, next: Group) -> Group {
+    let number = former.refill.as_ref().map_or(1, |last| last.number + 1);
+    Group { refill: Some(Refill { number, newcomers: Vec::new(), former_seats: next.seats() }), ..next }
 }
 
 /// Takes the hosts that are retired out of a group. A witness takes the place of a standby.
@@ -48,6 +66,28 @@ mod tests {
         let [needs_a, needs_b] = versions.map(|group| group.quorums().to_gain);
         let either = a.len() + b.iter().filter(|host| !a.contains(host)).count();
         a.len() >= needs_a && b.len() >= needs_b && either >= needs_a + needs_b
+    }
+
+    #[test]
+    fn a_joint_group_meets_the_old_and_the_new_and_bears_as_many_failures() {
+        use rand::seq::SliceRandom;
+        for seed in 0..500 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let fleet = Vec::from_iter((0..random.random_range(4..40)).map(HostId));
+            let mut old = Group::plan(&fleet[..random.random_range(4..=fleet.len())]).remove(0);
+            let retired = HostId(random.random_range(1..40));
+            vacate(&mut old, |host| host == retired);
+            let mut left = Vec::from_iter(fleet.iter().copied().filter(|&host| host != retired));
+            left[1..].shuffle(&mut random);
+            let new = Group::plan(&left).remove(0);
+            let both = joint(&old, &new);
+            assert!(
+                [&old, &both, &new].iter().all(|other| !can_split([other, &both], &fleet)),
+                "seed {seed}"
+            );
+            let borne = |group: &Group| group.members().count() - group.quorums().to_gain;
+            assert!(borne(&both) >= borne(&old).min(borne(&new)), "seed {seed}");
+        }
     }
 
     #[test]

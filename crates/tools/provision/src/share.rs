@@ -138,6 +138,14 @@ impl Division<'_> {
             if let Some(old) = old.get(&host) {
                 part.former_sites = self.former_sites(&old.part);
                 part.former_links = self.former_links(&old.part, &part.unsupplied);
+                // New groups take a shard's past from its former standbys.
+                let can_run = |home: HostId| {
+                    self.groups
+                        .get(home.0 as usize)
+                        .is_none_or(|it| !it.has_standbys() || it.rank_of(host).is_some())
+                };
+                part.former_sites.retain(|former| can_run(former.home));
+                part.former_links.retain(|former| can_run(former.home));
                 for FormerLink { parent, child, .. } in &part.former_links {
                     if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
                         keys.links.entry(*parent).or_default().insert(*child, key);

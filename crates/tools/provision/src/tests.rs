@@ -57,6 +57,16 @@ fn a_bundle_tells_of_its_own_buses_and_their_neighbours_only() {
 }
 
 #[test]
+fn a_fleet_that_is_provisioned_anew_keeps_its_cut_unless_its_hosts_differ() {
+    let (dir, case) = (tempfile::tempdir().unwrap(), case());
+    let bundles = provision(dir.path());
+    let anew = |list| Division::keeping_cut(&case, Host::parse_list(list).unwrap(), dir.path()).unwrap();
+    let of_oak = anew("oak\nelm\nash").hosts_with_buses().remove(0).buses;
+    assert_eq!(BTreeSet::from_iter(of_oak), BTreeSet::from_iter(bundles[2].part.home_buses()));
+    assert_eq!(anew("oak\nelm").host_of(), partition(case.network(), 2));
+}
+
+#[test]
 fn each_fleet_has_a_number_of_its_own() {
     let numbers = || {
         let dir = tempfile::tempdir().unwrap();
@@ -73,8 +83,8 @@ fn a_fleet_in_memory_is_changed_like_one_on_disk_and_repeats_itself() {
     let [first, second] = [(); 2].map(|()| {
         let division = Division::new(&before, Host::parse_list("ash\nelm").unwrap()).unwrap().at(occasion);
         let mut fleet = Fleet::new(&division, &Settings::default(), Default::default());
-        assert_eq!(fleet.change(&before, &BTreeMap::new(), false, occasion).unwrap(), []);
-        assert!(!fleet.change(&chain.case(), &BTreeMap::new(), false, occasion).unwrap().is_empty());
+        assert_eq!(fleet.change(&before, &BTreeMap::new(), Grouping::Keep, occasion).unwrap(), []);
+        assert!(!fleet.change(&chain.case(), &BTreeMap::new(), Grouping::Keep, occasion).unwrap().is_empty());
         Vec::from_iter(fleet.bundles.into_values().map(|bundle| (bundle.part, bundle.keys)))
     });
     assert_eq!(first, second);

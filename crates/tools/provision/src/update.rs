@@ -5,6 +5,7 @@
 use crate::failover::keep_a_shard_from_each;
 use crate::register::Departures;
 use crate::regroup::{refill, vacate};
+use crate::replan::{self, Grouping, NextGroups};
 use crate::share::{Share, Shares};
 use crate::{
     BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, hosts_in,
@@ -39,8 +40,10 @@ pub enum Effect {
 pub struct Request<'a> {
     /// A new bus goes to the host that this names, which may be new, or else to its parent's.
     pub placed: BTreeMap<BusId, Host>,
-    /// Whether the operator vouches that every host that was retired by an earlier change is off for good.
-    pub are_retired_off: bool,
+    /// What becomes of the groups.
+    pub grouping: Grouping,
+    /// Hosts that get the zones that they have here.
+    pub zoned: Vec<Host>,
     /// The fleet's register, if it has or is to get one.
     pub register: Option<&'a Register>,
     /// What the hosts are running.
@@ -69,8 +72,9 @@ pub struct Update<'a> {
 impl<'a> Update<'a> {
     /// Writes nothing yet.
     pub fn plan(case: &'a Case, dir: &Path, request: &Request) -> Result<Self> {
-        let Request { placed, are_retired_off, register, inquiry } = request;
-        let listed = hosts_in(dir)?;
+        let Request { placed, grouping, zoned, register, inquiry } = request;
+        let mut listed = hosts_in(dir)?;
+        replan::set_zones(&mut listed, zoned)?;
         let read = |(number, host): (usize, &Host)| {
             let share = Share::read(&dir.join(&host.name))?;
             let running = inquiry.running.get(&host.address).copied();
@@ -79,7 +83,10 @@ impl<'a> Update<'a> {
         };
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
         let old: Shares = present.map(read).collect::<Result<_>>()?;
-        let mut division = Division::following(case, &listed, &old, placed, *are_retired_off)?;
+        let mut division = Division::following(case, &listed, &old, placed, *grouping)?;
+        if division.next_groups != replan::next_groups_in(&old) {
+            replan::ensure_installed(&listed, &old, inquiry)?;
+        }
         match register {
             Some(register) => division = division.following_register(register, &old)?,
             None => ensure!(
@@ -253,7 +260,7 @@ impl<'a> Division<'a> {
         listed: &[Host],
         old: &Shares,
         placed: &BTreeMap<BusId, Host>,
-        are_retired_off: bool,
+        grouping: Grouping,
     ) -> Result<Self> {
         let mut past = Past::default();
         for share in old.values() {
@@ -263,8 +270,8 @@ impl<'a> Division<'a> {
             );
         }
         let division = Self::new(case, place_buses(case, listed, placed)?)?.after(past);
-        let groups = next_groups(&division, old, are_retired_off)?;
-        Ok(division.with_groups(groups).keeping_identities(old))
+        let (groups, next_groups) = groups_after(&division, old, grouping)?;
+        Ok(Self { next_groups, ..division }.with_groups(groups).keeping_identities(old))
     }
 }
 
@@ -310,8 +317,32 @@ fn place_buses(case: &Case, listed: &[Host], placed: &BTreeMap<BusId, Host>) -> 
     Ok(hosts.into_iter().map(|host| if host.buses.is_empty() { Host::retired() } else { host }).collect())
 }
 
+/// The groups after a change, and those that they are on their way to.
+fn groups_after(division: &Division, old: &Shares, grouping: Grouping) -> Result<(Vec<Group>, NextGroups)> {
+    let mut next = replan::next_groups_in(old);
+    let is_replanned = !next.is_empty() || matches!(grouping, Grouping::Begin | Grouping::Finish);
+    let present = (0..).map(HostId).zip(&division.hosts).filter(|(_, host)| !host.is_retired());
+    ensure!(
+        !is_replanned
+            || (grouping != Grouping::Refill && present.map(|(number, _)| number).eq(old.keys().copied())),
+        "no host can join or leave a group from --regroup until after --finish-regroup"
+    );
+    let mut groups = kept_groups(division, old, grouping == Grouping::Refill)?;
+    ensure!(!is_replanned || !groups.is_empty(), "this fleet has no standbys, and so no groups");
+    match grouping {
+        Grouping::Begin if next.is_empty() => {
+            let mut planned = division.planned_groups();
+            keep_a_shard_from_each(&mut planned);
+            next = replan::begin(&mut groups, planned);
+        }
+        Grouping::Finish => replan::finish(&mut groups, std::mem::take(&mut next)),
+        _ => {}
+    }
+    Ok((groups, next))
+}
+
 /// One for each number, or none at all in a fleet without standbys.
-fn next_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Result<Vec<Group>> {
+fn kept_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Result<Vec<Group>> {
     let plans = old.values().filter_map(|share| share.part.failover.as_ref());
     let own = plans.filter_map(|plan| plan.groups.iter().find(|group| group.home == plan.host));
     let kept = BTreeMap::from_iter(own.filter(|group| group.has_standbys()).map(|group| (group.home, group)));

@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use feederwide_client::{Client, ask_all};
 use feederwide_grid::{Change, DraftError, Fields};
 use feederwide_model::{BusId, DeviceId};
-use feederwide_provision::{Host, Inquiry, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in};
+use feederwide_provision::{
+    Grouping, Host, Inquiry, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in,
+};
 use feederwided::access::Access;
 use report::{remarks_on_hosts, report, warnings_of_groups};
 use std::collections::BTreeMap;
@@ -70,6 +72,17 @@ pub struct Args {
     // good. See journal/failover-groups.md and journal/bugs/two-hosts-can-believe-in-one-lease.md.
     #[arg(long, requires = "bundles")]
     refill_groups: bool,
+    /// With standbys: begin to give the fleet the groups that a new one would get, spread over its zones.
+    // Gains groups that outlive an area's outage, in a fleet that has grown, has new zones or is of an earlier release. Off
+    // since it takes two rounds of bundles for every host. Turn it on in those cases. See journal/failover-groups.md.
+    #[arg(long, requires = "bundles", conflicts_with = "refill_groups")]
+    regroup: bool,
+    /// With `--regroup`: a list of hosts, as for `provision`, from which those on it take their zones.
+    #[arg(long, value_name = "FILE", requires = "regroup")]
+    zones: Option<PathBuf>,
+    /// Take the old members out of the groups, once every host runs the bundle that `--regroup` wrote.
+    #[arg(long, requires = "bundles", conflicts_with_all = ["refill_groups", "regroup"])]
+    finish_regroup: bool,
     /// Only check the change, and say which hosts it would affect.
     // Gains a look at a change before it is made, so there is no gain to measure. Off since nothing is then changed.
     // Turn it on to plan a change. No journal entry covers it.
@@ -80,10 +93,12 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let (change, placed) = args.change().map_err(bad_input)?;
     let dirs = Vec::from_iter([&*args.case].into_iter().chain(args.bundles.as_deref()));
-    let mut transaction = None;
+    let zoned =
+        args.zones.as_deref().map(crate::hosts::read).transpose().map_err(bad_input)?.unwrap_or_default();
+    let (grouping, mut transaction) = (args.grouping(), None);
     if !args.dry_run {
-        let request = format!("{change:?} {placed:?} {} {:?}", args.refill_groups, args.register);
-        let is_named = change != Change::default() || args.refill_groups || args.register.is_some();
+        let request = format!("{change:?} {placed:?} {grouping:?} {:?} {:?}", args.zones, args.register);
+        let is_named = change != Change::default() || grouping != Grouping::Keep || args.register.is_some();
         transaction = folders::begin("change", &request, &dirs)?;
         if transaction.as_ref().is_none_or(|begun| begun.has_finished_another() && !is_named) {
             return Ok(Exit::Success);
@@ -106,8 +121,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         let numbering = Numbering::read(dir, &change.remove_devices, register.as_ref()).map_err(bad_input)?;
         let asks = register.is_some() || args.access.is_given();
         let inquiry = if asks { args.inquire(dir)? } else { Inquiry::default() };
-        let request =
-            Request { placed, are_retired_off: args.refill_groups, register: register.as_ref(), inquiry };
+        let request = Request { placed, grouping, zoned, register: register.as_ref(), inquiry };
         let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
         // A register has each device's bus, so it has been checked for this.
         let exchanged = if register.is_none() {
@@ -150,6 +164,15 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 impl Args {
+    fn grouping(&self) -> Grouping {
+        match (self.refill_groups, self.regroup, self.finish_regroup) {
+            (true, _, _) => Grouping::Refill,
+            (_, true, _) => Grouping::Begin,
+            (_, _, true) => Grouping::Finish,
+            _ => Grouping::Keep,
+        }
+    }
+
     /// Asks the hosts of the bundles in `dir` which they run. Only those are asked whose answers nobody can forge.
     fn inquire(&self, dir: &Path) -> Result<Inquiry> {
         let hosts = hosts_in(dir).map_err(bad_input)?.into_iter().filter(|host| !host.is_retired());

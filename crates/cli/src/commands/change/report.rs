@@ -120,6 +120,12 @@ pub fn warnings_of_groups(division: &Division) -> Vec<String> {
             first.name
         ));
     }
+    if let joint @ 1.. = division.joint_groups() {
+        lines.push(format!(
+            "note: {joint} groups have both their old members and their new ones. Once every host runs its new bundle, run \
+             `change` with --finish-regroup."
+        ));
+    }
     if vacancies > 0 {
         lines.push(format!(
             "note: {vacancies} groups have a vacant seat, and bear fewer failures. Once the retired hosts are off for \

@@ -18,6 +18,9 @@ pub struct FailoverPlan {
     /// Every group that it is a member of. Without standbys, a shard's witnesses are the hosts of the buses next to it, and
     /// each of them is told only of itself.
     pub groups: Vec<Group>,
+    /// While the groups are being changed, the one that its own shard is to get. Only the tools read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_group: Option<Group>,
     /// The buses of each shard that it can run: its own, and those that it stands by for.
     pub shards: BTreeMap<HostId, Vec<BusId>>,
     /// The hosts that can run each bus that is adjacent to one of those shards.
