@@ -55,6 +55,8 @@ pub struct Boot<P: Payload> {
     pub neighbours: Vec<BusId>,
     /// Those of them that are in this bus's shard.
     pub same_shard: Vec<BusId>,
+    /// Whether the links to those take no time.
+    pub has_instant_links: bool,
     /// The records that could be read from the disk. They may be old, and any may be missing.
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     /// The session of the forecast that the controller found on its disk, and how that had come.

@@ -49,7 +49,7 @@ layout! {
 
     struct BootStamp { stamp, latest };
 
-    struct Subtree { height, slack, has_border };
+    struct Subtree { height, slow_height, slack, has_border };
 
     struct RecoveryReply {
         voted, joined, informant, shared_tree, seen_vote, unknown_up_to, watermark, unwitnessed, border, searched,
@@ -152,6 +152,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [87, 13, 22, 41, 2].map(Some));
+        assert_eq!(lengths, [88, 13, 22, 41, 2].map(Some));
     }
 }

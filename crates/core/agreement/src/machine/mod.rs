@@ -42,6 +42,7 @@ pub struct Agreement<P: Payload> {
     bus: BusId,
     peers: Vec<Peer<P>>,
     topology: Topology,
+    has_instant_links: bool,
     recovery: Recovery,
     membership: Membership,
     machine: Option<MachineId>,
@@ -148,6 +149,7 @@ impl<P: Payload> Agreement<P> {
             bus: boot.bus,
             peers: boot.neighbours.iter().map(peer).collect(),
             topology: Topology::default(),
+            has_instant_links: boot.has_instant_links,
             recovery: Recovery::CatchingUp,
             membership,
             machine: None,
@@ -267,20 +269,20 @@ impl<P: Payload> Agreement<P> {
         self.topology.inward().filter(|_| self.is_caught_up())
     }
 
-    /// By how many hops the longest path from the centre over this link falls short of the tree's radius.
+    /// By how many slow hops the longest path from the centre over this link falls short of the tree's radius.
     ///
     /// Votes and decisions on a link without slack hold up the whole session. It is 0 until known.
     pub fn slack(&self, port: Port) -> u16 {
         let subtree = self.peers[port].subtree.filter(|_| self.is_caught_up());
-        subtree.map_or(0, |subtree| self.topology.slack(port, subtree.height))
+        subtree.map_or(0, |subtree| self.topology.slack(port, subtree.slow_height))
     }
 
-    /// The hops on the tree's longest path, give or take one, once that is known.
+    /// About the slow hops on the tree's slowest path, once that is known.
     pub fn diameter(&self) -> Option<u16> {
         self.is_caught_up().then(|| self.topology.diameter())
     }
 
-    /// The hops from this bus to the centre, likewise.
+    /// Those from this bus to the centre, likewise.
     pub fn hops_to_centre(&self) -> Option<u16> {
         self.is_caught_up().then(|| self.topology.hops_to_centre())
     }

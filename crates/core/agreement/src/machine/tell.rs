@@ -3,6 +3,7 @@
 use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
+use crate::topology::ENDLESS;
 use crate::{
     Informant, KnownCommits, Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Stance, Subtree,
     Vote, VoteRef,
@@ -106,10 +107,14 @@ impl<P: Payload> Agreement<P> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
         let (height, versions) = self.shape_for(port, others_have_answered);
+        let is_slow = !(self.has_instant_links && peer.is_in_shard);
+        let slow_height = self.topology.slow_hops_except(Some(port)).saturating_add(is_slow.into());
+        // Round a ring, it would rise for ever.
+        let slow_height = if height == ENDLESS { height } else { slow_height };
         let has_border = self.peers_except(Some(port)).any(Peer::leads_to_border);
         Message {
             caught_up: self.is_caught_up(),
-            subtree: others_have_answered.then_some(Subtree { height, slack, has_border }),
+            subtree: others_have_answered.then_some(Subtree { height, slow_height, slack, has_border }),
             recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
                 .then(|| self.recovery_reply(port)),
             session: self.session,

@@ -27,7 +27,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether the links form a ring somewhere, so that there is no tree to solve for.
     pub fn has_ring(&self) -> bool {
-        self.topology.diameter() == ENDLESS
+        self.topology.is_endless()
     }
 
     /// The height and the versions to tell the neighbour on `port`, with this bus's side if that `is_known`.

@@ -422,6 +422,7 @@ fn boot(
     let provisional = store.provisional.map(|(session, issued)| (session, Arrival::Provisional(issued)));
     let shard = if scenario.shard & 1 << index == 0 { 0 } else { scenario.shard };
     let boot = Boot {
+        has_instant_links: false,
         bus: BusId(index as u64),
         site: network.site(index),
         footing: network.site(index),

@@ -157,6 +157,7 @@ impl Tree {
         self.incarnations += 1;
         let Bus { neighbours, disk, forecast, .. } = &self.buses[bus];
         let boot = Boot {
+            has_instant_links: false,
             bus: BusId(bus as u64),
             neighbours: neighbours.iter().map(|&other| BusId(other as u64)).collect(),
             saved: disk.values().cloned().collect(),

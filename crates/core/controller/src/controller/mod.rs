@@ -139,6 +139,7 @@ impl Controller {
         // An advisory vote knows nothing of what the real devices can do, and counts on no other host's devices either.
         let is_advice = is_advisory && site.equipment().next().is_some();
         let boot = Boot {
+            has_instant_links: false,
             bus: site.bus,
             site: Fingerprint::of_hosted(&site, |other| same_shard.contains(&other)),
             footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
