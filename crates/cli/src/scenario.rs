@@ -4,7 +4,6 @@ use crate::exit::bad_input;
 use anyhow::{Result, anyhow};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
-use feederwide_faults::Script;
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Policy};
 use feederwide_sim::{DeviceOptions, Faults, Options};
@@ -43,9 +42,10 @@ pub struct Scenario {
     // For its gain and when to turn it on, see `provision --failover` and journal/failover.md.
     #[arg(long)]
     failover: bool,
-    /// A fault script, or `random` to draw one from the seed that spares the last two sessions.
+    /// A fault script, or `random` to draw one from the seed that spares the last two sessions. With `sites`, it has dark
+    /// sites and regions, and power cuts.
     // For its gain and when to give it, see `Options::faults` of the simulator, and journal/faults.md.
-    #[arg(long, value_name = "FILE|random")]
+    #[arg(long, value_name = "FILE|random|sites")]
     faults: Option<PathBuf>,
 }
 
@@ -77,11 +77,7 @@ impl PolicyFlags {
 
 impl Scenario {
     pub fn read(&self) -> Result<(Case, Options)> {
-        let faults = match self.faults.as_deref() {
-            None => Faults::None,
-            Some(word) if word == Path::new("random") => Faults::Random,
-            Some(path) => Faults::Scripted(Script::read(path).map_err(bad_input)?),
-        };
+        let faults = self.faults.as_deref().map_or(Ok(Faults::None), Faults::named).map_err(bad_input)?;
         let timing = DeviceTiming { revert: Duration::from_secs(self.revert_s), ..DeviceTiming::default() };
         let options = Options {
             links: self.links,

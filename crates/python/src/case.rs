@@ -7,7 +7,6 @@ use crate::synthetic;
 use crate::worker::{Interrupt, Job};
 use feederwide_bench::outline::outline;
 use feederwide_central::solve_sessions;
-use feederwide_faults::Script;
 use feederwide_grid::Case;
 use feederwide_model::{DeviceId, Policy, Position, Session, Site};
 use feederwide_record::{Allowances, report, verify_with_progress};
@@ -185,11 +184,5 @@ fn options(settings: &Bound<PyDict>) -> PyResult<Options> {
 }
 
 fn faults(script: Option<PathBuf>) -> PyResult<Faults> {
-    match script {
-        None => Ok(Faults::None),
-        Some(word) if word.as_os_str() == "random" => Ok(Faults::Random),
-        Some(path) => {
-            Script::read(&path).map(Faults::Scripted).map_err(|error| bad_argument("faults", error))
-        }
-    }
+    script.as_deref().map_or(Ok(Faults::None), Faults::named).map_err(|error| bad_argument("faults", error))
 }

@@ -35,6 +35,7 @@ pub fn run(args: &Args) -> Result<Exit> {
 
     output::print(&summary.sessions, Format::Table)?;
     print_plant(&summary.plant)?;
+    super::verify::served_lines(&summary.served).iter().try_for_each(|line| say!("{line}"))?;
     std::fs::write(out.join("nodes.csv"), output::to_csv(&summary.usage)?)?;
     print_usage(&summary)?;
     say!("The record is in {}.", out.display())?;

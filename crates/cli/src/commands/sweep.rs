@@ -9,7 +9,7 @@ use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Policy;
 use feederwide_sim::{
     Error, Faults, Meters, Options, as_shipped, record, seed_of_this_thread, shrink, small_failover_scenario,
-    small_scenario, strained, sweep, trial,
+    small_scenario, spread_scenario, strained, sweep, trial,
 };
 use indicatif::ProgressBar;
 use std::borrow::Cow;
@@ -82,6 +82,11 @@ pub struct Args {
     // 4,000 without. See journal/clocks.md and journal/failover.md.
     #[arg(long)]
     failover: bool,
+    /// Draw sites and whole regions that die, are cut off or flap, and power cuts. With standbys, every third seed has 21
+    /// hosts or more.
+    // Covers dark sites and spread groups. See journal/measuring-a-region.md.
+    #[arg(long, conflicts_with = "bare")]
+    sites: bool,
     /// Give each bus a host without a lease, unless there are standbys, and make no changes with `change`.
     // Gains time, and replays the seeds of earlier releases. Off since no real fleet is like that. Turn it on for long
     // sweeps of the solver or the proof. See journal/simulating-what-ships.md.
@@ -115,6 +120,9 @@ pub fn run(args: &Args) -> Result<Exit> {
             // The hosts of a given case are not drawn.
             options.machines = if given.is_some() { args.machines } else { options.machines };
         }
+        if args.sites {
+            options.faults = Faults::RandomWithSites;
+        }
         if args.meters {
             options.meters = Meters::Erratic;
         }
@@ -144,7 +152,11 @@ impl Args {
             let options = Options { links, seed, machines, failover, ..Options::default() };
             return (Cow::Borrowed(case), Options { faults: Faults::Random, ..options });
         }
-        let (case, options) = if failover { small_failover_scenario(seed) } else { small_scenario(seed) };
+        let (case, options) = match failover {
+            true if self.sites && seed.is_multiple_of(3) => spread_scenario(seed),
+            true => small_failover_scenario(seed),
+            false => small_scenario(seed),
+        };
         let case = if self.curves { case.with_curves() } else { case };
         let case = if self.caps { case.with_solar_fallback(0.001 * (seed % 5) as f64) } else { case };
         let case = if self.unbalanced { case.unbalanced(seed) } else { case };
@@ -183,12 +195,13 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));
     let strained = if args.strained { " --strained" } else { "" };
+    let sites = if args.sites { " --sites" } else { "" };
     let bare = if args.bare { " --bare" } else { "" };
     let machines = machine_flags(args.machines, args.failover)
         + &device_flag(args.device_request_ms.into())
         + layout_flag(args.layout);
     format!(
-        "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{bare}{machines} --from {seed} --seeds 1 --keep failures",
+        "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{sites}{bare}{machines} --from {seed} --seeds 1 --keep failures",
         case.unwrap_or_default()
     )
 }

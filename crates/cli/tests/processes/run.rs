@@ -1,6 +1,7 @@
 //! `feederwide run`
 
 use crate::support::{Bench, processes_in, wait_until};
+use feederwide_grid::Case;
 use feederwide_record::{EventRow, Kind, Record};
 use rustix::process::Signal;
 
@@ -68,6 +69,32 @@ fn devices_out_of_reach_fall_back_are_left_out_and_rejoin() {
     let cut_off = bench.read("record/unreachable.txt").lines().count();
     assert_eq!((record.assumed.len(), record.fallbacks.len()), (cut_off, cut_off));
     assert!(cut_off > 0 && record.assumed.iter().all(|row| row.session.0 == 2), "{:?}", record.assumed);
+}
+
+/// Its host goes on renewing their setpoints for longer than their revert timers, and its standbys give them none.
+#[test]
+fn only_its_own_host_reaches_the_devices_of_a_site_that_is_cut_off() {
+    let bench = Bench::generated("--buses 30 --depth 5 --sessions 3 --fallback-kw 1.5");
+    let fault =
+        r#"{ session = 1, who = { machine = 1 }, after_s = 10, for_s = 25, do = { kind = "site_cut_off" } }"#;
+    bench.write("faults.toml", &format!("fault = [{fault}]"));
+    bench.succeed(
+        "run case --out record --links lan --processes 3 --failover --period-s 30 --revert-s 4 --faults faults.toml",
+    );
+    bench.succeed("verify case record --cold 2 --share 1");
+    let verdict: serde_json::Value =
+        serde_json::from_str(&bench.succeed("verify case record --format json")).unwrap();
+    assert!(verdict["served"][1]["hidden"].as_u64() > Some(0));
+    let (case, record) =
+        (Case::read(&bench.path("case")).unwrap(), Record::read(&bench.path("record")).unwrap());
+    let machines = bench.read("record/machines.csv");
+    let is_cut_off = |device| {
+        let bus = case.network().devices()[case.network().device_index(device).unwrap()].0;
+        machines.lines().any(|line| line == format!("{},1", case.sites()[bus].bus))
+    };
+    let told_s = record.setpoints.iter().filter(|row| row.session.0 > 1 && is_cut_off(row.device));
+    assert!(told_s.filter_map(|row| row.time_s).all(|time_s| time_s > 34.0));
+    assert!(record.fallbacks.iter().filter(|row| is_cut_off(row.device)).all(|row| row.time_s > 34.0));
 }
 
 #[test]

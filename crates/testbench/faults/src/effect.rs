@@ -138,11 +138,30 @@ pub enum Effect {
     /// The bus's machine runs on behind a dead modem. It alone reaches the devices of its buses, and it reaches nothing
     /// else. The newest forecasts come when the fault ends. It needs standbys or witnesses.
     SiteCutOff {},
+    /// The bus and all that it feeds lose their supply, which no forecast foresees. Their devices stop and do not answer,
+    /// and each site whose first bus is among them is dead. Afterwards their loads are high, and their inverters wait.
+    PowerCut {
+        /// The loads afterwards, as a multiple of their forecasts.
+        #[serde(default = "usual_pickup")]
+        pickup: f64,
+        /// How long that lasts.
+        #[serde(default = "usual_pickup_s")]
+        pickup_s: f64,
+    },
     /// The forecast of the fault's session reaches the bus wrongly. Only its `for_s` counts, not its trigger.
     Forecast {
         /// How.
         delivery: Delivery,
     },
+}
+
+fn usual_pickup() -> f64 {
+    2.0
+}
+
+/// What IEEE 1547 has an inverter wait before it enters service again.
+fn usual_pickup_s() -> f64 {
+    300.0
 }
 
 impl Effect {

@@ -1,13 +1,14 @@
 //! Scripts drawn from a seed.
 
 use crate::Trigger::{Apply, Converged, Decide, Release, Start};
-use crate::{Change, Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
+use crate::{Change, Delivery, Direction, DiskDamage, Effect, Fault, Flapping, Layout, Script, Trigger, Who};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Session, Site};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
+use std::num::NonZeroU8;
 use std::ops::RangeInclusive;
 
 /// The sessions at the end of a random script that have no faults, in which the network must recover.
@@ -42,6 +43,9 @@ const SECOND_COPY_SHARE: f64 = 0.3;
 /// The share in which `change` changes the network, if that is asked for.
 const CHANGE_SHARE: f64 = 0.4;
 
+/// The share of the faults of sites that are power cuts.
+const POWER_CUT_SHARE: f64 = 0.15;
+
 /// A bus that has lost or gained a device may apply nothing for this long.
 const CHANGE_SETTLES_S: f64 = 60.0;
 
@@ -58,6 +62,20 @@ impl Script {
         }
         faults.append(&mut draw.faults);
         Self { faults, lead_in_s: None }
+    }
+
+    /// Draws faults of sites and of whole regions, and in half of the scripts those of [`random`](Self::random) too.
+    pub fn random_with_sites(layout: &Layout, seed: u64) -> Self {
+        let mut random = Pcg64Mcg::seed_from_u64(seed.rotate_left(16) ^ 2);
+        let faults = if random.random_bool(0.5) { Self::random(layout, seed).faults } else { Vec::new() };
+        let (mut draw, faulty) =
+            (Draw { layout, random, faults }, layout.sessions.saturating_sub(CALM_SESSIONS));
+        draw.in_each_session(faulty.min(1), 1..=1, |draw, session, left_s| {
+            draw.darken(session, left_s * f64::from(faulty))
+        });
+        draw.in_each_session(faulty, 0..=1, Draw::darken);
+        draw.in_each_session(faulty, 0..=1, Draw::lose_devices);
+        Self { faults: draw.faults, lead_in_s: None }
     }
 
     /// Draws faults of every other kind. They have all ended before the last two sessions begin.
@@ -189,6 +207,36 @@ impl Draw<'_> {
         }
         let adjacent = self.layout.sites.iter().filter(|other| site.neighbours.contains(&other.bus));
         1 + adjacent.map(|other| other.neighbours.len()).sum::<usize>()
+    }
+
+    /// Takes a site or a run of them off the air, for one spell or several, or cuts the power of a section.
+    fn darken(&mut self, session: Session, left_s: f64) {
+        let (layout, left_s) = (self.layout, 0.99 * left_s);
+        let anytime_s = self.random.random_range(0.0..layout.period.as_secs_f64());
+        let solving_s = self.log_uniform(0.2, 60.0);
+        let after_s = self.pick(&[anytime_s, solving_s]).min(left_s / 3.0);
+        let span_s = self.log_uniform(5.0, 2000.0).min(left_s - after_s);
+        if self.random.random_bool(POWER_CUT_SHARE) {
+            let who = Who::Buses(vec![layout.sites.choose(&mut self.random).expect("a case has a bus").bus]);
+            let effect = Effect::PowerCut { pickup: 2.0, pickup_s: (left_s - after_s - span_s).min(300.0) };
+            return self.faults.push(Fault::once(session, who, effect, after_s, span_s));
+        }
+        let region = self.random.random_range(1..=layout.machine_count().div_ceil(2));
+        let (first, count) = (self.pick(layout.machines), self.pick(&[1, region]));
+        let effect = match self.random.random_range(0..5) {
+            0..2 if layout.has_standbys || layout.has_witnesses => Effect::SiteCutOff {},
+            2 => Effect::SiteDead { disk: DiskDamage::Old },
+            _ => Effect::SiteDead { disk: self.damage() },
+        };
+        let times = NonZeroU8::new(self.pick(&[1, 1, 1, 2, 4, 8])).expect("none is zero");
+        let cycle_s = span_s / f64::from(times.get());
+        let flaps = (times.get() > 1)
+            .then(|| Flapping { times, gap_s: self.random.random_range(0.1..0.9) * cycle_s });
+        let (who, for_s) = (
+            Who::Machines((first..first + count).collect()),
+            cycle_s - flaps.map_or(0.0, |flaps| flaps.gap_s),
+        );
+        self.faults.push(Fault { flaps, ..Fault::once(session, who, effect, after_s, for_s) });
     }
 
     /// Puts some devices out of reach: at any time, or just as their bus votes, releases or applies.
@@ -388,13 +436,18 @@ mod tests {
                 sessions: 5,
                 period,
             };
-            let script = Script::random_with_changes(&layout, seed);
-            assert_eq!(script.to_string().parse::<Script>().unwrap(), script);
-            for scheduled in script.scheduled_faults(&layout, seed).unwrap() {
-                let trigger = if scheduled.on == Start { Duration::ZERO } else { DEADLINE };
-                let ends =
-                    period * (scheduled.session.0 - 1) + trigger + scheduled.after + scheduled.lasts.unwrap();
-                assert!(ends < period * 3, "seed {seed}: {scheduled:?}");
+            for script in
+                [Script::random_with_changes(&layout, seed), Script::random_with_sites(&layout, seed)]
+            {
+                assert_eq!(script.to_string().parse::<Script>().unwrap(), script);
+                for scheduled in script.scheduled_faults(&layout, seed).unwrap() {
+                    let trigger = if scheduled.on == Start { Duration::ZERO } else { DEADLINE };
+                    let ends = period * (scheduled.session.0 - 1)
+                        + trigger
+                        + scheduled.after
+                        + scheduled.lasts.unwrap();
+                    assert!(ends < period * 3, "seed {seed}: {scheduled:?}");
+                }
             }
         }
     }

@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -13,7 +14,7 @@ use std::{fs, io};
 /// What a script needs to know of the run it is for.
 #[derive(Clone, Copy, Debug)]
 pub struct Layout<'a> {
-    /// Every bus.
+    /// Every bus, in depth-first order.
     pub sites: &'a [Site],
     /// The machine of each, counted from 0.
     pub machines: &'a [usize],
@@ -80,9 +81,28 @@ impl ScheduledFault {
 
     /// A dead site, as the death of the bus's host and the loss of each of its devices.
     fn with_devices(self, disk: DiskDamage, layout: &Layout) -> impl Iterator<Item = Self> {
+        self.at_devices(layout).chain([Self { effect: Effect::Kill { disk }, ..self }])
+    }
+
+    fn at_devices(self, layout: &Layout) -> impl Iterator<Item = Self> {
         let lost = move |device| Self { device: Some(device), effect: Effect::Unreachable {}, ..self };
-        let devices = (0..layout.sites[self.bus].equipment().count()).map(lost);
-        devices.chain([Self { effect: Effect::Kill { disk }, ..self }])
+        (0..layout.sites[self.bus].equipment().count()).map(lost)
+    }
+
+    /// A power cut, which is for the plant, with what it does to hosts and to the ways to devices.
+    fn with_consequences(self, places: &Places) -> Vec<Self> {
+        let (layout, section, mut all) = (places.layout, places.fed_by(self.bus), vec![self]);
+        let is_dead =
+            |machine: &usize| places.machines[*machine].first().is_some_and(|first| section.contains(first));
+        for bus in places.buses_of((0..places.machines.len()).filter(is_dead)) {
+            all.extend(
+                Self { bus, is_aimed_at_machine: true, ..self }.with_devices(DiskDamage::PowerLoss, layout),
+            );
+        }
+        for bus in section.clone().filter(|&bus| !is_dead(&layout.machines[bus])) {
+            all.extend(Self { bus, ..self }.at_devices(layout));
+        }
+        all
     }
 
     /// The times that it comes back.
@@ -113,7 +133,7 @@ impl ScheduledFault {
             Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
             DiskFull {} | DiskSlow { .. } | WallClock { .. } | OldBundle { .. } | CutPath { .. } => true,
             SecondCopy { .. } | SiteDead { .. } | SiteCutOff {} => true,
-            SwitchOut { .. } | MoveDevice { .. } => false,
+            SwitchOut { .. } | MoveDevice { .. } | PowerCut { .. } => false,
             Cut { neighbour, .. } | Delay { neighbour, .. } => {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
@@ -164,6 +184,7 @@ impl Script {
                         );
                     }
                     Effect::CutPath { .. } => {}
+                    Effect::PowerCut { .. } => scheduled_faults.extend(scheduled.with_consequences(places)),
                     Effect::SiteDead { disk } => {
                         scheduled_faults.extend(scheduled.with_devices(disk, layout))
                     }
@@ -220,6 +241,13 @@ impl<'a> Places<'a> {
         places
     }
 
+    /// A bus and all that it feeds, which follow it in the layout.
+    fn fed_by(&self, bus: usize) -> Range<usize> {
+        let is_fed =
+            |site: &&Site| site.parent_port().is_some_and(|port| self.buses[&site.neighbours[port]] >= bus);
+        bus..bus + 1 + self.layout.sites[bus + 1..].iter().take_while(is_fed).count()
+    }
+
     /// In the order of the layout.
     fn buses_of(&self, machines: impl IntoIterator<Item = usize>) -> Vec<usize> {
         let machines = BTreeSet::from_iter(machines.into_iter().map(|machine| machine % self.machines.len()));
@@ -253,6 +281,9 @@ impl Fault {
             }
             Effect::SiteCutOff {} if !layout.has_witnesses && !layout.has_standbys => {
                 return Err(("kind", "site_cut_off, without standbys or witnesses".into()));
+            }
+            Effect::PowerCut { .. } if self.on != Trigger::Start => {
+                return Err(("on", "given for a power cut".into()));
             }
             effect if effect.is_of_a_site() && self.on != Trigger::Start => {
                 return Err(("on", "given for a fault of a site".into()));

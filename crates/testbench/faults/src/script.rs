@@ -195,6 +195,9 @@ impl Fault {
         if let Effect::Delay { jitter_s, .. } = self.effect {
             numbers.push(("jitter_s", jitter_s, 0.0, LONGEST_S));
         }
+        if let Effect::PowerCut { pickup, pickup_s } = self.effect {
+            numbers.extend([("pickup", pickup, 0.0, 10.0), ("pickup_s", pickup_s, 0.0, LONGEST_S)]);
+        }
         numbers.extend(self.effect.install_s().map(|install_s| ("install_s", install_s, 0.0, LONGEST_S)));
         numbers.extend(match self.effect {
             Effect::Delay { by_s, .. } => Some(("by_s", by_s, 0.0, LONGEST_S)),

@@ -1,6 +1,7 @@
 //! Fitting provisioned bundles for a test bench.
 
 use anyhow::{Context, Result};
+use feederwide_model::HostId;
 use feederwide_node::Bundle;
 use feederwide_testnode::plant::PlantConfig;
 use feederwide_testnode::{BenchConfig, EmulationConfig};
@@ -59,6 +60,6 @@ impl Plants {
             elsewhere.entry(plant_of(home.0 as usize)?).or_default().extend(buses);
         }
         elsewhere.remove(&address);
-        Ok(PlantConfig { address, revert_s: self.revert_s, elsewhere })
+        Ok(PlantConfig { address, revert_s: self.revert_s, elsewhere, host: HostId(host as u32) })
     }
 }

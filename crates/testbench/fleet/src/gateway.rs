@@ -3,14 +3,14 @@
 //! The physics is worked out from those notes afterwards, so that it never competes with the nodes for a core.
 
 use anyhow::{Context, Result};
-use feederwide_model::{BusId, DeviceId, Instant};
+use feederwide_model::{BusId, DeviceId, HostId, Instant};
 use feederwide_node::listen;
 use feederwide_plant::Registers;
 use feederwide_supervisor::Answer;
 use feederwide_testnode::logbook::{Happening, Logbook};
 use feederwide_testnode::plant::Call;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -29,13 +29,16 @@ struct State {
     logbook: Logbook,
     began: std::time::Instant,
     units: HashMap<DeviceId, (BusId, Registers)>,
+    /// The sites that are cut off, each with its buses.
+    isolated: HashMap<HostId, HashSet<BusId>>,
 }
 
 /// Starts devices that listen at `address` and keep the logbook `name` in `dir`. Also returns the address bound.
 pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Gateway, SocketAddr)> {
     let listener = listen(address).with_context(|| format!("binding the plant to {address}"))?;
     let logbook = Logbook::open(dir, name, Vec::new()).context("opening the plant's logbook")?;
-    let state = State { logbook, began: std::time::Instant::now(), units: HashMap::new() };
+    let state =
+        State { logbook, began: std::time::Instant::now(), units: HashMap::new(), isolated: HashMap::new() };
     let gateway = Gateway(Arc::new(Mutex::new(state)));
     let address = listener.local_addr()?;
     tokio::spawn(serve(listener, gateway.clone()));
@@ -97,6 +100,13 @@ impl Gateway {
         self.state().unit(bus, device).cut_off(begins);
     }
 
+    /// From now on this `host` reaches only the devices of these `buses`, and no other does. Without any, that ends.
+    pub fn isolate(&self, host: HostId, buses: Option<HashSet<BusId>>) {
+        let isolated = &mut self.state().isolated;
+        isolated.remove(&host);
+        isolated.extend(buses.map(|buses| (host, buses)));
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -116,6 +126,9 @@ impl State {
     fn serve(&mut self, calls: &[Call]) -> Vec<Option<Answer>> {
         let now = self.now();
         let serve = |call: &Call| {
+            if self.isolated.iter().any(|(&host, buses)| (host == call.from) != buses.contains(&call.bus)) {
+                return None;
+            }
             let unit = self.unit(call.bus, call.device);
             (unit.start, unit.cap_mw) = (call.start, call.cap_mw);
             unit.serve(now, call.request)

@@ -91,6 +91,8 @@ pub(crate) struct Unit {
     /// Its energy, if it is a battery with a capacity.
     pub store: Option<Store>,
     pub defect: Option<Defect>,
+    /// Whether a power cut has stopped it.
+    pub is_off: bool,
     pub dead_time_s: f64,
     /// When the dead time after its last change of mode is over.
     moves_from_s: f64,
@@ -123,6 +125,7 @@ impl Unit {
             v_pu: 1.0,
             store,
             defect: None,
+            is_off: false,
             dead_time_s: 0.0,
             moves_from_s: f64::MIN,
         };
@@ -268,6 +271,9 @@ impl Unit {
 
     /// The nearest that it can come to `wanted`. An empty battery does not discharge, nor a full one charge.
     fn possible(&self, mut wanted: Power) -> Power {
+        if self.is_off {
+            return Power::default();
+        }
         if self.device.has_curve() {
             let (least, most) = self.device.q_range(0.0);
             wanted.q = wanted.q.clamp(least, most);

@@ -23,6 +23,8 @@ pub enum Stage {
     Applied,
     /// Still nothing, and the deadline has passed.
     Failed,
+    /// Whatever they do, part of the tree has no supply or is picking up its load, unlike any forecast.
+    PowerCut,
 }
 
 /// One spell, within one stage, in which a tree was out of tolerance. Both excesses are infinite, and have no
@@ -133,7 +135,7 @@ pub fn totals(excursions: &[Excursion]) -> Vec<StageTotal> {
             worst_current_share: own().map(|excursion| excursion.current_share).fold(0.0, f64::max),
         }
     };
-    let stages = [Stage::Solving, Stage::Changeover, Stage::Applied, Stage::Failed];
+    let stages = [Stage::Solving, Stage::Changeover, Stage::Applied, Stage::Failed, Stage::PowerCut];
     stages.map(total).into_iter().filter(|total| total.excursions > 0).collect()
 }
 

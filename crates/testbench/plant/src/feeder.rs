@@ -25,6 +25,8 @@ pub(crate) struct Feeder {
     deadline_s: f64,
     /// When a device last had an order, if any has since the session began.
     ordered_s: Option<f64>,
+    /// Whether a power cut or its pickup is felt.
+    is_cut: bool,
     /// When the power flow is next due.
     sample_s: f64,
     /// The excursion that the last sample found, still without its duration.
@@ -41,6 +43,7 @@ impl Feeder {
             session: Session(1),
             deadline_s: f64::INFINITY,
             ordered_s: None,
+            is_cut: false,
             sample_s: f64::INFINITY,
             open: None,
             closed: Vec::new(),
@@ -75,6 +78,13 @@ impl Feeder {
         self.units[device].advance(time_s);
         change(&mut self.units[device]);
         self.sample_soon(time_s);
+    }
+
+    /// Afterwards devices ramp as they do after an order.
+    pub fn set_cut(&mut self, time_s: f64, is_cut: bool) {
+        if std::mem::replace(&mut self.is_cut, is_cut) || is_cut {
+            (self.sample_s, self.ordered_s) = (time_s, self.ordered_s.and(Some(time_s)));
+        }
     }
 
     pub fn sample_soon(&mut self, time_s: f64) {
@@ -134,7 +144,9 @@ impl Feeder {
         // A fallback curve is much slower than any other.
         let is_falling_back = |unit: &Unit| unit.mode == Mode::Fallback && !unit.is_at_rest();
         let has_ramped = at_rest || (is_overdue && !self.units.iter().any(is_falling_back));
-        if has_ramped && self.units.iter().all(is_current) {
+        if self.is_cut {
+            Stage::PowerCut
+        } else if has_ramped && self.units.iter().all(is_current) {
             Stage::Applied
         } else if self.ordered_s.is_some() {
             Stage::Changeover

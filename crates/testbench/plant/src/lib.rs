@@ -20,6 +20,7 @@ mod registers;
 mod replay;
 mod sensors;
 mod store;
+mod supply;
 mod weather;
 
 pub use bill::Bill;
@@ -31,6 +32,7 @@ pub use registers::Registers;
 pub use replay::replay;
 pub use sensors::Sensors;
 pub use store::BatteryTotal;
+pub use supply::PowerCut;
 pub use weather::{Score, Sky, Weather, write_scores};
 
 use device::Unit;
@@ -40,6 +42,7 @@ use feederwide_grid::{Case, Conditions, PowerFlow, Problem};
 use feederwide_model::{DeviceId, Measurement, Position, Power, Session, Terminals};
 use local::Baseline;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
@@ -50,6 +53,11 @@ pub struct Plant<'a> {
     /// The loads and the devices' ranges, as they are now.
     conditions: Conditions,
     feeders: Vec<Feeder>,
+    cuts: Vec<PowerCut>,
+    /// When those have yet to change anything, the latest first.
+    changes_s: Vec<f64>,
+    /// With any cuts, what the conditions would be without them.
+    uncut: Option<Conditions>,
 }
 
 /// What a plant went through in a run.
@@ -90,24 +98,51 @@ impl<'a> Plant<'a> {
     fn under(baseline: Option<Baseline>, case: &'a Case) -> Self {
         let unit = |device| Unit::of(case, device, baseline);
         let feeders = case.network().trees().iter().map(|tree| Feeder::new(tree.devices.clone().map(unit)));
-        Self { case, conditions: case.conditions(Session(1)).clone(), feeders: feeders.collect() }
+        let (cuts, changes_s, uncut) = Default::default();
+        Self {
+            case,
+            conditions: case.conditions(Session(1)).clone(),
+            feeders: feeders.collect(),
+            cuts,
+            changes_s,
+            uncut,
+        }
+    }
+
+    /// The same plant, which will go through these.
+    pub fn with_power_cuts(self, cuts: Vec<PowerCut>) -> Self {
+        let mut changes_s = Vec::from_iter(cuts.iter().flat_map(PowerCut::changes_s));
+        changes_s.sort_by(|a, b| b.total_cmp(a));
+        Self { uncut: (!cuts.is_empty()).then(|| self.conditions.clone()), cuts, changes_s, ..self }
+    }
+
+    /// Goes through the changes of supply before this time.
+    fn follow_supply(&mut self, time_s: f64) {
+        while let Some(change_s) = self.changes_s.pop_if(|change_s| *change_s < time_s) {
+            self.each_feeder().for_each(|(feeder, problem)| feeder.run_until(change_s, &problem));
+            self.set_conditions(change_s, self.uncut.clone().expect("there are cuts"));
+            self.each_feeder()
+                .for_each(|(feeder, problem)| feeder.set_ranges(change_s, &problem, Unit::set_range));
+        }
     }
 
     /// `session` begins, and its forecast comes true.
     pub fn forecast(&mut self, time_s: f64, session: Session) {
         self.begin(time_s, session);
-        self.set_conditions(self.case.conditions(session).clone());
+        self.set_conditions(time_s, self.case.conditions(session).clone());
         self.each_feeder().for_each(|(feeder, problem)| feeder.set_ranges(time_s, &problem, Unit::set_range));
     }
 
     fn begin(&mut self, time_s: f64, session: Session) {
+        self.follow_supply(time_s);
         self.each_feeder().for_each(|(feeder, problem)| feeder.begin(time_s, session, &problem));
     }
 
     /// The conditions move a little, and the power flow is solved for them.
     fn go_through(&mut self, time_s: f64, conditions: Conditions) {
+        self.follow_supply(time_s);
         self.each_feeder().for_each(|(feeder, problem)| feeder.run_until(time_s, &problem));
-        self.set_conditions(conditions);
+        self.set_conditions(time_s, conditions);
         for (feeder, problem) in self.each_feeder() {
             feeder.set_ranges(time_s, &problem, Unit::follow_range);
             feeder.sample(time_s, &problem);
@@ -116,18 +151,21 @@ impl<'a> Plant<'a> {
 
     /// The device with this index takes up a mode.
     pub fn steer(&mut self, time_s: f64, device: usize, mode: Mode) {
+        self.follow_supply(time_s);
         let (feeder, device, problem) = self.feeder_of(device);
         feeder.steer(time_s, device, mode, &problem);
     }
 
     /// It is held to this real power in place of its setpoint's, or no longer.
     pub fn shed(&mut self, time_s: f64, device: usize, shed_mw: Option<f64>) {
+        self.follow_supply(time_s);
         let (feeder, device, problem) = self.feeder_of(device);
         feeder.alter(time_s, device, |unit| unit.shed_mw = shed_mw, &problem);
     }
 
     /// It has this defect from now on, or none.
     pub fn set_defect(&mut self, time_s: f64, device: usize, defect: Option<Defect>) {
+        self.follow_supply(time_s);
         let (feeder, device, problem) = self.feeder_of(device);
         feeder.alter(time_s, device, |unit| unit.defect = defect, &problem);
     }
@@ -165,13 +203,28 @@ impl<'a> Plant<'a> {
 
     /// A stepper at the bus with this index has moved.
     pub fn move_stepper(&mut self, time_s: f64, bus: usize, stepper: DeviceId, position: Position) {
+        self.follow_supply(time_s);
         self.each_feeder().for_each(|(feeder, problem)| feeder.run_until(time_s, &problem));
         self.conditions.positions.insert(stepper, position);
         self.feeders[self.case.network().tree_of(bus)].sample_soon(time_s);
     }
 
     /// The steppers stay where they are.
-    fn set_conditions(&mut self, conditions: Conditions) {
+    fn set_conditions(&mut self, time_s: f64, mut conditions: Conditions) {
+        if let Some(uncut) = &mut self.uncut {
+            uncut.clone_from(&conditions);
+            let (network, felt) =
+                (self.case.network(), || self.cuts.iter().filter(|cut| cut.is_felt(time_s)));
+            let off =
+                BTreeSet::from_iter(felt().flat_map(|cut| cut.impose(time_s, network, &mut conditions)));
+            for (feeder, tree) in self.feeders.iter_mut().zip(network.trees()) {
+                feeder.set_cut(time_s, felt().any(|cut| tree.buses.contains(&cut.bus)));
+                for (unit, device) in feeder.units.iter_mut().zip(tree.devices.clone()) {
+                    unit.advance(time_s);
+                    unit.is_off = off.contains(&device);
+                }
+            }
+        }
         self.conditions =
             Conditions { positions: std::mem::take(&mut self.conditions.positions), ..conditions };
     }
@@ -191,6 +244,7 @@ impl<'a> Plant<'a> {
 
     /// Ends the run, and returns each spell in which a voltage or current was out of tolerance, by time.
     pub fn finish(&mut self, time_s: f64) -> Vec<Excursion> {
+        self.follow_supply(time_s);
         let mut all =
             Vec::from_iter(self.each_feeder().flat_map(|(feeder, problem)| feeder.finish(time_s, &problem)));
         all.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));

@@ -4,11 +4,12 @@
 //! it between 30 s before the forecast and the deadline. Cold sessions count, and so does leaving out a device that answers.
 
 use crate::{Allowances, Hit, Kind, Row, Sink};
-use feederwide_grid::{Network, Tree};
+use feederwide_grid::{Case, InputError, Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::{fmt, io};
 
 /// A device that comes back less than this before a forecast is not counted as reachable.
@@ -99,6 +100,16 @@ pub struct ServedRow {
     /// The counts.
     #[serde(flatten)]
     pub devices: Served,
+}
+
+/// What each session of the record in a folder served, in each tree.
+pub fn served_in(case: &Case, folder: &Path, allowances: &Allowances) -> Result<Vec<ServedRow>, InputError> {
+    let mut counter = ServedCounter::new(case.network());
+    crate::files::read_rows(folder, |row| {
+        counter.see(&row);
+        Ok(())
+    })?;
+    Ok(counter.count(case.sessions(), allowances))
 }
 
 /// Follows the rows of a record, in any order, and keeps a few bytes for each device and session.

@@ -52,7 +52,8 @@ pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
 pub use takeovers::Takeover;
 pub use trial::{
-    Finding, Trial, as_shipped, shrink, small_failover_scenario, small_scenario, strained, trial,
+    Finding, Trial, as_shipped, shrink, small_failover_scenario, small_scenario, spread_scenario, strained,
+    trial,
 };
 pub use view::{MachineStatus, Viewer};
 

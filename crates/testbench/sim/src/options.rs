@@ -1,14 +1,14 @@
 //! All that decides a run, beside its case.
 
 use crate::machine::hits_other_buses;
-use crate::{Error, Meters, changes};
+use crate::{Error, Meters, Spell, changes};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
-use feederwide_faults::{Layout, ScheduledFault, Script, write_lists};
+use feederwide_faults::{Effect, Layout, ScheduledFault, Script, ScriptError, write_lists};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Forecast, Policy, Resolution, Site};
-use feederwide_plant::Sky;
+use feederwide_plant::{PowerCut, Sky};
 use feederwide_provision::{Division, Host, failover_groups_in_zones, partition};
 use std::path::Path;
 use std::time::Duration;
@@ -94,8 +94,21 @@ pub enum Faults {
     Random,
     /// Likewise, with sections that `change` switches out and devices that it moves.
     RandomWithChanges,
+    /// Likewise, with sites and whole regions that go dark, and with power cuts.
+    RandomWithSites,
     /// They are these.
     Scripted(Script),
+}
+
+impl Faults {
+    /// Those that the word `random` or `sites` stands for, or else the script at this path.
+    pub fn named(name: &Path) -> Result<Self, ScriptError> {
+        match name.to_str() {
+            Some("random") => Ok(Self::Random),
+            Some("sites") => Ok(Self::RandomWithSites),
+            _ => Script::read(name).map(Self::Scripted),
+        }
+    }
 }
 
 /// A change to what passes between a controller and its host. It keeps planted bugs out of the shipped code.
@@ -140,6 +153,15 @@ impl Options {
     /// The faults of a run on `case`, as a script that gives the same run again.
     pub fn script(&self, case: &Case) -> Result<Script, Error> {
         Ok(self.draw_faults(case)?.0)
+    }
+
+    /// The power cuts of a run on `case`.
+    pub fn power_cuts(&self, case: &Case) -> Result<Vec<PowerCut>, Error> {
+        let cut = |fault: ScheduledFault| {
+            let Effect::PowerCut { pickup, pickup_s } = fault.effect else { return None };
+            Some(PowerCut { bus: fault.bus, span_s: Spell::of(&fault, self.period).span_s, pickup, pickup_s })
+        };
+        Ok(self.draw_faults(case)?.1.into_iter().filter_map(cut).collect())
     }
 
     /// The scheduled faults at each bus.
@@ -259,6 +281,7 @@ impl Options {
                 Faults::None => Script::default(),
                 Faults::Random => Script::random(layout, self.seed),
                 Faults::RandomWithChanges => Script::random_with_changes(layout, self.seed),
+                Faults::RandomWithSites => Script::random_with_sites(layout, self.seed),
                 Faults::Scripted(script) => script.clone(),
             };
             let scheduled_faults = script.scheduled_faults(layout, self.seed)?;

@@ -32,7 +32,7 @@ pub fn record_in_view(
     let mut run = Run::boot(case, options, &mut viewer)?;
     let real_case = options.weather.map(|_| Weather::real_case(case, options.seed));
     let real_case = real_case.as_ref().unwrap_or(case);
-    let mut plant = Plant::new(real_case);
+    let mut plant = Plant::new(real_case).with_power_cuts(options.power_cuts(case)?);
     let mut weather = options.weather.map(|sky| Weather::new(real_case, sky, options.seed));
     let step = if weather.is_some() { Weather::STEP } else { LONGEST_STRETCH };
     let span = options.period * case.sessions().len() as u32;
@@ -79,7 +79,8 @@ pub fn record_in_view(
 
 /// Runs `case` with the plant and without weather, and keeps the record in memory.
 pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record, Summary), Error> {
-    let (mut observer, mut plant) = (Observer::new(case, options, Record::default())?, Plant::new(case));
+    let mut observer = Observer::new(case, options, Record::default())?;
+    let mut plant = Plant::new(case).with_power_cuts(options.power_cuts(case)?);
     let mut run = Run::boot(case, options, &mut None)?;
     while let Some(Stretch { from, begins, log }) = run.next_stretch(LONGEST_STRETCH, &mut None) {
         begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));

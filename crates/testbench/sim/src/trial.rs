@@ -125,6 +125,23 @@ pub fn as_shipped(case: &Case, options: Options) -> Options {
     Options { machines, witnesses: !options.failover, faults: Faults::RandomWithChanges, ..options }
 }
 
+/// As [`small_failover_scenario`], on so many hosts that each group is spread over the fleet.
+pub fn spread_scenario(seed: u64) -> (Case, Options) {
+    let mut random = Pcg64Mcg::seed_from_u64(seed.rotate_left(40));
+    let machines = random.random_range(21..=36);
+    let recipe = Recipe {
+        buses: random.random_range(machines..=2 * machines),
+        depth: random.random_range(3..=16),
+        start_hour: random.random_range(0.0..24.0),
+        sessions: 5,
+        seed,
+        ..Recipe::default()
+    };
+    let case = generate(&recipe).expect("there are buses enough for the depth");
+    let case = if random.random_bool(0.5) { case.with_persistence_forecasts() } else { case };
+    (case, Options { machines: Some(machines), ..small_failover_scenario(seed).1 })
+}
+
 /// A scenario with [strained](Case::strained) limits, and for three seeds in four with best effort.
 pub fn strained(case: Case, options: Options) -> (Case, Options) {
     let policy = if options.seed.is_multiple_of(4) { Policy::Strict } else { Policy::BestEffort };

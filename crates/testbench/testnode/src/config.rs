@@ -95,11 +95,12 @@ impl BenchConfig {
         if self.next_release {
             settings["next_release"] = value(true);
         }
-        if let Some(PlantConfig { address, revert_s, elsewhere }) = &self.plant {
+        if let Some(PlantConfig { address, revert_s, elsewhere, host }) = &self.plant {
             let devices = &mut settings["devices"];
             devices["driver"] = value("plant");
             devices["address"] = value(address);
             devices["revert_s"] = value(i64::from(*revert_s));
+            devices["host"] = value(i64::from(host.0));
             for (address, buses) in elsewhere {
                 devices["elsewhere"][address] = value(Array::from_iter(buses.iter().map(|bus| bus.0 as i64)));
             }
@@ -122,7 +123,12 @@ mod tests {
         let config = BenchConfig {
             next_release: true,
             record_dir: Some("record".into()),
-            plant: Some(PlantConfig { address: "ash:8400".into(), revert_s: 40, elsewhere }),
+            plant: Some(PlantConfig {
+                address: "ash:8400".into(),
+                revert_s: 40,
+                elsewhere,
+                host: feederwide_model::HostId(2),
+            }),
             emulation: Some(EmulationConfig { profile: Profile::Field, layout: LinkLayout::Real, seed: 7 }),
         };
         for config in [config, BenchConfig::default()] {

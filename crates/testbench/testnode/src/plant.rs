@@ -3,7 +3,7 @@
 //! Over TCP the node sends one line holding a JSON array of [`Call`]s. The plant answers with one line holding an array
 //! of their [`Answer`]s, with `null` for a device that is out of reach.
 
-use feederwide_model::{BusId, DeviceId, DeviceTiming, Position, Site};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Position, Site};
 use feederwide_node::devices::{Answers, Driver, Requests};
 use feederwide_supervisor::{Answer, Failure, Request};
 use serde::{Deserialize, Serialize};
@@ -26,11 +26,17 @@ pub struct PlantConfig {
     /// Other plants, each with the buses whose devices it has. A standby must reach the very devices that the home did.
     #[serde(default)]
     pub elsewhere: BTreeMap<String, Vec<BusId>>,
+    /// The node's own number, by which a plant tells whose calls a dead modem stops.
+    #[serde(default)]
+    pub host: HostId,
 }
 
 /// One request to one device of the plant.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
+    /// The node that asks.
+    #[serde(default)]
+    pub from: HostId,
     /// The device's bus.
     pub bus: BusId,
     /// The device.
@@ -55,7 +61,10 @@ impl Driver for PlantConfig {
             let caps = site.devices.iter().map(|device| (0, device.fallback_mw));
             let setups = caps.chain(site.steppers().iter().map(|one| (one.position, None)));
             let read = |(device, (start, cap_mw))| {
-                (device, Call { bus: site.bus, device, start, cap_mw, request: Request::Read })
+                (
+                    device,
+                    Call { from: self.host, bus: site.bus, device, start, cap_mw, request: Request::Read },
+                )
             };
             reads.extend(site.equipment().zip(setups).map(read));
         }

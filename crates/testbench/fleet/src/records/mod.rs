@@ -8,7 +8,7 @@ mod tests;
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::EventKind;
 use feederwide_grid::Case;
-use feederwide_plant::{Mode, Plant, Totals};
+use feederwide_plant::{Mode, Plant, PowerCut, Totals};
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
 use flate2::write::GzEncoder;
@@ -27,6 +27,7 @@ const SETTLING_S: f64 = 60.0;
 pub struct Logbooks {
     /// By name, and then oldest first.
     incarnations: Vec<Incarnation>,
+    cuts: Vec<PowerCut>,
 }
 
 impl Logbooks {
@@ -43,7 +44,12 @@ impl Logbooks {
         });
         incarnations
             .dedup_by(|later, earlier| later.name == earlier.name && later.began_us == earlier.began_us);
-        Ok(Self { incarnations })
+        Ok(Self { incarnations, cuts: Vec::new() })
+    }
+
+    /// The same, of a run whose plant had these.
+    pub(crate) fn with_power_cuts(self, cuts: Vec<PowerCut>) -> Self {
+        Self { cuts, ..self }
     }
 
     /// Writes them as one small file, which [`read`](Self::read) finds if its name ends in `.jsonl.gz`.
@@ -82,7 +88,8 @@ impl Logbooks {
     /// Writes their record into the folder `out`, with the first forecast at time 0.
     pub fn merge(self, case: &Case, out: &Path) -> Result<Totals> {
         let timed = from_first_forecast(in_order(self.incarnations));
-        let (plant, written) = rayon::join(|| run_plant(case, &timed), || write_record(case, &timed, out));
+        let (plant, written) =
+            rayon::join(|| run_plant(case, self.cuts, &timed), || write_record(case, &timed, out));
         let end_s = timed.last().map_or(0.0, |(time_s, _)| time_s + SETTLING_S);
         written
             .and_then(|()| plant.finish_into(out, end_s))
@@ -149,8 +156,9 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
 }
 
 /// The conditions of a session begin when its first forecast arrives anywhere.
-fn run_plant<'a>(case: &'a Case, timed: &[(f64, Happening)]) -> Plant<'a> {
-    let (network, mut plant, mut newest) = (case.network(), Plant::new(case), Default::default());
+fn run_plant<'a>(case: &'a Case, cuts: Vec<PowerCut>, timed: &[(f64, Happening)]) -> Plant<'a> {
+    let (network, mut plant, mut newest) =
+        (case.network(), Plant::new(case).with_power_cuts(cuts), Default::default());
     for &(time_s, ref happening) in timed {
         match happening {
             Happening::Reported(bus, event) => {

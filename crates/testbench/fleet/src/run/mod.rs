@@ -15,12 +15,12 @@ pub use usage::Usage;
 
 use crate::{Logbooks, gateway};
 use anyhow::{Context, Result, bail};
-use feederwide_faults::{Effect, ScheduledFault};
+use feederwide_faults::{Effect, ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_model::{Policy, Session, Site};
 use feederwide_plant::Totals;
 use feederwide_provision::{Division, Host, failover_groups};
-use feederwide_record::{Allowances, FaultTimes};
+use feederwide_record::{Allowances, FaultTimes, ServedRow, served_in};
 use feederwide_sim::{Faults, Options, Spell, fault_times};
 use feederwide_testnode::logbook;
 use nodes::can_inject;
@@ -49,6 +49,8 @@ pub struct Run<'a> {
 pub struct Summary {
     /// Each session that began.
     pub sessions: Vec<SessionOutcome>,
+    /// How many devices each served, in each tree.
+    pub served: Vec<ServedRow>,
     /// What the plant went through.
     pub plant: Totals,
     /// What each node cost.
@@ -67,14 +69,15 @@ impl<'a> Run<'a> {
         let division = Division::new(case, Host::on_loopback(processes, block, port))?;
         let division = if options.failover { division.with_standbys()? } else { division };
         options.machines = Some(processes);
-        if options.faults == Faults::Random {
+        if matches!(options.faults, Faults::Random | Faults::RandomWithSites) {
             let mut script = options.script(case)?;
             script.faults.retain(|fault| can_inject(fault.effect));
             options.faults = Faults::Scripted(script);
         }
         let (script, scheduled_faults) = options.draw_faults(case)?;
         if let Some(index) = script.faults.iter().position(|fault| !can_inject(fault.effect)) {
-            let kinds = "kill, pause, cut, loss, forecast, unreachable and site_dead";
+            let kinds =
+                "kill, pause, cut, loss, forecast, unreachable, site_dead, site_cut_off and power_cut";
             bail!("fault {} of the script: `run` has {kinds}, and the other kinds are for `sim`", index + 1);
         }
         Ok(Self { division, options, scheduled_faults })
@@ -97,7 +100,8 @@ impl<'a> Run<'a> {
         let runtime = Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
         let summary = runtime.block_on(self.orchestrate(&dir, say));
         drop(runtime);
-        let plant = Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| all.merge(case, out));
+        let plant = Logbooks::read(std::slice::from_ref(&dir))
+            .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(case, out));
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
         let fault_times = self.fault_times();
@@ -117,7 +121,7 @@ impl<'a> Run<'a> {
         };
         allowances.write(out)?;
         fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
-        Ok(summary)
+        Ok(Summary { served: served_in(case, out, &allowances)?, ..summary })
     }
 
     /// A kill or a pause hits every bus of the process.
@@ -126,9 +130,10 @@ impl<'a> Run<'a> {
         let mut spells = Vec::new();
         for &fault in &self.scheduled_faults {
             let stops = matches!(fault.effect, Effect::Kill { .. } | Effect::Pause {});
-            let is_hit = |&bus: &usize| bus == fault.bus || (stops && host_of[bus] == host_of[fault.bus]);
-            let buses = (0..host_of.len()).filter(is_hit);
-            spells.extend(buses.map(|bus| Spell::of(&ScheduledFault { bus, ..fault }, period)));
+            let spreads = stops && (!fault.is_aimed_at_machine || fault.on != Trigger::Start);
+            let buses =
+                if spreads { &self.division.buses_of()[host_of[fault.bus]][..] } else { &[fault.bus] };
+            spells.extend(buses.iter().map(|&bus| Spell::of(&ScheduledFault { bus, ..fault }, period)));
         }
         let groups =
             if self.options.failover { failover_groups(case.network(), host_of) } else { Vec::new() };

@@ -21,18 +21,10 @@ const CROWD_NICENESS: i32 = 19;
 
 /// Whether real processes can be made to suffer this. The rest is for the simulator.
 pub(super) fn can_inject(effect: Effect) -> bool {
-    use Effect::{Cut, CutPath, Forecast, Kill, Loss, Pause, SiteDead, Unreachable};
-    matches!(
-        effect,
-        Kill { .. }
-            | Pause {}
-            | Cut { .. }
-            | CutPath { .. }
-            | Loss { .. }
-            | Forecast { .. }
-            | Unreachable {}
-            | SiteDead { .. }
-    )
+    use Effect::{Cut, CutPath, Forecast, Kill, Loss, Pause, PowerCut, Unreachable};
+    effect.is_of_a_site()
+        || matches!(effect, Kill { .. } | Pause {} | Cut { .. } | CutPath { .. } | Loss { .. })
+        || matches!(effect, Forecast { .. } | Unreachable {} | PowerCut { .. })
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +41,7 @@ struct ActiveFaults {
     state: State,
     kills: i32,
     pauses: i32,
+    cut_offs: i32,
     /// What it will find on its disk when it next starts.
     damage: Vec<DiskDamage>,
     losses: Vec<LinkLoss>,
@@ -99,6 +92,30 @@ impl<'a> Nodes<'a> {
 
     pub fn is_running(&self, node: usize) -> bool {
         self.active_faults[node].state == State::Running
+    }
+
+    pub fn is_cut_off(&self, node: usize) -> bool {
+        self.active_faults[node].cut_offs > 0
+    }
+
+    /// Begins or ends a fault of a node's modem. Returns whether that has cut it off, or connected it again.
+    pub fn cut_off(&mut self, node: usize, begins: bool) -> Result<bool> {
+        let was_cut_off = self.is_cut_off(node);
+        self.active_faults[node].cut_offs += if begins { 1 } else { -1 };
+        if self.is_cut_off(node) == was_cut_off {
+            return Ok(false);
+        }
+        self.isolate(node, Direction::Both, 1.0, begins)?;
+        // Without standbys a link's datagrams are not addressed to a host.
+        let (division, network) = (self.division, self.division.case().network());
+        for &bus in division.buses_of()[node].iter().filter(|_| !division.has_standbys()) {
+            for &(other, _) in
+                network.links(bus).iter().filter(|&&(other, _)| division.host_of()[other] != node)
+            {
+                self.spoil(bus, Some(network.sites()[other].bus), Direction::Both, 1.0, begins)?;
+            }
+        }
+        Ok(true)
     }
 
     /// Begins or ends a scheduled fault. Returns the node if this has brought it back from the dead.
@@ -182,7 +199,7 @@ impl<'a> Nodes<'a> {
         Ok(())
     }
 
-    /// With standbys: adds or removes a loss between a node and all the others.
+    /// Adds or removes a loss between a node and all the others.
     fn isolate(&mut self, node: usize, direction: Direction, share: f64, begins: bool) -> Result<()> {
         if direction != Direction::In {
             self.set_loss(node, LinkLoss::Host { host: None, share }, begins)?;

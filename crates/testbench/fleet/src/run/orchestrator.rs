@@ -10,9 +10,9 @@ use crate::fitting::RECORD_DIR;
 use crate::gateway::{self, Gateway};
 use crate::{Plants, fit_for_bench};
 use anyhow::{Result, ensure};
-use feederwide_faults::ScheduledFault;
-use feederwide_model::Session;
+use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{HostId, Session};
 use feederwide_node::{Submission, unix_micros};
 use feederwide_provision::{Division, Settings};
 use feederwide_sim::Options;
@@ -45,6 +45,7 @@ pub(super) struct Orchestrator<'a> {
     /// One for each node, and then the plant's.
     tails: Vec<Tail>,
     steps: StepQueue,
+    lead_in: Option<Duration>,
     tracker: ProgressTracker<'a>,
     meters: Meters<'a>,
     deliveries: JoinSet<Result<()>>,
@@ -74,6 +75,7 @@ impl<'a> Orchestrator<'a> {
             gateway,
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
             steps: StepQueue::new(case.sessions(), period, &run.scheduled_faults),
+            lead_in: run.options.lead_in(),
             tracker: ProgressTracker::new(case.network()),
             meters: Meters::new(case, Logbook::open(dir, "meters", Vec::new())?),
             deliveries: JoinSet::new(),
@@ -83,7 +85,7 @@ impl<'a> Orchestrator<'a> {
         })
     }
 
-    /// The summary lacks what only the plant's record can tell.
+    /// The summary lacks what only the record can tell.
     pub async fn orchestrate(mut self) -> Result<Summary> {
         let began = Instant::now();
         for node in 0..self.node_count() {
@@ -94,9 +96,19 @@ impl<'a> Orchestrator<'a> {
         self.await_centres().await?;
         let ready_s = began.elapsed().as_secs_f64();
         (self.say)(&format!("{} nodes are ready after {ready_s:.1} s", self.node_count()));
+        if let Some(span) = self.lead_in {
+            self.steps.take_leading().into_iter().try_for_each(|step| self.carry_out(step))?;
+            sleep(span).await;
+        }
         self.take_due_steps().await?;
         let (elapsed, usage) = (began.elapsed(), usage::measure(&self.nodes.processes).await);
-        Ok(Summary { sessions: self.tracker.outcomes(), plant: Default::default(), usage, elapsed })
+        Ok(Summary {
+            sessions: self.tracker.outcomes(),
+            served: Vec::new(),
+            plant: Default::default(),
+            usage,
+            elapsed,
+        })
     }
 
     fn node_count(&self) -> usize {
@@ -176,12 +188,28 @@ impl<'a> Orchestrator<'a> {
         if let Some(nth) = scheduled.device {
             let site = &self.division.case().sites()[scheduled.bus];
             self.gateway.cut_off(site.bus, site.equipment().nth(nth).expect("a fault has a target"), begins);
+        } else if scheduled.effect == (Effect::SiteCutOff {}) {
+            self.cut_off(self.division.host_of()[scheduled.bus], begins)?;
         } else if let Some(revived) = self.nodes.inject(scheduled, begins)? {
-            self.deliver_current(revived);
-            let current = self.current.map_or(0, |(session, _)| session.0);
-            self.deliver_provisional(revived, current..=current + 1);
+            self.deliver_again(revived);
         }
         Ok(())
+    }
+
+    fn cut_off(&mut self, node: usize, begins: bool) -> Result<()> {
+        if self.nodes.cut_off(node, begins)? {
+            let buses =
+                self.division.buses_of()[node].iter().map(|&bus| self.division.case().sites()[bus].bus);
+            self.gateway.isolate(HostId(node as u32), begins.then(|| buses.collect()));
+            self.deliver_again(node);
+        }
+        Ok(())
+    }
+
+    fn deliver_again(&mut self, node: usize) {
+        self.deliver_current(node);
+        let current = self.current.map_or(0, |(session, _)| session.0);
+        self.deliver_provisional(node, current..=current + 1);
     }
 
     fn deliver_current(&mut self, node: usize) {
@@ -214,6 +242,9 @@ impl<'a> Orchestrator<'a> {
     }
 
     fn post(&mut self, node: usize, mut forecast: Submission, issued_unix_s: f64, until: Instant) {
+        if self.nodes.is_cut_off(node) {
+            return;
+        }
         forecast.issued_unix_s = Some(issued_unix_s);
         let client = self.nodes.processes[node].client.clone();
         self.deliveries.spawn(async move { client.deliver(&forecast, until).await });

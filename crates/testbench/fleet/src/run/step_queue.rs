@@ -88,6 +88,15 @@ impl StepQueue {
         self.withheld.contains(&(session, bus))
     }
 
+    /// The steps that a lead-in brings forward.
+    pub fn take_leading(&mut self) -> Vec<Step> {
+        let leads = |&(time, _): &(Duration, usize), step: &mut Step| match step {
+            Step::Begin(scheduled) => scheduled.leads_in(),
+            step => time.is_zero() && matches!(step, Step::BackUp(_)),
+        };
+        self.steps.extract_if(.., leads).map(|(_, step)| step).collect()
+    }
+
     pub fn next_time(&self) -> Option<Duration> {
         self.steps.first_key_value().map(|(&(time, _), _)| time)
     }

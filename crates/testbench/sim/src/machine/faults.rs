@@ -202,6 +202,7 @@ impl Faults {
                 Effect::CutPath { .. } => all.has_cut_path = true,
                 Effect::SiteCutOff {} => all.cut_off = true,
                 Effect::ClockStep { .. }
+                | Effect::PowerCut { .. }
                 | Effect::SiteDead { .. }
                 | Effect::Duplicate {}
                 | Effect::OldBundle { .. }

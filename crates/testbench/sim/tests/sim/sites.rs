@@ -2,9 +2,11 @@
 
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
+use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::DeviceId;
+use feederwide_plant::Stage;
 use feederwide_record::{Kind, verify};
-use feederwide_sim::{Faults, Options, Trial, trial};
+use feederwide_sim::{Faults, Options, Trial, record, trial};
 
 /// The fault begins at this time, in the first session.
 const FROM_S: f64 = 100.0;
@@ -72,4 +74,31 @@ fn the_simulator_and_verify_count_the_same_devices_and_none_of_a_dark_site() {
         let allowances = trial.summary.allowances(&Options { faults: Faults::Random, ..Options::default() });
         assert_eq!(verify(&case(), &trial.record, &allowances).unwrap().served, trial.summary.served);
     }
+}
+
+#[test]
+fn a_power_cut_stops_the_load_and_its_pickup_breaks_limits_but_no_promise() {
+    let recipe = Recipe { buses: 28, depth: 6, sessions: 3, start_hour: 20.0, ..Recipe::default() };
+    let (case, folder) = (generate(&recipe).unwrap(), tempfile::tempdir().unwrap());
+    let run = |keys: &str| {
+        let script = format!("[[fault]]\nsession = 1\nafter_s = {FROM_S}\nwho = {{ buses = [0] }}\n{keys}");
+        let options = Options { faults: Faults::Scripted(script.parse().unwrap()), ..Options::default() };
+        (record(&case, &options, folder.path(), UNWATCHED).unwrap(), options)
+    };
+    let (for_good, _) = run("do = { kind = 'power_cut' }");
+    let (restored, options) = run("for_s = 100\ndo = { kind = 'power_cut', pickup = 2.5, pickup_s = 150 }");
+    assert_eq!(trial(&case, &options).unwrap().findings, []);
+    assert!(for_good.plant.bill.money < restored.plant.bill.money / 8.0);
+    assert_eq!(for_good.served[1].devices.reachable, 0);
+    let pickup = restored.plant.excursions.iter().find(|total| total.stage == Stage::PowerCut).unwrap();
+    assert!((149.0..=151.0).contains(&pickup.duration_s), "{pickup:?}");
+}
+
+#[test]
+fn a_device_that_is_lost_in_the_lead_in_is_left_out_of_the_first_session_and_returns_in_time() {
+    let script = "lead_in_s = 120\n[[fault]]\nsession = 1\nfor_s = 400\nwho = { devices = [0] }\ndo = { kind = 'unreachable' }";
+    let options = Options { faults: Faults::Scripted(script.parse().unwrap()), ..Options::default() };
+    let trial = trial(&case(), &options).unwrap();
+    assert_eq!(trial.findings, []);
+    assert_eq!(Vec::from_iter(trial.summary.sessions.iter().map(|session| session.left_out)), [1, 1, 0, 0]);
 }
