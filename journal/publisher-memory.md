@@ -56,7 +56,8 @@ Of each plant, the highest reading in each five minutes is kept. The user's own 
 ## Clients that send no edition
 
 **A retry with a new time: mended.** Neighbours tell a restarted bus only of the newest commit, so it could not know that the one before had its number.
-It now reports doubt, and not failure, for a number below that of a commit of the last minute, if it has booted in that minute. Sending the last minute's commits to a restarted neighbour would also cover numbers that go down and up again, but needs a list in every recovery reply. That was not built.
+It now reports doubt, and not failure, for a number up to 60 below that of a commit of the last minute which its disk lacked.
+The first rule took any lower number after any restart. Two seeds of the short sweep and a kept failure then showed needless doubt after a mistyped number. Sending the last minute's commits to a restarted neighbour would also cover numbers that go down and up again, but needs a list in every recovery reply. That was not built.
 
 **Two tables under one number and time: tried, and it cannot be mended.** The only evidence is a post with other rows at a host that has the first table.
 In "Try failing a session whose forecast comes in two versions", such a bus changes its edition, and so commits only with others that have seen both. One bus of six has the first table, and each takes that part in turn:

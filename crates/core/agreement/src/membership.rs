@@ -47,6 +47,8 @@ pub(crate) struct Saved {
     pub has_vote: bool,
     /// Whether it named any tree, so that a former incarnation may have put a forecast on record.
     pub names_a_tree: bool,
+    /// The newest commit that it had.
+    pub committed: SessionId,
 }
 
 impl Membership {

@@ -137,6 +137,7 @@ impl<P: Payload> Agreement<P> {
             tree: newer_vote.map(|vote| vote.tree).or(own_tree),
             has_vote: commit_record.chosen.is_some() || votes.latest().is_some(),
             names_a_tree: commit_record.tree.is_some(),
+            committed: commit_record.commit.map_or(SessionId(0), |commit| commit.session),
         };
         let membership = Membership {
             view: boot.site,

@@ -8,7 +8,7 @@
 //!    buses were given both, neither is committed.
 //! 2. A bus that has lost its disk can take the second after the first was committed. It reports doubt, and never failure,
 //!    for the namesake of a commit or of a vote from before its boot, unless a survivor rules out that commit (`open_sessions`).
-//!    So it does for a number below that of a commit of the last minute, which may have followed such a namesake.
+//!    So it does for a number just below that of a recent commit which its disk lacked, since that may hide such a namesake.
 
 use super::Agreement;
 use crate::{Message, Payload};

@@ -11,6 +11,9 @@ use std::time::Duration;
 /// Clocks that have just been put right take a few round trips to correct the stamps of boots.
 const STAMPS_SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
+/// A number that is further ahead than this was mistyped.
+const COUNTED_IN_A_MINUTE_MAX: u32 = 60;
+
 /// How far this incarnation has got with a session's forecast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Forecast {
@@ -117,14 +120,14 @@ impl<O: Copy> Entry<O> {
         self.has_namesake || self.origin.foreign_due.is_some()
     }
 
-    /// Neighbours tell a restarted bus only of the newest commit. If that has counted past this number, an earlier commit
-    /// from before the boot may have had it.
-    fn may_repeat_forgotten_commit(&self, &Known { calendar, committed, .. }: &Known<O>) -> bool {
-        let is_recent = |time: UnixTime| self.session.issued() - time < DEADLINE;
-        committed < self.session
-            && self.session.number() < committed.number()
-            && is_recent(committed.issued())
-            && calendar.booted.is_some_and(is_recent)
+    /// Neighbours tell a restarted bus only of the newest commit. If its disk lacked that, and the client has counted on to it
+    /// from this number, an earlier commit may have had the number.
+    fn may_repeat_forgotten_commit(&self, Known { past, .. }: &Known<O>) -> bool {
+        let told = past.membership.commits.newest.0;
+        (past.membership.disk.committed < told && told < self.session)
+            && self.session.issued() - told.issued() < DEADLINE
+            && (1..=COUNTED_IN_A_MINUTE_MAX)
+                .contains(&told.number().0.saturating_sub(self.session.number().0))
     }
 
     pub fn ends_at(&self) -> Instant {
