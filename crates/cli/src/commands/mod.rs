@@ -5,6 +5,7 @@ mod check;
 mod completions;
 mod demo;
 mod generate;
+mod history;
 mod many_machines;
 mod order;
 mod provision;
@@ -13,6 +14,7 @@ mod register;
 mod report;
 mod run;
 mod secrets;
+mod serve;
 mod sim;
 mod solve;
 mod sweep;
@@ -64,6 +66,10 @@ pub enum Operate {
     Validate(validate::Args),
     /// Deliver one session's forecast to every host, through a broker or over HTTP.
     Publish(publish::Args),
+    /// Publish a session every five minutes, report each one's outcome, and archive the history.
+    Serve(serve::Args),
+    /// Write what devices had available, were told and gave, the energy curtailed, and why, as CSV.
+    History(history::Args),
     /// Cap devices at once, or hand them back, with no session. Also lists and lifts such orders.
     #[command(subcommand)]
     Order(order::Command),
@@ -112,6 +118,8 @@ impl Command {
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
             Self::Operate(Operate::Validate(args)) => validate::run(&args, feederwide_testnode::load),
             Self::Operate(Operate::Publish(args)) => publish::run(&args),
+            Self::Operate(Operate::Serve(args)) => serve::run(args),
+            Self::Operate(Operate::History(args)) => history::run(&args),
             Self::Operate(Operate::Order(command)) => order::run(&command),
             Self::Operate(Operate::Status(args)) => status::run(&args),
             Self::Operate(Operate::Watch(args)) => watch::run(&args),

@@ -2,17 +2,15 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::fleet_access::FleetAccess;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use feederwide_client::Client;
-use feederwide_grid::Case;
 use feederwide_grid::planning::SunMemory;
-use feederwide_model::{BusId, Forecast, Peaks, Session};
+use feederwide_model::Session;
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Submission};
 use feederwide_publish::{
-    Batch, Earlier, Fleet, Memory, Outcome, Request, SunSources, now_unix_s, plan_for_high_sun,
+    Batch, Earlier, Fleet, Memory, Outcome, Request, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -63,13 +61,18 @@ pub struct Args {
     /// The time of issue. The default is now, or that of the first copy if this number was published in the last minute.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
+    /// Wait for the session's end, and exit with 0 only if every tree has committed it. This asks the hosts over HTTP.
+    // Gains an exit code that tells of the session. Off since it can take a minute, and scripts count on the code that
+    // tells of the delivery. Give it when publishing by hand. See journal/service.md.
+    #[arg(long)]
+    outcome: bool,
     /// How long to keep trying hosts that have not answered, and for which no standby stands in.
     #[arg(long, value_name = "SECONDS", default_value_t = 40)]
     wait_s: u16,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let (fleet, route) = args.hosts.open(args.history).map_err(bad_input)?;
+    let (fleet, route) = args.hosts.open(args.history || args.outcome).map_err(bad_input)?;
     let tables = args.tables(&fleet).map_err(bad_input)?;
     let mut memory = args.memory().map_err(bad_input)?;
     let forecast = match args.issue(&fleet, &route.clients, &tables, &mut memory).map_err(bad_input)? {
@@ -90,7 +93,12 @@ pub fn run(args: &Args) -> Result<Exit> {
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
     }
-    let is_complete = outcomes.iter().flatten().all(Outcome::is_success);
+    let mut is_complete = outcomes.iter().flatten().all(Outcome::is_success);
+    if args.outcome {
+        let verdict = Verdict::await_for(&fleet, &route.clients, &forecast, f64::MAX)?;
+        say!("{verdict}")?;
+        is_complete = verdict.is_success();
+    }
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
 }
 
@@ -206,42 +214,11 @@ impl Args {
         let name = || table.display().to_string();
         let mut whole =
             Submission::from_csv(heading, &fs::read(table).with_context(name)?).with_context(name)?;
-        let unread = whole.idle_unread(&fleet.batteries);
-        let forecasts = fleet.check(&whole).with_context(name)?;
-        let peaks = fleet.peaks().into_iter();
-        let sure = Peaks::sure_factor(peaks.map(|(bus, own)| (own, &forecasts[&bus].phase_loads[..])));
-        whole.jump_factor = match self.case.as_ref().filter(|_| sure.is_some()) {
-            Some(folder) => jump_factor_by_case(folder, fleet, table, whole.session, &forecasts)?,
-            None => sure,
-        };
-        whole.jump_ratio = sure.filter(|_| sure > whole.jump_factor);
-        if let Some(factor) = whole.jump_factor.filter(|&factor| factor > 1.0) {
-            let hint = if self.case.is_none() { " With --case that may be less." } else { "" };
-            say!("{}: the limits are narrowed for loads of {factor:.2} times their peaks.{hint}", name())?;
-        }
-        if let Some(first) = unread.first() {
-            let (table, count) = (table.display(), unread.len());
-            say!("{table}: {count} batteries get no real power for want of a soc, such as device {first}.")?;
+        for note in fleet.complete(&mut whole, table, self.case.as_deref())? {
+            say!("{note}")?;
         }
         Ok(whole)
     }
-}
-
-/// The roster has no lines, so only the case can tell how far lighter loads make up for the heaviest.
-fn jump_factor_by_case(
-    folder: &Path,
-    fleet: &Fleet,
-    table: &Path,
-    session: Session,
-    forecasts: &BTreeMap<BusId, Forecast>,
-) -> Result<Option<f64>> {
-    let (peaks, loads) = (fleet.peaks(), |bus| &forecasts[&bus].phase_loads[..]);
-    let case = Case::read_without_sessions(folder)?;
-    let own = case.sites().iter().filter_map(|site| Some((site.bus, site.peaks()?)));
-    ensure!(BTreeMap::from_iter(own) == peaks, "{} is not the case that the roster is for", folder.display());
-    let factor = case.jump_factor(|bus| loads(case.sites()[bus].bus));
-    factor.iter().try_for_each(|&factor| case.check_jump_factor(table, session, factor))?;
-    Ok(factor)
 }
 
 fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io::Result<()> {

@@ -18,6 +18,7 @@ mod publish;
 mod register;
 mod releases;
 mod run;
+mod service;
 mod steppers;
 mod support;
 mod switching;

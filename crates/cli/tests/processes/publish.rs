@@ -15,7 +15,7 @@ fn to_broker(bench: &Bench, session: usize, options: &str) -> String {
     format!("{} --broker broker {options}", publish(bench, session)).trim_end().to_owned()
 }
 
-fn table(bench: &Bench, session: usize) -> String {
+pub fn table(bench: &Bench, session: usize) -> String {
     let (all, name) = (bench.read("case/forecast.csv"), format!("session-{session}.csv"));
     let is_wanted = |line: &&str| line.starts_with("session,") || line.starts_with(&format!("{session},"));
     bench.write(&name, &Vec::from_iter(all.lines().filter(is_wanted)).join("\n"));

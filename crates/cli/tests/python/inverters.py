@@ -58,6 +58,7 @@ FLAVOURS = {
     "123": (RATINGS_121, (123, SETTINGS_123), [LIMIT_123, VAR_OF_W]),
     "123-var-max": (RATINGS_121, (123, SETTINGS_123), [LIMIT_123, VAR_OF_VAR]),
 }
+FLAVOURS["704-storage"] = FLAVOURS["704"]
 
 
 # What an inverter measures: 0.9 MW unless it is told less, at 1.02 times its nominal voltage.
@@ -157,6 +158,8 @@ class Inverter:
         zeros = {name: 0 for f in self.functions for name in [f.enable, f.timer, f.value, *f.mode]}
         self.controls = model(number, {**zeros, **settings})
         self.head = b"SunS" + model(1, {"Mn": "Test", "Md": flavour, "SN": "1"}).get_mb() + model(*ratings).get_mb()
+        if flavour == "704-storage":
+            self.head += model(713, {"SoC": 270, "Pct_SF": -1}).get_mb()
         self.measured = model(*MEASURING[ratings[0]])
         self.volt_var = VoltVar() if flavour.startswith("705") else None
         self.mood, self.armed, self.renewals, self.reverts, self.late_writes = "well", {}, 0, 0, 0

@@ -3,6 +3,7 @@
 //! | model | read |
 //! | --- | --- |
 //! | 701, or else 101 to 103, or else 111 to 113 | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
+//! | 713, or else 802, or else 124 | a battery's state of charge |
 //! | 123, without 701 | whether it has been disconnected |
 
 use crate::Fault;
@@ -16,6 +17,7 @@ use feederwide_supervisor::Service;
 use std::ops::RangeInclusive;
 use sunspec::models::{model101::Model101, model111::Model111, model121::Model121};
 use sunspec::models::{model123::Model123, model701::Model701, model702::Model702};
+use sunspec::models::{model124::Model124, model713::Model713, model802::Model802};
 
 /// An inverter trips long before it leaves these. A ratio beyond them is of two voltages that are not meant alike.
 const PLAUSIBLE_PU: RangeInclusive<f64> = 0.7..=1.35;
@@ -23,6 +25,8 @@ const PLAUSIBLE_PU: RangeInclusive<f64> = 0.7..=1.35;
 /// Where a device keeps what it measures, and its [`State`].
 pub(crate) struct Sensors {
     quantities: [Option<Quantity>; 12],
+    /// In per cent.
+    charges: [Option<Quantity>; 3],
     /// By the number of an older model.
     phases: Option<u16>,
     has_switch: bool,
@@ -34,6 +38,7 @@ pub(crate) struct Measured {
     pub terminals: Option<Terminals>,
     pub lacks_q_meter: bool,
     pub service: Service,
+    pub soc: Option<f64>,
 }
 
 impl Sensors {
@@ -64,6 +69,11 @@ impl Sensors {
         ];
         Self {
             quantities,
+            charges: [
+                Quantity::unsigned(models.at(), Model713::SOC, Model713::PCT_SF),
+                Quantity::unsigned(models.at(), Model802::SOC, Model802::SOC_SF),
+                Quantity::unsigned(models.at(), Model124::CHA_STATE, Model124::CHA_STATE_SF),
+            ],
             phases: models.first_of(&[101, 102, 103, 111, 112, 113]).map(|id| id % 10),
             has_switch: connection.is_none(),
         }
@@ -87,7 +97,14 @@ impl Sensors {
         let phases = wiring.map(|ac_type| ac_type as u16 + 1).or(self.phases);
         let v_pu = nominal.and_then(|nominal| per_unit(to_neutral, between, nominal, phases));
         let state = State { inverter, connection, is_switch: self.has_switch, older: older_state, is_on };
+        let charges =
+            if kind == DeviceKind::Battery { quantity::read(device, self.charges).await? } else { [None; 3] };
         Ok(Measured {
+            soc: charges
+                .into_iter()
+                .flatten()
+                .map(|percent| percent / 100.0)
+                .find(|soc| (0.0..=1.0).contains(soc)),
             terminals: power.map(|power| Terminals { power, v_pu }),
             lacks_q_meter: vars.is_none(),
             service: state.service(kind, known),

@@ -139,7 +139,7 @@ impl Unit {
             measured = sensors.read(connection, self.target.device.kind, &mut self.known_points).await?;
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
-        let Measured { terminals, lacks_q_meter, service } = measured;
+        let Measured { terminals, lacks_q_meter, service, soc } = measured;
         let mut reading = controls.read(connection, &mut self.mirroring).await?;
         // That is about the case's cap. An order that the device cannot keep by itself is shown as not lasting.
         reading.fallback_problem.take_if(|_| {
@@ -150,6 +150,6 @@ impl Unit {
         }
 
         self.quirks.most_words = connection.most_words;
-        Ok(Reading { terminals, lacks_q_meter, service, serial: serial.clone(), ..reading })
+        Ok(Reading { terminals, lacks_q_meter, service, soc, serial: serial.clone(), ..reading })
     }
 }

@@ -414,7 +414,7 @@ impl DeviceVisits {
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
-            self.reporter.status.set_measured(reading.terminals);
+            self.reporter.status.set_measured(Some(&reading));
             let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
             self.reporter.unordered.note(&self.device, &reading, measured, turn.now);

@@ -92,6 +92,8 @@ pub struct Reading {
     pub lacks_q_meter: bool,
     /// The state that it shows. Likewise only that answer need say.
     pub service: Service,
+    /// Likewise a battery's state of charge, from 0 to 1.
+    pub soc: Option<f64>,
     /// A mode of its own that is on, and may override a setpoint.
     pub conflict: Option<String>,
     /// How long a reading takes when the devices that share its line are read too.

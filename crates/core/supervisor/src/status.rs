@@ -3,7 +3,7 @@
 use crate::ability::Unordered;
 use crate::{Delivery, DeviceRecord, Output};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Lingering};
-use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position, Terminals};
+use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position};
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
 
@@ -63,6 +63,9 @@ pub struct DeviceStatus {
     pub q_kvar: Option<f64>,
     /// Likewise its voltage.
     pub v_pu: Option<f64>,
+    /// Likewise a battery's state of charge, from 0 to 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub soc: Option<f64>,
     /// The cap below its setpoint that it is held to, because a line is overloaded or by an order.
     pub shed_kw: Option<f64>,
     /// How it stands under an operator's orders, if it has any.
@@ -89,7 +92,9 @@ pub struct DeviceStatus {
 }
 
 impl DeviceStatus {
-    pub(crate) fn set_measured(&mut self, terminals: Option<Terminals>) {
+    pub(crate) fn set_measured(&mut self, reading: Option<&crate::Reading>) {
+        let terminals = reading.and_then(|reading| reading.terminals);
+        self.soc = reading.and_then(|reading| reading.soc);
         self.p_kw = terminals.map(|terminals| terminals.power.p * KW_PER_MW);
         self.q_kvar = terminals.map(|terminals| terminals.power.q * KW_PER_MW);
         self.v_pu = terminals.and_then(|terminals| terminals.v_pu);

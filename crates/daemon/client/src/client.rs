@@ -2,6 +2,7 @@
 
 use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
+use feederwide_node::briefing::Briefing;
 use feederwide_node::orders::OrderReport;
 use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
@@ -155,6 +156,23 @@ impl Client {
             ensure!(error <= HISTORY_CLOCK_ERROR_MAX, "its clock is {} s from this one", error.as_secs());
         }
         Ok(String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?)
+    }
+
+    /// Its batteries' charge. Given a time of issue, also that session's outcome, for which it may `wait`.
+    pub async fn briefing(self, issued_unix_ms: Option<u64>, wait: Duration) -> Result<Briefing> {
+        let _seat = self.transport.seats.acquire().await?;
+        let query = issued_unix_ms.map(|ms| format!("?issued_unix_ms={ms}&wait_s={}", wait.as_secs()));
+        let request = self.request(Method::GET, &format!("/v1/briefing{}", query.unwrap_or_default()));
+        let answer = request.timeout(wait + ANSWER_TIME).send().await?.error_for_status()?;
+        Ok(serde_json::from_slice(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?)?)
+    }
+
+    /// The account of its devices over a `span` of time, as CSV.
+    pub async fn account(self, span: std::ops::Range<i64>, step_s: i64) -> Result<String> {
+        let _seat = self.transport.seats.acquire().await?;
+        let path =
+            format!("/v1/account.csv?since_unix_s={}&until_unix_s={}&step_s={step_s}", span.start, span.end);
+        Ok(String::from_utf8(self.get(&path, LONG_ANSWER_BYTES_MAX).await?)?)
     }
 
     /// Posts the JSON body of an operator's orders once, and returns how the node's devices stand.

@@ -11,6 +11,7 @@
 //!
 //! The test bench runs this same library, with its own parts plugged in as [`extensions`].
 
+pub mod briefing;
 mod bundle;
 mod clock;
 mod daemon;
@@ -22,6 +23,7 @@ mod history;
 mod http;
 pub mod mqtt;
 pub mod orders;
+pub mod packing;
 mod status;
 mod store;
 mod wire;
@@ -31,6 +33,7 @@ pub use clock::unix_micros;
 pub use daemon::{die_with_parent, run, validate};
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, Heading, Row, RowsWanted, Submission};
+pub use history::ACCOUNT_COLUMNS;
 pub use http::{Role, Trust, listen};
 pub use status::{BusStatus, NodeStatus, Powers};
 pub use store::{

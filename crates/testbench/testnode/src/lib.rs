@@ -26,7 +26,7 @@ use std::path::Path;
 
 /// Reads the bundle in `dir`, and makes the parts that its settings ask for. No file is written yet.
 pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
-    let (bundle, config) = BenchConfig::read(dir)?;
+    let (mut bundle, config) = BenchConfig::read(dir)?;
     let speaks = if config.next_release { WireVersions::REHEARSAL } else { WireVersions::OWN };
     let mut extensions = Extensions { speaks, ..Extensions::default() };
     if let Some(emulation) = config.emulation {
@@ -37,6 +37,11 @@ pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
         extensions.driver = Some(Box::new(plant));
     }
     if let Some(record_dir) = config.record_dir {
+        // Thousands of such nodes share one disk, and their logbooks say more.
+        bundle
+            .config
+            .history
+            .get_or_insert(feederwide_node::HistoryConfig { keep_s: 0, ..Default::default() });
         extensions.observer = Some(Box::new(NodeLogbook::new(&bundle, &record_dir)));
     }
     Ok((bundle, extensions))

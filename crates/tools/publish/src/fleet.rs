@@ -4,16 +4,19 @@ use crate::Outcome;
 use anyhow::{Result, ensure};
 use feederwide_model::{BusId, DeviceId, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
-use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
+use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission, packing};
 use feederwide_provision::{Recipient, Roster};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
+/// A longer body is sent as gzip. A shorter one costs little more than its connection, and stays readable at a broker.
+const PLAIN_BYTES_MAX: usize = 12 << 10;
+
 /// The hosts that forecasts go to.
 pub struct Fleet {
     pub(crate) hosts: Vec<Recipient>,
-    buses: Vec<RowsWanted>,
+    pub(crate) buses: Vec<RowsWanted>,
     unsupplied: BTreeSet<BusId>,
     /// As in the [`Roster`].
     pub batteries: BTreeSet<DeviceId>,
@@ -27,7 +30,7 @@ pub struct Fleet {
 pub struct Batch {
     /// What all its messages have in common.
     pub id: MessageId,
-    /// The JSON body for each host.
+    /// The JSON body for each host, which may be packed.
     pub(crate) bodies: Vec<Vec<u8>>,
 }
 
@@ -72,6 +75,11 @@ impl Fleet {
         self.hosts.iter().map(move |host| {
             host.buses.iter().filter_map(|bus| at.get(bus).copied()).flatten().copied().collect()
         })
+    }
+
+    /// Every bus with supply.
+    pub fn buses(&self) -> impl Iterator<Item = BusId> {
+        self.buses.iter().map(|wanted| wanted.bus)
     }
 
     /// Every device with supply, after its bus.
@@ -126,7 +134,7 @@ impl Fleet {
                 host.name,
                 body.len()
             );
-            Ok(body)
+            Ok(if body.len() > PLAIN_BYTES_MAX { packing::pack(&body) } else { body })
         };
         let bodies = self.hosts.par_iter().map(body).collect::<Result<_>>()?;
         Ok(Batch { id: MessageId::of(topic, whole), bodies })

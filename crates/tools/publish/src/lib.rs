@@ -11,12 +11,15 @@ mod memory;
 mod mqtt;
 pub mod orders;
 mod sun;
+mod table;
+mod verdict;
 
 pub use fleet::{Batch, Fleet};
 pub use http::{clients_of, over_http};
 pub use memory::{Earlier, Memory, Request};
 pub use mqtt::through_broker;
 pub use sun::{SunPlan, SunSources, plan_for_high_sun};
+pub use verdict::{TreeVerdict, Verdict};
 
 use feederwide_node::EarlierCopy;
 use std::time::Duration;

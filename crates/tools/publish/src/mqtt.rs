@@ -223,7 +223,8 @@ impl<'a> Delivery<'a> {
     }
 
     fn note_rival(&mut self, message: &Publish) {
-        let Ok(rival) = serde_json::from_slice::<Submission>(&message.payload) else { return };
+        let Ok(text) = feederwide_node::packing::unpack(&message.payload, MESSAGE_BYTES_MAX) else { return };
+        let Ok(rival) = serde_json::from_slice::<Submission>(&text) else { return };
         let (issued, is_other) =
             (rival.issued_unix_s, MessageId::of(self.batches[0].id.topic, &rival) != self.batches[0].id);
         let (own, now) =

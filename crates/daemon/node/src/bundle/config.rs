@@ -43,10 +43,7 @@ pub struct NodeConfig {
     pub broker: Option<BrokerConfig>,
     /// How setpoints reach the equipment.
     pub devices: DevicesConfig,
-    /// What it keeps of what devices were told, and of what was measured. By default, nothing.
-    // Gains the readings for `publish --history`, and a record of what devices were told. Its own gain was not
-    // measured. Off since no session needs it, and it writes to the disk all the time. Turn it on for either use. See
-    // journal/weather.md for the readings' use, and journal/bugs/the-documented-history-kept-nothing.md for the file.
+    /// What it keeps of what devices were told, and of what was measured.
     pub history: Option<HistoryConfig>,
 }
 
@@ -54,7 +51,7 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct HistoryConfig {
-    /// For how long a sample is kept.
+    /// For how long a sample is kept. With 0 there is no history.
     pub keep_s: u32,
     /// The time between two samples.
     pub every_s: NonZero<u16>,
@@ -68,6 +65,15 @@ impl Default for HistoryConfig {
     fn default() -> Self {
         let every_s = NonZero::new(10).expect("it is not zero");
         Self { keep_s: 7 * 86_400, every_s, most_mb: 500, file: None }
+    }
+}
+
+impl NodeConfig {
+    /// The settings of its history, unless that is switched off. Without a table, samples are rare enough for a flash disk.
+    pub fn history(&self) -> Option<HistoryConfig> {
+        let sparing =
+            HistoryConfig { every_s: NonZero::new(100).expect("it is not zero"), ..HistoryConfig::default() };
+        Some(self.history.clone().unwrap_or(sparing)).filter(|history| history.keep_s > 0)
     }
 }
 

@@ -275,7 +275,7 @@ impl Bundle {
 
     /// The file of its history, if it keeps one.
     pub fn history_file(&self) -> Option<PathBuf> {
-        let file = self.config.history.as_ref()?.file.as_deref().unwrap_or("history.db".as_ref());
+        let file = self.config.history()?.file.unwrap_or("history.db".into());
         Some(self.resolve(&self.history_base().join(file)))
     }
 

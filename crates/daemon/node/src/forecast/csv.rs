@@ -28,10 +28,10 @@ const COLUMNS: [&str; 14] = [
 const REQUIRED_COLUMNS: usize = 2;
 
 /// The query string that goes with a CSV body.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Heading {
-    /// The session.
+    /// The session. With 0, the rows may be of any one session, and the forecast is yet to be numbered.
     pub session: Session,
     /// As in [`Submission`].
     pub energy_price: Option<f64>,
@@ -70,7 +70,7 @@ impl Submission {
 }
 
 /// Each with its number.
-fn rows(body: &[u8], posted: Session) -> Result<Vec<(u64, Row)>> {
+fn rows(body: &[u8], mut posted: Session) -> Result<Vec<(u64, Row)>> {
     let located = |bad: InputError| match bad.row {
         Some(row) => anyhow!("row {row}: {}", bad.problem),
         None => anyhow!(bad.problem),
@@ -80,17 +80,20 @@ fn rows(body: &[u8], posted: Session) -> Result<Vec<(u64, Row)>> {
     let mut rows = Vec::new();
     while let Some(cells) = table.next_row().map_err(located)? {
         let number = cells[0].row();
-        rows.push((number, row(cells, posted).with_context(|| format!("row {number}"))?));
+        rows.push((number, row(cells, &mut posted).with_context(|| format!("row {number}"))?));
     }
     Ok(rows)
 }
 
 /// Only the form of each cell is checked here. Its value is checked afterwards, as for a JSON body.
-fn row(cells: [Cell<'_>; COLUMNS.len()], posted: Session) -> Result<Row> {
+fn row(cells: [Cell<'_>; COLUMNS.len()], posted: &mut Session) -> Result<Row> {
     let [bus, p_kw, session, device, q_kvar, p_min_kw, p_max_kw, capacity_kwh, soc, unbalanced @ ..] = cells;
     let [connection, capacitor_kvar, tap_pu, p_exponent, q_exponent] = unbalanced;
-    let session = optional(session)?.map_or(posted, Session);
-    ensure!(session == posted, "session is {session} in a forecast for session {posted}");
+    let session = optional(session)?.map_or(*posted, Session);
+    if *posted == Session(0) {
+        *posted = session;
+    }
+    ensure!(session == *posted, "session is {session} in a forecast for session {posted}");
     Ok(Row {
         bus: BusId(required(bus)?),
         device: optional(device)?.map(DeviceId),

@@ -42,6 +42,11 @@ const EDITION_BYTES_MAX: usize = 128;
 #[error("{0:#}")]
 pub struct BadForecast(anyhow::Error);
 
+/// The text of a forecast's `body`.
+pub(crate) fn unpacked(body: &[u8], bytes_max: usize) -> Result<std::borrow::Cow<'_, [u8]>, BadForecast> {
+    crate::packing::unpack(body, bytes_max).context("its gzip").map_err(BadForecast)
+}
+
 /// One session's forecast for one node: the JSON body of `POST /v1/forecasts` and of
 /// `POST /v1/provisional-forecasts`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! The history's SQLite file. It shares nothing with the store but, by default, the disk, on which it leaves room.
 
+use super::row::Row;
 use crate::HistoryConfig;
-use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_model::{BusId, DeviceId};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, params};
 use serde::Deserialize;
@@ -10,6 +11,25 @@ use std::path::{Path, PathBuf};
 
 const COLUMNS: &str =
     "unix_s,bus,device,kind,state,session,planned_kw,planned_kvar,told_kw,p_kw,q_kvar,v_pu,i_pu";
+
+/// Those that the files of earlier releases lack.
+const LATER_COLUMNS: [&str; 4] = ["span_s", "available_kw", "curtailed_kw", "why"];
+
+/// The header of `GET /v1/account.csv`.
+pub const ACCOUNT_COLUMNS: &str =
+    "unix_s,device,bus,kind,why,seconds,session,available_kw,told_kw,p_kw,curtailed_kwh,highest_v_pu";
+
+const ACCOUNT: &str = "CAST(unix_s AS INTEGER) / ?5 * ?5, device, bus, kind, why, sum(span_s), max(session), avg(available_kw), \
+                       avg(told_kw), avg(p_kw), sum(curtailed_kw * span_s) / 3600, max(v_pu)";
+
+/// What a client wants of the history.
+#[derive(Clone, Copy)]
+pub(crate) enum View {
+    /// Every sample of each device and meter.
+    Samples,
+    /// A row for each step of time, device, and thing that set its power.
+    Account,
+}
 
 /// The last of a disk is left to the store.
 const RESERVE_BYTES: u64 = 64 << 20;
@@ -20,23 +40,6 @@ const ANSWER_BYTES_MAX: usize = 32 << 20;
 /// Each new row makes at most this many old ones go. So a wall clock that jumps far ahead does not wipe the history at once.
 const DROPPED_PER_ROW: i64 = 2;
 
-#[derive(Clone, Copy, Default)]
-pub(super) struct Row {
-    pub unix_s: f64,
-    pub bus: BusId,
-    pub device: Option<DeviceId>,
-    pub kind: Option<&'static str>,
-    pub state: Option<&'static str>,
-    pub session: Option<Session>,
-    pub planned_kw: Option<f64>,
-    pub planned_kvar: Option<f64>,
-    pub told_kw: Option<f64>,
-    pub p_kw: Option<f64>,
-    pub q_kvar: Option<f64>,
-    pub v_pu: Option<f64>,
-    pub i_pu: Option<f64>,
-}
-
 /// Which rows a client wants.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,6 +47,9 @@ pub(crate) struct Span {
     since_unix_s: Option<f64>,
     until_unix_s: Option<f64>,
     bus: Option<BusId>,
+    device: Option<DeviceId>,
+    /// Of an account.
+    step_s: Option<std::num::NonZero<u32>>,
 }
 
 /// Why the history could not be written or read.
@@ -90,7 +96,7 @@ impl Database {
             )?;
             for row in rows {
                 // SQLite's integers are signed, so an id is kept as its bits.
-                transaction.prepare_cached("INSERT INTO history VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?)")?.execute(params![
+                transaction.prepare_cached("INSERT INTO history VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?)")?.execute(params![
                     row.unix_s,
                     row.bus.0.cast_signed(),
                     row.device.map(|device| device.0.cast_signed()),
@@ -104,21 +110,47 @@ impl Database {
                     row.q_kvar,
                     row.v_pu,
                     row.i_pu,
+                    row.span_s as u32,
+                    row.available_kw,
+                    row.curtailed_kw,
+                    row.why,
                 ])?;
             }
             Ok(transaction.commit()?)
         })
     }
 
-    pub fn csv(&mut self, Span { since_unix_s, until_unix_s, bus }: Span) -> Result<String, Unanswered> {
+    pub fn csv(
+        &mut self,
+        view: View,
+        Span { since_unix_s, until_unix_s, bus, device, step_s }: Span,
+    ) -> Result<String, Unanswered> {
+        let chosen = "FROM history WHERE unix_s >= ?1 AND unix_s < ?2 AND (?3 IS NULL OR bus = ?3)";
+        let (header, query) = match (view, device) {
+            (View::Samples, None) => (COLUMNS, format!("SELECT * {chosen} ORDER BY unix_s")),
+            (View::Samples, Some(_)) => {
+                (COLUMNS, format!("SELECT * {chosen} AND device = ?4 ORDER BY unix_s"))
+            }
+            (View::Account, _) => (
+                ACCOUNT_COLUMNS,
+                format!(
+                    "SELECT {ACCOUNT} {chosen} AND device = ifnull(?4, device) GROUP BY 1, 2, 5 ORDER BY 1, 2, 5"
+                ),
+            ),
+        };
         self.with_connection(|connection| {
-            let mut query = connection.prepare(
-                "SELECT * FROM history WHERE unix_s >= ?1 AND unix_s < ?2 AND (?3 IS NULL OR bus = ?3) ORDER BY unix_s",
-            )?;
-            let (columns, bus) = (query.column_count(), bus.map(|bus| bus.0.cast_signed()));
-            let mut rows =
-                query.query(params![since_unix_s.unwrap_or(f64::MIN), until_unix_s.unwrap_or(f64::MAX), bus])?;
-            let mut text = format!("{COLUMNS}\n");
+            let (mut query, columns) = (connection.prepare(&query)?, header.split(',').count());
+            let (bus, device) =
+                (bus.map(|bus| bus.0.cast_signed()), device.map(|device| device.0.cast_signed()));
+            let values = params![
+                since_unix_s.unwrap_or(f64::MIN),
+                until_unix_s.unwrap_or(f64::MAX),
+                bus,
+                device,
+                step_s.map_or(900, u32::from)
+            ];
+            let mut rows = query.query(&values[..query.parameter_count()])?;
+            let mut text = format!("{header}\n");
             while let Some(row) = rows.next()? {
                 for column in 0..columns {
                     let _ = match row.get_ref(column)? {
@@ -161,6 +193,14 @@ fn open(path: &Path) -> rusqlite::Result<Connection> {
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
          CREATE TABLE IF NOT EXISTS history ({COLUMNS}); CREATE INDEX IF NOT EXISTS by_time ON history (unix_s);"
     ))?;
+    for column in LATER_COLUMNS {
+        if !connection
+            .prepare("SELECT 1 FROM pragma_table_info('history') WHERE name = ?")?
+            .exists([column])?
+        {
+            connection.execute_batch(&format!("ALTER TABLE history ADD COLUMN {column}"))?;
+        }
+    }
     Ok(connection)
 }
 
@@ -179,7 +219,7 @@ mod tests {
     }
 
     fn times(database: &mut Database) -> Vec<u32> {
-        let text = database.csv(Span { bus: Some(BusId(0)), ..Span::default() }).unwrap();
+        let text = database.csv(View::Samples, Span { bus: Some(BusId(0)), ..Span::default() }).unwrap();
         text.lines().skip(1).map(|line| line.split(',').next().unwrap().parse().unwrap()).collect()
     }
 
@@ -191,6 +231,62 @@ mod tests {
         assert_eq!(times(&mut database), [5, 6, 7, 8, 9]);
         database.append(&sample(1_000_000, 3)).unwrap();
         assert_eq!(times(&mut database), [7, 8, 9, 1_000_000]);
+    }
+
+    #[test]
+    fn an_account_sums_the_energy_of_each_step_and_cause() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut database = database(folder.path(), 100_000);
+        for (unix_s, why) in [(0, "setpoint"), (300, "order"), (600, "order"), (900, "order")] {
+            let (device, why, curtailed_kw) = (Some(DeviceId(7)), Some(why), Some(12.0));
+            database
+                .append(&[Row { device, why, curtailed_kw, span_s: 300.0, ..sample(unix_s, 1)[0] }])
+                .unwrap();
+        }
+        let text = database.csv(View::Account, Span::default()).unwrap();
+        let expected =
+            ["0,7,0,,order,600,,,,0.1,2,", "0,7,0,,setpoint,300,,,,0.1,1,", "900,7,0,,order,300,,,,0.1,1,"];
+        assert_eq!(Vec::from_iter(text.lines().skip(1)), expected);
+    }
+
+    /// A region has 420 devices for each 1,000 buses. The bytes are the kernel's count for this thread.
+    #[test]
+    fn by_default_a_thousand_buses_write_under_200_mb_a_day() {
+        let written = || {
+            let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+            counts.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse::<f64>().ok()).unwrap()
+        };
+        let config = crate::Bundle::for_test(Default::default()).config.history().unwrap();
+        let (folder, span_s) = (tempfile::tempdir().unwrap(), f64::from(config.every_s.get()));
+        let mut database =
+            Database::new(folder.path().join("history.db"), HistoryConfig { keep_s: 7200, ..config });
+        let (any, mut bytes) = (Some(1.234_567), Vec::new());
+        for nth in 0..300 {
+            let row = |device: u64| Row {
+                unix_s: 1.8e9 + 0.123 + f64::from(nth) * span_s,
+                bus: BusId(100_000 + device),
+                device: Some(DeviceId(40_000 + device)),
+                kind: Some("battery"),
+                state: Some("following"),
+                session: Some(feederwide_model::Session(100_000)),
+                planned_kw: any,
+                planned_kvar: any,
+                told_kw: any,
+                p_kw: any,
+                q_kvar: any,
+                v_pu: any,
+                i_pu: None,
+                span_s,
+                available_kw: any,
+                curtailed_kw: any,
+                why: Some("setpoint"),
+            };
+            database.append(&Vec::from_iter((0..420).map(row))).unwrap();
+            bytes.push(written());
+        }
+        let day_mb = (bytes[299] - bytes[99]) / 200.0 * 86_400.0 / span_s / 1e6;
+        println!("{day_mb:.0} MB a day");
+        assert!((1.0..200.0).contains(&day_mb), "{day_mb} MB");
     }
 
     #[test]

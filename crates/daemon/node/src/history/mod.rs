@@ -4,13 +4,16 @@
 //! thread of its own behind a short queue, and a sample that does not fit is dropped. So no session waits for it.
 
 mod database;
+mod row;
 
-pub(crate) use database::{Span, Unanswered};
+pub use database::ACCOUNT_COLUMNS;
+pub(crate) use database::{Span, Unanswered, View};
 
 use crate::engine::Handle;
-use crate::{Bundle, BusStatus, clock};
-use database::{Database, Row};
-use feederwide_model::{DeviceId, DeviceKind};
+use crate::{Bundle, clock};
+use database::Database;
+use feederwide_model::{BusId, Device};
+use row::{Row, rows_of};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,7 +28,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(4);
 
 enum Job {
     Keep(Vec<Row>),
-    Tell(Span, oneshot::Sender<Result<String, Unanswered>>, OwnedSemaphorePermit),
+    Tell(View, Span, oneshot::Sender<Result<String, Unanswered>>, OwnedSemaphorePermit),
 }
 
 /// The file's thread ends with the last of these.
@@ -38,9 +41,9 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// Begins to take samples, if the bundle asks for a history.
+    /// Begins to take samples, unless the bundle switches the history off.
     pub fn start(bundle: &Bundle, engine: &Handle, tasks: &mut JoinSet<()>) -> std::io::Result<Option<Self>> {
-        let Some((config, path)) = bundle.config.history.clone().zip(bundle.history_file()) else {
+        let Some((config, path)) = bundle.config.history().zip(bundle.history_file()) else {
             return Ok(None);
         };
         let every = Duration::from_secs(config.every_s.get().into());
@@ -57,34 +60,38 @@ impl History {
                 is_failing = problem.is_some();
                 lost.fetch_add(is_failing.into(), Relaxed);
             }
-            Job::Tell(span, answer, _turn) => _ = answer.send(database.csv(span)),
+            Job::Tell(view, span, answer, _turn) => _ = answer.send(database.csv(view, span)),
         };
         std::thread::Builder::new().name("history".into()).spawn(move || queue.into_iter().for_each(work))?;
-        let devices = bundle.part.sites.iter().flat_map(|site| &site.devices);
-        let kinds = devices.map(|device| (device.id, device.kind)).collect();
-        tasks.spawn(history.clone().sample(engine.clone(), kinds, every));
+        let devices = bundle.part.sites.iter().map(|site| (site.bus, site.devices.clone())).collect();
+        tasks.spawn(history.clone().sample(engine.clone(), devices, every));
         Ok(Some(history))
     }
 
-    async fn sample(self, engine: Handle, kinds: BTreeMap<DeviceId, DeviceKind>, every: Duration) {
+    async fn sample(self, engine: Handle, devices: BTreeMap<BusId, Vec<Device>>, every: Duration) {
         let mut ticks = interval(every);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut last = None;
         loop {
-            ticks.tick().await;
+            let at = ticks.tick().await;
+            // The first sample stands for no time, or each reload would count some twice.
+            let span_s = last.replace(at).map_or(0.0, |_| every.as_secs_f64());
             let buses = engine.ask(|engine| engine.bus_statuses(None)).await;
             let unix_s = (clock::read().wall.as_micros() / 1000) as f64 / 1e3;
-            let rows = Vec::from_iter(buses.iter().flat_map(|bus| rows_of(bus, &kinds, unix_s)));
+            let rows = Vec::from_iter(buses.iter().flat_map(|bus| {
+                rows_of(bus, devices.get(&bus.bus).map_or(&[], Vec::as_slice), unix_s, span_s)
+            }));
             if !rows.is_empty() && self.jobs.try_send(Job::Keep(rows)).is_err() {
                 self.lost.fetch_add(1, Relaxed);
             }
         }
     }
 
-    pub async fn csv(&self, span: Span) -> Result<String, Unanswered> {
+    pub async fn csv(&self, view: View, span: Span) -> Result<String, Unanswered> {
         let ask = async {
             let (turn, (answer, answered)) =
                 (Arc::clone(&self.turn).acquire_owned().await.ok()?, oneshot::channel());
-            self.jobs.try_send(Job::Tell(span, answer, turn)).ok()?;
+            self.jobs.try_send(Job::Tell(view, span, answer, turn)).ok()?;
             answered.await.ok()
         };
         timeout(ANSWER_TIME, ask).await.ok().flatten().unwrap_or(Err(Unanswered::Busy))
@@ -94,33 +101,4 @@ impl History {
     pub fn lost_samples(&self) -> u64 {
         self.lost.load(Relaxed)
     }
-}
-
-/// One for its meter, and one for each device that is driven or has a setpoint.
-fn rows_of(bus: &BusStatus, kinds: &BTreeMap<DeviceId, DeviceKind>, unix_s: f64) -> Vec<Row> {
-    let blank = Row { unix_s, bus: bus.bus, ..Row::default() };
-    let mut devices = BTreeMap::new();
-    if let Some(applied) = &bus.applied {
-        for told in &applied.setpoints {
-            let row = devices.entry(told.device).or_insert(blank);
-            (row.session, row.told_kw) = (Some(applied.session), bus.told_kw(told.device));
-            (row.planned_kw, row.planned_kvar) = (Some(told.p_kw), Some(told.q_kvar));
-        }
-    }
-    for device in &bus.devices {
-        let row = devices.entry(device.device).or_insert(blank);
-        (row.state, row.told_kw) =
-            (Some(device.state.into()), device.kept_kw.or(device.fallback_kw).or(row.told_kw));
-        (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
-    }
-    let meter = bus.meter.map(|state| Row {
-        kind: Some("meter"),
-        state: Some(state.into()),
-        p_kw: bus.measured.map(|measured| measured.p_kw),
-        v_pu: bus.measured.map(|measured| measured.v_pu),
-        i_pu: bus.measured.map(|measured| measured.i_pu),
-        ..blank
-    });
-    let named = |(device, row)| Row { device: Some(device), kind: kinds.get(&device).map(Into::into), ..row };
-    meter.into_iter().chain(devices.into_iter().map(named)).collect()
 }

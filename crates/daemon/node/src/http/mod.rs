@@ -12,9 +12,10 @@ pub use server::listen;
 pub(crate) use server::{serve, tls_acceptor};
 pub use trust::Trust;
 
+use crate::briefing::Briefing;
 use crate::engine::Engine;
 use crate::forecast::{EarlierCopy, Heading, Intake, NotTaken, Submission};
-use crate::history::{History, Span, Unanswered};
+use crate::history::{History, Span, Unanswered, View};
 use crate::orders::Orders;
 use crate::{Bundle, BusStatus};
 use axum::body::Bytes;
@@ -32,7 +33,7 @@ use reading::Ration;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 struct Api {
     intake: Arc<Intake>,
@@ -73,7 +74,9 @@ pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<Histo
         .route("/v1/buses", get(all_buses))
         .route("/v1/buses/{bus}", get(one_bus))
         .route("/v1/orders", get(show_orders).post(take_orders))
-        .route("/v1/history.csv", get(history_csv))
+        .route("/v1/briefing", get(briefing))
+        .route("/v1/history.csv", get(history_csv).layer(Extension(View::Samples)))
+        .route("/v1/account.csv", get(history_csv).layer(Extension(View::Account)))
         .route("/v1/forecasts", post(take_forecast).layer(Extension(ForecastKind::Real)))
         .route("/v1/provisional-forecasts", post(take_forecast).layer(Extension(ForecastKind::Provisional)))
         .route(
@@ -142,15 +145,17 @@ async fn all_metrics(
 async fn history_csv(
     State(api): State<Arc<Api>>,
     Extension(role): Extension<Role>,
+    Extension(view): Extension<View>,
     span: Result<Query<Span>, QueryRejection>,
 ) -> Result<Response, Problem> {
     need_token(role, "the history")?;
     let Query(span) = span.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's node.toml has no [history]");
-    let text = api.history.as_ref().ok_or_else(absent)?.csv(span).await.map_err(|error| match error {
-        Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
-        _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
-    })?;
+    let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's history is switched off");
+    let text =
+        api.history.as_ref().ok_or_else(absent)?.csv(view, span).await.map_err(|error| match error {
+            Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+            _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
+        })?;
     // A client checks our clock by this. The server's own date is cached, and never goes back.
     let date = [(header::DATE, httpdate::fmt_http_date(SystemTime::now()))];
     Ok((date, api.answer(role, "text/csv", text.into())?).into_response())
@@ -185,6 +190,7 @@ async fn take_forecast(
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Value>, Problem> {
     let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
+    let body = crate::forecast::unpacked(&body, api.intake.bytes_max()).map_err(NotTaken::Bad)?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let submission = match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
         Some("application/json") => Submission::from_json(&body),
@@ -220,6 +226,35 @@ async fn show_orders(
 ) -> Result<Response, Problem> {
     need_token(role, "the list of orders")?;
     api.answer(role, JSON, to_json(&api.intake.engine.take_orders(Orders::default()).await))
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Awaited {
+    issued_unix_ms: Option<u64>,
+    #[serde(default)]
+    wait_s: u64,
+}
+
+/// The answer waits for the session's end, since each new connection costs more data than it does.
+async fn briefing(
+    State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
+    awaited: Result<Query<Awaited>, QueryRejection>,
+) -> Result<Response, Problem> {
+    const LONGEST_WAIT_S: u64 = 50;
+    need_token(role, "a briefing")?;
+    let Query(Awaited { issued_unix_ms, wait_s }) =
+        awaited.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
+    let until = Instant::now() + Duration::from_secs(wait_s.min(LONGEST_WAIT_S));
+    loop {
+        let briefing =
+            api.ask(role, move |engine| Briefing::of(&engine.bus_statuses(None), issued_unix_ms)).await;
+        if until <= Instant::now() || briefing.groups.iter().all(|group| group.outcome.is_final()) {
+            return api.answer(role, JSON, to_json(&briefing));
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
 }
 
 fn need_token(role: Role, what: &str) -> Result<(), Problem> {

@@ -138,6 +138,50 @@ paths:
           description: A row for each device and meter at each sample, from since_unix_s and before until_unix_s.
           content: { text/csv: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, 401 without a token, 404 if it keeps no history, 422 if the answer is too long, and 503 if the disk fails or is slow." }
+  /v1/account.csv:
+    get:
+      operationId: getAccount
+      summary: What each device had available, was told and gave, the energy curtailed, and why
+      security: [{ token: [] }]
+      parameters:
+        - { in: query, name: since_unix_s, schema: { type: number } }
+        - { in: query, name: until_unix_s, schema: { type: number } }
+        - { in: query, name: bus, schema: { type: integer, minimum: 0 } }
+        - { in: query, name: device, schema: { type: integer, minimum: 0 } }
+        - { in: query, name: step_s, schema: { type: integer, minimum: 1, default: 900 } }
+      responses:
+        "200":
+          description: A row for each step of time, device, and thing that set its power.
+          content: { text/csv: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Problem", description: As for the history. }
+  /v1/briefing:
+    get:
+      operationId: getBriefing
+      summary: The batteries' charge, and how a session has ended
+      security: [{ token: [] }]
+      parameters:
+        - { in: query, name: issued_unix_ms, schema: { type: integer }, description: The session's time of issue. }
+        - { in: query, name: wait_s, schema: { type: integer, maximum: 50 }, description: How long the answer may wait for that to end. }
+      responses:
+        "200":
+          description: Of the buses that run here.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  session: { type: integer, description: The newest that any of them has heard of. }
+                  charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        tree: { type: [integer, "null"] }
+                        outcome: { type: string, enum: [unknown, in_doubt, failed, committed, applied] }
+                        cause: { type: [string, "null"] }
+                        buses: { type: array, items: { type: integer } }
+        default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, and 401 without a token." }
   /v1/openapi.yaml:
     get:
       operationId: getDescription
@@ -427,6 +471,7 @@ components:
             import_kw: { type: [number, "null"], description: The most that it may draw. }
             is_lasting: { type: boolean }
             overrides_setpoint: { type: boolean }
+        soc: { type: number, description: "A battery's state of charge at the last visit, from 0 to 1." }
         shed_kw: { type: [number, "null"], description: "The cap below its setpoint that it is held to, because a line is overloaded." }
         kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }

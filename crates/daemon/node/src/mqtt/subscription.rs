@@ -32,6 +32,7 @@ pub struct Subscription {
     client: AsyncClient,
     events: EventLoop,
     has_failed: bool,
+    bytes_max: usize,
 }
 
 /// What comes from the broker.
@@ -59,7 +60,7 @@ impl Subscription {
     /// Nothing happens before [`next`](Self::next) is called.
     pub fn new(broker: &Broker, host: &str, token: &str, bytes_max: usize) -> Self {
         let (client, events) = broker.client(host, &password_of(token), QUEUED_REQUESTS_MAX, bytes_max);
-        Self { host: host.to_owned(), client, events, has_failed: false }
+        Self { host: host.to_owned(), client, events, has_failed: false, bytes_max }
     }
 
     /// Keeps the connection up until something arrives.
@@ -127,7 +128,8 @@ impl Subscription {
     fn read(&self, message: &Publish) -> Result<Arrival, BadForecast> {
         let is_provisional = message.topic == Topic::Provisional.of(&self.host).as_bytes();
         let topic = if is_provisional { Topic::Provisional } else { Topic::Forecast };
-        let submission = Submission::from_json(&message.payload)?;
+        let submission =
+            Submission::from_json(&crate::forecast::unpacked(&message.payload, self.bytes_max)?)?;
         let id = MessageId::of(topic, &submission);
         Ok(Arrival::Forecast { id, submission: Box::new(submission), is_retained: message.retain })
     }

@@ -4,8 +4,9 @@ use anyhow::{Context, Result};
 use feederwide_node::orders::Order;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 /// The file `orders.jsonl`. Any number of programs may share it.
@@ -37,6 +38,8 @@ impl Book {
             fs::create_dir_all(folder)?;
             let mut file = File::options().create(true).append(true).open(&self.0)?;
             file.lock()?;
+            // Whoever may write in the folder may give orders. Only the file's owner can set that.
+            let _ = file.set_permissions(Permissions::from_mode(folder.metadata()?.mode() & 0o664));
             let is_torn = fs::read(&self.0)?.last().is_some_and(|&last| last != b'\n');
             file.write_all(format!("{}{entry}\n", if is_torn { "\n" } else { "" }).as_bytes())?;
             file.sync_all()?;

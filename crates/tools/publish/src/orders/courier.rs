@@ -128,6 +128,12 @@ impl<'a> Courier<'a> {
         })
     }
 
+    /// Whether some host has yet to confirm these `orders`.
+    pub fn owes(&mut self, orders: Vec<Order>) -> bool {
+        self.load(orders);
+        !self.sent.orders.is_empty() && self.standing.unconfirmed().next().is_some()
+    }
+
     fn load(&mut self, all: Vec<Order>) {
         let now_s = now_unix_s();
         let (mut orders, ended): (Vec<_>, Vec<_>) =

@@ -1,0 +1,184 @@
+//! `feederwide serve` and `feederwide history`.
+
+use crate::host::{Host, start_all};
+use crate::inverters::{Chain, Inverters, write_case};
+use crate::publish::{publish, table};
+use crate::support::{Bench, Running, assert_says, curl, unix_s, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+
+struct Service {
+    process: Running,
+    url: String,
+}
+
+impl Service {
+    /// Each test's hosts have addresses of their own, so it listens beside one.
+    fn start(bench: &Bench, beside: &Host, options: &str) -> Self {
+        let address = format!("{}:7390", beside.ip());
+        let process = bench
+            .start(&format!("serve bundles --energy-price 80 --loss-price 50 --listen {address} {options}"));
+        let service = Self { process, url: format!("http://{address}") };
+        wait_until("it answers", || !service.get("/metrics").is_empty());
+        service
+    }
+
+    fn get(&self, path: &str) -> String {
+        curl(&[&format!("{}{path}", self.url)]).1
+    }
+
+    fn sessions(&self) -> Vec<Value> {
+        serde_json::from_str(&self.get("/v1/sessions")).unwrap()
+    }
+
+    fn wait_for_applied(&self, count: usize) {
+        wait_until("sessions are applied", || {
+            self.sessions().iter().filter(|one| one["outcome"] == "applied").count() >= count
+        });
+    }
+}
+
+fn put_latest(bench: &Bench, text: &str) {
+    std::fs::create_dir_all(bench.path("forecasts")).unwrap();
+    bench.write("forecasts/latest.csv", text);
+}
+
+#[test]
+fn of_two_copies_either_may_stop_with_no_session_lost_or_doubled() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(3, "--links lan --failover");
+    put_latest(&bench, &bench.read(&table(&bench, 1)));
+    let first = Service::start(&bench, &hosts[0], "--period-s 12");
+    first.wait_for_applied(1);
+    let second = Service::start(&bench, &hosts[1], "--period-s 12");
+    wait_until("the next is issued", || second.sessions().len() == 2);
+    first.process.signal(Signal::STOP);
+    wait_until("the other copy issues one", || second.sessions().len() == 3);
+    drop(second);
+    first.process.signal(Signal::CONT);
+    first.wait_for_applied(4);
+
+    let sessions = first.sessions();
+    for (newer, older) in sessions.iter().zip(&sessions[1..]) {
+        let step = |name: &str| newer[name].as_i64().unwrap() - older[name].as_i64().unwrap();
+        assert!(
+            (step("session"), step("period_unix_s")) == (1, 12) && older["applied_buses"] == 30,
+            "{sessions:?}"
+        );
+    }
+    let applies: u64 = hosts.iter().map(|host| host.status()["events"]["apply"].as_u64().unwrap_or(0)).sum();
+    assert_eq!(applies, 4 * 30);
+}
+
+#[test]
+fn a_posted_table_gets_its_batterys_charge_and_one_without_loads_is_refused() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["battery"].into_iter());
+    bench.edit("case/devices.csv", |text| {
+        text.replace("control\n", "control,capacity_kwh,soc\n").replace(",,\n", ",,,1000,0.5\n")
+    });
+    let host = bench.one_host();
+    let battery = Inverters::start("inverters.py", host.ip(), &["704-storage"]);
+    host.drive(&format!("write_delay_s = 2\n{}", battery.units(host.ip(), 0..1)));
+    host.start();
+    host.wait_until_ready();
+    bench.write("shares.csv", "transformer,bus,weight\n900,1,1\n");
+    let service = Service::start(&bench, &host, "--period-s 2 --shares shares.csv");
+    let post = |token: &str, loads: &str| {
+        let body = format!(
+            "bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,capacity_kwh\n1,0,900,,-1000,1000,1000\n{loads}"
+        );
+        curl(&["--oauth2-bearer", token, "--data-binary", &body, &format!("{}/v1/forecasts", service.url)])
+    };
+    let (token, loads) = (bench.read("bundles/.published/service-token"), "900,,50,10,,,\n");
+    assert_eq!(post("wrong", loads).0, 401);
+    assert_says(&post(&token, "").1, "lost its loads");
+    assert_says(&post(&token, loads).1, r#""rows":2"#);
+    // It is 27% full, and keeps 2% back.
+    wait_until("it gives what it can keep up for an hour", || {
+        battery.look()[0].p.is_some_and(|kw| (249.0..=250.0).contains(&kw))
+    });
+}
+
+#[test]
+fn the_outcome_of_a_session_that_fails_is_reported() {
+    let bench = Bench::new(2);
+    let hosts = bench.fleet(2, "--links lan");
+    assert_says(&bench.succeed(&format!("{} --outcome", publish(&bench, 1))), "30 of 30 buses apply it");
+    hosts[1].kill();
+    let said = bench.exits(&format!("{} --outcome --wait-s 1", publish(&bench, 2)), 1);
+    assert_says(&said, "0 of 1 trees have committed it");
+    assert_says(&said, "(silent)");
+}
+
+#[test]
+fn a_long_forecast_is_packed_on_its_way() {
+    let bench = Bench::generated("--buses 400 --depth 12 --sessions 2");
+    let (broker, hosts) = crate::broker::Broker::provision(&bench, 1, "--links lan");
+    let _broker = broker.start();
+    start_all(&hosts);
+    bench.succeed(&format!("{} --outcome", publish(&bench, 1)));
+    bench.succeed(&format!("{} --outcome --broker broker", publish(&bench, 2)));
+    let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 20", hosts[0].name());
+    assert!(
+        (1..bench.read("session-2.csv").len()).contains(&broker.client(Some(&hosts[0]), &line).stdout.len())
+    );
+}
+
+#[test]
+fn the_service_takes_an_order_to_a_host_that_returns() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    let _service = Service::start(&bench, &host, "--period-s 300");
+    bench.exits("order cap bundles --kw 0 --wait-s 1", 1);
+    host.start();
+    wait_until("it has the order", || host.get("/v1/orders")["devices"][0].is_object());
+}
+
+#[test]
+fn a_devices_history_runs_across_a_takeover_and_outlasts_its_hosts_in_the_archive() {
+    let chain = Chain::provision("--links lan --failover");
+    let Chain { bench, hosts, inverters } = &chain;
+    for host in hosts {
+        host.drive(&format!(
+            "write_delay_s = 2\n{}\n[history]\nevery_s = 1",
+            inverters.units("127.0.0.1", 0..2)
+        ));
+    }
+    start_all(hosts);
+    chain.run_session(1, &[0, 1, 2]);
+    let history = |options: &str| {
+        String::from_utf8(bench.output(&format!("history bundles --device 1{options}")).stdout).unwrap()
+    };
+    wait_until("its home has it", || history("").contains(",setpoint,"));
+    hosts[2].kill();
+    bench.exits("order cap bundles --kw 100 --device 1 --wait-s 1", 1);
+    // A second at 100 kW of the 1,000 that are forecast.
+    wait_until("its standby has it", || {
+        history(" --step-s 1")
+            .lines()
+            .any(|row| row.contains(",solar,order,1,") && row.contains(",1000.0,100.0,100.0,0.25,"))
+    });
+    bench.exits("history bundles", 1);
+
+    hosts[..2].iter().for_each(Host::kill);
+    let age = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('UPDATE history SET unix_s = unix_s - 10800'); db.commit()";
+    for file in hosts.iter().map(|host| host.path("data/history.db")).filter(|file| file.exists()) {
+        assert!(
+            std::process::Command::new("python3").args(["-c", age]).arg(file).status().unwrap().success()
+        );
+    }
+    hosts.iter().for_each(Host::start);
+    let earlier = format!(" --since {:.0} --until {:.0}", unix_s() - 14_400.0, unix_s() - 9000.0);
+    let from_hosts = history(&earlier);
+    assert!(from_hosts.contains(",order,") && from_hosts.contains(hosts[2].name()), "{from_hosts}");
+    let _service = Service::start(bench, &hosts[0], "--period-s 2");
+    // With false tokens, no host answers.
+    std::fs::create_dir(bench.path("offline")).unwrap();
+    bench.write("offline/roster.json", &bench.read("bundles/roster.json"));
+    bench.write("offline/tokens.json", &bench.read("bundles/tokens.json").replace(":\"", ":\"x"));
+    let offline = format!("history offline --memory bundles/.published --device 1{earlier}");
+    wait_until("it is archived", || bench.output(&offline).status.success());
+    assert_eq!(bench.output(&offline).stdout, from_hosts.as_bytes());
+    assert_eq!(history(&earlier), from_hosts, "no row counts twice");
+}

@@ -1,0 +1,119 @@
+//! What one sample keeps of a bus.
+
+use crate::BusStatus;
+use crate::devices::{DeviceState, DeviceStatus};
+use crate::orders::Compliance;
+use feederwide_controller::Phase;
+use feederwide_model::{ACCURACY_SHARE, BusId, Device, DeviceId, DeviceKind, KW_PER_MW, Session};
+use std::collections::BTreeMap;
+
+/// An older forecast says nothing of what is available now.
+const FORECAST_LASTS_S: f64 = 900.0;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Row {
+    pub unix_s: f64,
+    pub bus: BusId,
+    pub device: Option<DeviceId>,
+    pub kind: Option<&'static str>,
+    pub state: Option<&'static str>,
+    pub session: Option<Session>,
+    pub planned_kw: Option<f64>,
+    pub planned_kvar: Option<f64>,
+    pub told_kw: Option<f64>,
+    pub p_kw: Option<f64>,
+    pub q_kvar: Option<f64>,
+    pub v_pu: Option<f64>,
+    pub i_pu: Option<f64>,
+    /// The time that it stands for.
+    pub span_s: f64,
+    /// What the device prefers, by the newest forecast.
+    pub available_kw: Option<f64>,
+    /// Of a solar inverter, the part of that which it is kept from giving.
+    pub curtailed_kw: Option<f64>,
+    /// What sets its power.
+    pub why: Option<&'static str>,
+}
+
+/// One for its meter, and one for each device that is driven or has a setpoint.
+pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f64) -> Vec<Row> {
+    let blank = Row { unix_s, span_s, bus: bus.bus, ..Row::default() };
+    let mut devices = BTreeMap::new();
+    if let Some(applied) = &bus.applied {
+        for told in &applied.setpoints {
+            let row = devices.entry(told.device).or_insert(blank);
+            (row.session, row.told_kw) = (Some(applied.session), bus.told_kw(told.device));
+            (row.planned_kw, row.planned_kvar) = (Some(told.p_kw), Some(told.q_kvar));
+        }
+    }
+    for device in &bus.devices {
+        let row = devices.entry(device.device).or_insert(blank);
+        (row.state, row.told_kw) =
+            (Some(device.state.into()), device.kept_kw.or(device.fallback_kw).or(row.told_kw));
+        (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
+    }
+    let is_forecast_fresh = unix_s - bus.forecast_ids.0.issued_ms() as f64 / 1e3 < FORECAST_LASTS_S;
+    for (place, model) in models.iter().enumerate() {
+        let Some(row) = devices.get_mut(&model.id) else { continue };
+        let status = bus.devices.iter().find(|status| status.device == model.id);
+        (row.kind, row.why) = (Some(model.kind.into()), Some(why(bus, status)));
+        row.available_kw = bus.preferred_mw.get(place).filter(|_| is_forecast_fresh).map(|mw| mw * KW_PER_MW);
+        if model.kind == DeviceKind::Solar {
+            let order = status
+                .and_then(|status| status.order)
+                .filter(|order| order.compliance >= Compliance::Exceeding);
+            row.told_kw =
+                row.told_kw.into_iter().chain(order.and_then(|order| order.export_kw)).reduce(f64::min);
+            row.curtailed_kw = curtailed_kw(row, model);
+        }
+    }
+    let meter = bus.meter.map(|state| Row {
+        kind: Some("meter"),
+        state: Some(state.into()),
+        p_kw: bus.measured.map(|measured| measured.p_kw),
+        v_pu: bus.measured.map(|measured| measured.v_pu),
+        i_pu: bus.measured.map(|measured| measured.i_pu),
+        ..blank
+    });
+    let named = |(device, row)| Row { device: Some(device), ..row };
+    meter.into_iter().chain(devices.into_iter().map(named)).collect()
+}
+
+fn why(bus: &BusStatus, status: Option<&DeviceStatus>) -> &'static str {
+    let Some(status) = status else { return "advisory" };
+    match status.state {
+        DeviceState::Unconfirmed | DeviceState::Lapsed if status.problem.is_some() => "out_of_reach",
+        _ if status.order.is_some() => "order",
+        DeviceState::Following if status.shed_kw.is_some() => "shedding",
+        DeviceState::Following if matches!(bus.phase, Phase::Failed | Phase::InDoubt) => "old_setpoint",
+        DeviceState::Following => "setpoint",
+        DeviceState::Unconfirmed => "changeover",
+        _ => "fallback",
+    }
+}
+
+/// An inverter that is measured below what it is told lacks the sun, whatever the forecast says.
+fn curtailed_kw(row: &Row, model: &Device) -> Option<f64> {
+    let (sun_kw, error_kw) =
+        (row.available_kw?.min(model.most_p() * KW_PER_MW), ACCURACY_SHARE * model.s_max_mva * KW_PER_MW);
+    let held_kw = row.told_kw.filter(|told_kw| row.p_kw.is_none_or(|kw| kw >= told_kw - error_kw));
+    Some(held_kw.map_or(0.0, |told_kw| (sun_kw - row.p_kw.unwrap_or_default().max(told_kw)).max(0.0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_inverter_that_is_held_at_its_cap_is_curtailed() {
+        let curtailed = |told_kw, p_kw| {
+            let row = Row { available_kw: Some(8.0), told_kw, p_kw, ..Row::default() };
+            curtailed_kw(&row, &Device::new(DeviceId(0), DeviceKind::Solar, 0.01)).unwrap()
+        };
+        assert_eq!(
+            [Some(5.0), None, Some(2.0), Some(7.0)].map(|p_kw| curtailed(Some(5.0), p_kw)),
+            [3.0, 3.0, 0.0, 1.0]
+        );
+        assert_eq!(curtailed(None, Some(2.0)), 0.0);
+    }
+}

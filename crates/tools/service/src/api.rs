@@ -1,0 +1,181 @@
+//! The service's HTTP API. Every copy answers, whether or not it is at work.
+
+use crate::ledger::{Entry, Ledger};
+use crate::{Service, parse_time, tables};
+use anyhow::{Context, Result, anyhow, ensure};
+use axum::extract::{Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use feederwide_node::briefing::SessionOutcome;
+use feederwide_publish::now_unix_s;
+use feederwide_publish::orders::Book;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use strum::VariantArray;
+use tempfile::NamedTempFile;
+use tokio::runtime::Runtime;
+
+/// A table for a million buses is shorter.
+const TABLE_BYTES_MAX: usize = 128 << 20;
+
+/// A day of five-minute sessions.
+const SESSIONS_SHOWN: u32 = 288;
+
+type Answer<T> = Result<T, (StatusCode, Json<Value>)>;
+
+/// Serves for as long as the runtime is kept.
+pub(crate) fn start(service: &Arc<Service>) -> Result<Runtime> {
+    let (runtime, address) = (Runtime::new()?, service.settings.listen);
+    let credential = blake3::hash(format!("Bearer {}", token(&service.settings.memory)?).as_bytes());
+    let routes = Router::new()
+        .route(
+            "/v1/forecasts",
+            post(move |service, due, request| take_table(service, credential, due, request)),
+        )
+        .route("/v1/sessions", get(sessions))
+        .route("/metrics", get(metrics))
+        .with_state(Arc::clone(service));
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind(address))
+        .with_context(|| format!("failed to listen at {address}"))?;
+    log!("Listening at http://{}.", listener.local_addr()?);
+    if !address.ip().is_loopback() {
+        log!("warning: the API is open to the network without TLS, so its token can be overheard");
+    }
+    runtime.spawn(axum::serve(listener, routes).into_future());
+    Ok(runtime)
+}
+
+/// The first copy to start draws it.
+fn token(dir: &Path) -> Result<String> {
+    let path = dir.join("service-token");
+    let _ = draft(dir, blake3::Hash::from(rand::random::<[u8; 32]>()).to_string().as_bytes())?
+        .persist_noclobber(&path);
+    let token = feederwide_node::files::read_text(&path)?.trim().to_owned();
+    ensure!(token.len() >= 16, "{}: a token needs 16 characters at least", path.display());
+    Ok(token)
+}
+
+/// A hidden file that is whole on the disk, and is yet to get its name.
+fn draft(dir: &Path, content: &[u8]) -> std::io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(dir)?;
+    file.write_all(content)?;
+    file.as_file().sync_all().map(|()| file)
+}
+
+fn problem(status: StatusCode) -> impl Fn(anyhow::Error) -> (StatusCode, Json<Value>) {
+    move |error| (status, Json(json!({ "error": format!("{error:#}") })))
+}
+
+/// Does `work` that needs the disk.
+fn on_disk<T>(work: impl FnOnce() -> Result<T>) -> Answer<T> {
+    tokio::task::block_in_place(work).map_err(problem(StatusCode::SERVICE_UNAVAILABLE))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Due {
+    from: Option<String>,
+}
+
+async fn take_table(
+    State(service): State<Arc<Service>>,
+    credential: blake3::Hash,
+    Query(due): Query<Due>,
+    request: Request,
+) -> Answer<Json<Value>> {
+    // Hashes are compared in constant time.
+    if request
+        .headers()
+        .get(header::AUTHORIZATION)
+        .is_none_or(|shown| blake3::hash(shown.as_bytes()) != credential)
+    {
+        return Err(problem(StatusCode::UNAUTHORIZED)(anyhow!(
+            "a table needs `Authorization: Bearer TOKEN`, with the file service-token"
+        )));
+    }
+    let body = axum::body::to_bytes(request.into_body(), TABLE_BYTES_MAX).await;
+    let body = body.context("the table").map_err(problem(StatusCode::PAYLOAD_TOO_LARGE))?;
+    let (settings, refuse) = (&service.settings, problem(StatusCode::UNPROCESSABLE_ENTITY));
+    // A query turns the plus of an offset into a space.
+    let from_s = due
+        .from
+        .map_or(Ok(now_unix_s() as i64), |text| parse_time(&text.replace(' ', "+")))
+        .map_err(&refuse)?;
+    if !tables::is_of_use(settings, from_s) {
+        return Err(refuse(anyhow!("its time has passed, so no session would use it")));
+    }
+    let ((fleet, _), last) =
+        on_disk(|| Ok(((settings.fleet)()?, Ledger::open(&settings.memory)?.newest()?.unwrap_or_default())))?;
+    let table = tokio::task::block_in_place(|| tables::read(&body, settings, &fleet, &last.forecast))
+        .map_err(&refuse)?;
+    let (folder, name) = (tables::posted(settings), format!("{from_s}.csv"));
+    on_disk(|| {
+        std::fs::create_dir_all(&folder)?;
+        tables::drop_spent(settings)?;
+        draft(&folder, &body)?.persist(folder.join(&name))?;
+        Ok(std::fs::File::open(&folder)?.sync_all()?)
+    })?;
+    Ok(Json(json!({ "table": name, "rows": table.rows.len() })))
+}
+
+async fn sessions(State(service): State<Arc<Service>>) -> Answer<Json<Vec<Entry>>> {
+    on_disk(|| Ledger::open(&service.settings.memory)?.entries(SESSIONS_SHOWN)).map(Json)
+}
+
+async fn metrics(State(service): State<Arc<Service>>) -> Answer<impl IntoResponse> {
+    let content_type = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
+    on_disk(|| render_metrics(&service)).map(|text| (content_type, text))
+}
+
+fn render_metrics(service: &Service) -> Result<String> {
+    let (ledger, mut registry) =
+        (Ledger::open(&service.settings.memory)?, Registry::with_prefix("feederwide_service"));
+    let sessions = Family::<[(&str, String); 1], Counter>::default();
+    for outcome in SessionOutcome::VARIANTS.iter().map(ToString::to_string) {
+        sessions.get_or_create(&[("outcome", outcome.clone())]).inc_by(ledger.count(&outcome)?.into());
+    }
+    registry.register("sessions", "Sessions that have ended, by the outcome of their worst tree", sessions);
+    let (entries, orders) = (ledger.entries(2)?, Book::in_folder(&service.settings.memory).orders()?);
+    let verdict = entries.iter().find_map(|entry| entry.verdict.clone()).unwrap_or_default();
+    let uncommitted = verdict.trees.iter().filter(|tree| tree.outcome < SessionOutcome::Committed).count();
+    for (name, help, value) in [
+        ("active", "Whether this copy is at work", service.is_active.load(Relaxed).into()),
+        (
+            "table_refused",
+            "Whether the newest table that was due is refused",
+            service.has_bad_table.load(Relaxed).into(),
+        ),
+        ("period_seconds", "The time between two sessions", service.settings.period_s.into()),
+        (
+            "last_issue_timestamp_seconds",
+            "When the last session was issued",
+            entries.first().map_or(0.0, |entry| entry.issued_unix_s),
+        ),
+        (
+            "uncommitted_trees",
+            "Trees that are not known to have committed the last session that ended",
+            uncommitted as f64,
+        ),
+        ("buses", "Buses with supply in that session", verdict.buses as f64),
+        ("applied_buses", "Those that applied it", verdict.applied_buses as f64),
+        (
+            "orders",
+            "Orders in force",
+            orders.iter().filter(|order| order.is_in_force(now_unix_s())).count() as f64,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::<f64>::new(value));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)?;
+    Ok(text)
+}

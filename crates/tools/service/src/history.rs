@@ -1,0 +1,252 @@
+//! The devices' history across hosts and takeovers. A host keeps a week of its own, and the service's archive keeps each
+//! host's account of each hour for longer.
+
+use crate::Settings;
+use crate::ledger::open_database;
+use anyhow::{Result, ensure};
+use feederwide_client::ask_all;
+use feederwide_model::DeviceId;
+use feederwide_node::{ACCOUNT_COLUMNS, packing};
+use feederwide_publish::{Fleet, Route, now_unix_s};
+use rusqlite::{Connection, OpenFlags, params};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::ops::Range;
+use std::path::Path;
+
+/// The step of the archive, which is that of most revenue meters.
+pub const STEP_S: i64 = 900;
+
+const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 24 * HOUR_S;
+
+/// An hour is archived once it has surely ended by every host's clock.
+const SETTLING_S: i64 = 120;
+
+/// So much is fetched at once, which bounds the memory.
+const HOST_HOURS_MAX: i64 = 2000;
+
+const FILE: &str = "archive.db";
+
+const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS hours (host TEXT NOT NULL, unix_s INTEGER NOT NULL, account BLOB NOT NULL, UNIQUE (host, unix_s));
+    CREATE INDEX IF NOT EXISTS by_time ON hours (unix_s);
+    CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;";
+
+/// A row with the [`ACCOUNT_COLUMNS`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Row {
+    unix_s: i64,
+    device: DeviceId,
+    bus: u64,
+    kind: String,
+    why: String,
+    seconds: Option<u32>,
+    session: Option<u32>,
+    available_kw: Option<f64>,
+    told_kw: Option<f64>,
+    p_kw: Option<f64>,
+    curtailed_kwh: Option<f64>,
+    highest_v_pu: Option<f64>,
+}
+
+/// Its words end up in spreadsheets, so a host gets no formula in.
+fn rows_of(csv: &[u8]) -> Result<Vec<Row>> {
+    let rows: Vec<Row> = csv::Reader::from_reader(csv).deserialize().collect::<Result<_, _>>()?;
+    let mut letters = rows.iter().flat_map(|row| row.kind.bytes().chain(row.why.bytes()));
+    ensure!(
+        letters.all(|letter| letter.is_ascii_lowercase() || letter == b'_'),
+        "its account has strange words"
+    );
+    drop(letters);
+    Ok(rows)
+}
+
+/// The accounts of these `hosts`.
+fn fetch(route: &Route, hosts: &[usize], span: &Range<i64>, step_s: i64) -> Result<Vec<Result<Vec<Row>>>> {
+    let texts = ask_all(hosts.iter().map(|&host| route.clients[host].clone()), |client| {
+        client.account(span.clone(), step_s)
+    })?;
+    let within = |rows: Vec<Row>| rows.into_iter().filter(|row| span.contains(&row.unix_s)).collect();
+    Ok(texts.into_iter().map(|text| rows_of(text?.as_bytes()).map(within)).collect())
+}
+
+/// Adds the next hours that each host has not given yet, and drops those that are too old. A silent host is asked the next time.
+pub(crate) fn archive(settings: &Settings) -> Result<()> {
+    if settings.keep_days == 0 {
+        return Ok(());
+    }
+    let ((fleet, route), mut archive) = ((settings.fleet)()?, open_database(&settings.memory, FILE, SCHEMA)?);
+    let (names, end_s) =
+        (Vec::from_iter(fleet.names()), (now_unix_s() as i64 - SETTLING_S) / HOUR_S * HOUR_S);
+    let oldest_s = end_s - DAY_S * i64::from(settings.keep_days);
+    archive.execute("DELETE FROM hours WHERE unix_s < ?", [oldest_s])?;
+    let mut by_start = BTreeMap::<i64, Vec<usize>>::new();
+    for (host, name) in names.iter().enumerate() {
+        let last_s: Option<i64> = archive.query_row(
+            "SELECT max(unix_s) FROM hours WHERE host = ? AND unix_s < ?",
+            params![name, end_s],
+            |row| row.get(0),
+        )?;
+        by_start.entry(last_s.map_or(end_s - DAY_S, |last_s| last_s + HOUR_S)).or_default().push(host);
+    }
+    for (&start_s, hosts) in by_start.range(..end_s) {
+        let span = start_s..end_s.min(start_s + window_s(hosts.len()));
+        for (&host, rows) in hosts.iter().zip(fetch(&route, hosts, &span, STEP_S)?) {
+            rows.iter().try_for_each(|rows| store(&mut archive, names[host], &span, rows))?;
+        }
+    }
+    Ok(())
+}
+
+fn window_s(hosts: usize) -> i64 {
+    HOUR_S * (HOST_HOURS_MAX / hosts.max(1) as i64).clamp(2, 24)
+}
+
+fn store(archive: &mut Connection, host: &str, span: &Range<i64>, rows: &[Row]) -> Result<()> {
+    let transaction = archive.transaction()?;
+    for hour_s in span.clone().step_by(HOUR_S as usize) {
+        let mut csv = csv::Writer::from_writer(Vec::new());
+        rows.iter()
+            .filter(|row| row.unix_s / HOUR_S * HOUR_S == hour_s)
+            .try_for_each(|row| csv.serialize(row))?;
+        transaction.execute(
+            "INSERT OR REPLACE INTO hours VALUES (?, ?, ?)",
+            params![host, hour_s, packing::pack(&csv.into_inner()?)],
+        )?;
+    }
+    for device in BTreeSet::from_iter(rows.iter().map(|row| row.device)) {
+        transaction
+            .execute("INSERT OR IGNORE INTO places VALUES (?, ?)", params![device.0.cast_signed(), host])?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// What is wanted of the history.
+pub struct Question {
+    /// In seconds since 1970. It is widened to whole steps.
+    pub span: Range<i64>,
+    /// The archive serves only [`STEP_S`]. Any other must divide an hour.
+    pub step_s: i64,
+    /// If there are none, all.
+    pub devices: BTreeSet<DeviceId>,
+}
+
+/// What has been written.
+#[derive(Default)]
+pub struct Totals {
+    /// How many rows.
+    pub rows: usize,
+    /// The energy that was curtailed, by what set the power.
+    pub curtailed_kwh: BTreeMap<String, f64>,
+    /// The hosts whose rows are missing, each with the reason.
+    pub missing: BTreeMap<String, String>,
+}
+
+impl Question {
+    /// Writes the answer as CSV, from any archive in `memory`, and from the hosts for the hours which that lacks.
+    pub fn answer(&self, fleet: &Fleet, route: &Route, memory: &Path, out: impl Write) -> Result<Totals> {
+        let file = Some(memory.join(FILE)).filter(|file| self.step_s == STEP_S && file.exists());
+        let archive = file
+            .map(|file| Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY))
+            .transpose()?;
+        let sources = self.sources(fleet, archive.as_ref())?;
+        let (mut table, mut totals) =
+            (csv::WriterBuilder::new().has_headers(false).from_writer(out), Totals::default());
+        table.write_record(["time"].into_iter().chain(ACCOUNT_COLUMNS.split(',')).chain(["host"]))?;
+        let whole = self.span.start / self.step_s * self.step_s
+            ..(self.span.end + self.step_s - 1) / self.step_s * self.step_s;
+        let length_s = window_s(sources.len());
+        for start_s in (whole.start / HOUR_S * HOUR_S..whole.end).step_by(length_s as usize) {
+            let span = start_s.max(whole.start)..(start_s + length_s).min(whole.end);
+            let mut rows = self.gather(&span, &sources, route, archive.as_ref(), &mut totals.missing)?;
+            rows.retain(|(row, _)| span.contains(&row.unix_s) && self.wants(row.device));
+            rows.sort_by_key(|(row, _)| (row.unix_s, row.device, row.session));
+            for (row, host) in rows {
+                table.serialize((jiff::Timestamp::from_second(row.unix_s)?.to_string(), &row, host))?;
+                *totals.curtailed_kwh.entry(row.why).or_default() += row.curtailed_kwh.unwrap_or_default();
+                totals.rows += 1;
+            }
+        }
+        table.flush()?;
+        Ok(totals)
+    }
+
+    fn wants(&self, device: DeviceId) -> bool {
+        self.devices.is_empty() || self.devices.contains(&device)
+    }
+
+    /// The hosts that can drive the devices or have done so, each with its place unless it has left the fleet.
+    fn sources(
+        &self,
+        fleet: &Fleet,
+        archive: Option<&Connection>,
+    ) -> Result<BTreeMap<String, Option<usize>>> {
+        let able = fleet
+            .names()
+            .zip(fleet.devices())
+            .filter(|(_, own)| own.iter().any(|&device| self.wants(device)));
+        let mut names = BTreeSet::from_iter(able.map(|(name, _)| name.to_owned()));
+        if let Some(archive) = archive {
+            for place in archive
+                .prepare("SELECT device, host FROM places")?
+                .query_map([], |row| <(i64, String)>::try_from(row))?
+            {
+                let (device, name) = place?;
+                names.extend(self.wants(DeviceId(device.cast_unsigned())).then_some(name));
+            }
+        }
+        ensure!(!names.is_empty(), "neither the roster nor the archive has such a device");
+        let places = BTreeMap::from_iter(fleet.names().zip(0..));
+        Ok(names.into_iter().map(|name| (name.clone(), places.get(&name[..]).copied())).collect())
+    }
+
+    /// The rows of a `span`, each with its host. One that is `missing` is not asked again.
+    fn gather<'a>(
+        &self,
+        span: &Range<i64>,
+        sources: &'a BTreeMap<String, Option<usize>>,
+        route: &Route,
+        archive: Option<&Connection>,
+        missing: &mut BTreeMap<String, String>,
+    ) -> Result<Vec<(Row, &'a str)>> {
+        let (first_s, mut rows, mut asked) = (span.start / HOUR_S * HOUR_S, Vec::new(), Vec::new());
+        for (name, place) in sources {
+            let mut lacking = BTreeSet::from_iter((first_s..span.end).step_by(HOUR_S as usize));
+            if let Some(archive) = archive {
+                let mut query = archive.prepare_cached(
+                    "SELECT unix_s, account FROM hours WHERE host = ? AND unix_s >= ? AND unix_s < ?",
+                )?;
+                for hour in query
+                    .query_map(params![name, first_s, span.end], |row| <(i64, Vec<u8>)>::try_from(row))?
+                {
+                    let (hour_s, packed) = hour?;
+                    lacking.remove(&hour_s);
+                    rows.extend(
+                        rows_of(&packing::unpack(&packed, usize::MAX)?)?
+                            .into_iter()
+                            .map(|row| (row, &name[..])),
+                    );
+                }
+            }
+            asked.extend(
+                place
+                    .filter(|_| !lacking.is_empty() && !missing.contains_key(name))
+                    .map(|place| (place, name, lacking)),
+            );
+        }
+        let places = Vec::from_iter(asked.iter().map(|&(place, ..)| place));
+        for ((_, name, lacking), answer) in asked.into_iter().zip(fetch(route, &places, span, self.step_s)?) {
+            match answer {
+                Ok(own) => rows.extend(
+                    own.into_iter()
+                        .filter(|row| lacking.contains(&(row.unix_s / HOUR_S * HOUR_S)))
+                        .map(|row| (row, &name[..])),
+                ),
+                Err(error) => _ = missing.insert(name.clone(), error.root_cause().to_string()),
+            }
+        }
+        Ok(rows)
+    }
+}

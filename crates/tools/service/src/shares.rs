@@ -1,0 +1,81 @@
+//! Dividing the load that is forecast for a transformer among its buses.
+
+use anyhow::{Result, ensure};
+use feederwide_model::{BusId, Connection};
+use feederwide_node::{Row, Submission};
+use feederwide_table::Table;
+use std::collections::BTreeMap;
+use std::iter::zip;
+use std::mem::take;
+use std::path::Path;
+
+/// By the number under which each transformer's load is forecast.
+pub(crate) struct Shares(BTreeMap<BusId, Vec<Share>>);
+
+struct Share {
+    bus: BusId,
+    connection: Option<Connection>,
+    weight: f64,
+}
+
+impl Shares {
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut table =
+            Table::open_with_optional(path, ["transformer", "bus", "weight", "connection"], &["connection"])?;
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        while let Some([transformer, bus, weight, connection]) = table.next_row()? {
+            let connection = connection.optional(|cell| cell.integer())?;
+            let share = Share { bus: BusId(bus.integer()?), connection, weight: weight.non_negative()? };
+            all.entry(BusId(transformer.integer()?)).or_default().push(share);
+        }
+        for (transformer, shares) in &mut all {
+            let total: f64 = shares.iter().map(|share| share.weight).sum();
+            ensure!(total > 0.0, "{}: the weights of transformer {transformer} are all 0", path.display());
+            shares.iter_mut().for_each(|share| share.weight /= total);
+        }
+        Ok(Self(all))
+    }
+
+    /// Replaces each transformer's load row by one for each of its buses. Errors name those by the row that they come from.
+    pub fn spread(&self, table: &mut Submission) {
+        for (row, number) in zip(take(&mut table.rows), take(&mut table.row_numbers)) {
+            match self
+                .0
+                .get(&row.bus)
+                .filter(|_| row.device.is_none() && row.tap_pu.or(row.capacitor_kvar).is_none())
+            {
+                None => table.rows.push(row),
+                Some(shares) => {
+                    table.rows.extend(shares.iter().map(|&Share { bus, connection, weight }| Row {
+                        bus,
+                        connection: connection.or(row.connection),
+                        p_kw: weight * row.p_kw,
+                        q_kvar: row.q_kvar.map(|kvar| weight * kvar),
+                        ..row
+                    }))
+                }
+            }
+            table.row_numbers.resize(table.rows.len(), number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transformers_load_is_divided_by_weight_and_its_devices_are_left_alone() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "transformer,bus,weight,connection\n5,6,1000,2\n5,7,3000,\n").unwrap();
+        let csv = b"bus,device,p_kw,q_kvar\n5,,40,8\n5,1,9,\n8,,2,0\n";
+        let mut table = crate::tables::parse(csv, [Some(1.0); 2]).unwrap();
+        Shares::read(file.path()).unwrap().spread(&mut table);
+        let rows = Vec::from_iter(table.rows.iter().map(|row| (row.bus.0, row.p_kw, row.q_kvar)));
+        assert_eq!(rows, [(6, 10.0, Some(2.0)), (7, 30.0, Some(6.0)), (5, 9.0, None), (8, 2.0, Some(0.0))]);
+        assert_eq!(
+            (table.rows[0].connection, table.row_numbers),
+            (Some("2".parse().unwrap()), vec![2, 2, 3, 4])
+        );
+    }
+}
