@@ -18,7 +18,7 @@ from ._progress import long_work
 from ._record import Links, Record, RecordFolder
 
 REQUIRED_TABLES = ["buses", "devices", "sessions", "forecast"]
-OPTIONAL_TABLES = ["provisional", "coordinates", "switches", "limits", "steppers"]
+OPTIONAL_TABLES = ["provisional", "coordinates", "switches", "limits", "steppers", "outlook", "storage"]
 CURVES_NOTE = "inverters follow volt-var curves"
 
 
@@ -65,6 +65,10 @@ class Case:
     """The regulators and capacitors that their buses command."""
     notes: Sequence[str] = ()
     """What an importer had to approximate or leave out."""
+    outlook: pd.DataFrame | None = None
+    """The loads, the sun and the price that are expected in each hour. With it, batteries and cars plan ahead (docs/study/lookahead.md)."""
+    storage: pd.DataFrame | None = None
+    """Each battery's `round_trip`, and each car's `need_kwh` and `due_hour`."""
     _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)
 
     def __post_init__(self) -> None:

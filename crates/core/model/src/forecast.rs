@@ -2,6 +2,7 @@
 
 use crate::{Connection, Session};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Real and reactive power, in MW and Mvar: a load, a flow or a device's setpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub struct Forecast {
     pub phase_loads: Vec<PhaseLoad>,
     /// One range for each of [`Site::devices`](crate::Site::devices), in the same order.
     pub ranges: Vec<DeviceRange>,
+    /// For devices by their places among those, the [`cost_p`](crate::Device::cost_p) that replaces their own in this session.
+    pub costs: BTreeMap<usize, f64>,
     /// If loads that can [jump](crate::Jumps) are above what the limits allow for, how many times their peaks they count as.
     pub jump_factor: Option<f64>,
 }

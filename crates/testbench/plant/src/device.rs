@@ -102,7 +102,7 @@ impl Unit {
     /// The device with this index, as session 1 finds it. With a `baseline` it is left for good to the curves of that.
     pub fn of(case: &Case, device: usize, baseline: Option<Baseline>) -> Self {
         let (range, store) =
-            (case.conditions(Session(1)).ranges[device], case.charge(device).map(Store::new));
+            (case.conditions(Session(1)).ranges[device], case.storage(device).map(Store::new));
         let (bus, model) = case.network().devices()[device];
         let local = LocalCurves::of(baseline, &case.sites()[bus], &model);
         if baseline.is_none() {
@@ -317,7 +317,11 @@ mod tests {
 
     #[test]
     fn a_battery_counts_its_ramp_and_stops_when_it_is_empty() {
-        let store = Store::new(Charge { capacity_mwh: 1.0, soc: 0.5 });
+        let store = Store::new(feederwide_grid::Storage {
+            charge: Charge { capacity_mwh: 1.0, soc: 0.5 },
+            one_way: 1.0,
+            due_hour: None,
+        });
         let range = DeviceRange { p_ref: 0.0, p_min: -1.0, p_max: 1.0 };
         let mut unit = Unit::new(inverter().device, range, LocalCurves::default(), Some(store));
         let total = |unit: &Unit| unit.store.unwrap().total;

@@ -27,7 +27,7 @@ pub use bill::Bill;
 pub use defect::Defect;
 pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
-pub use meter::Meter;
+pub use meter::{Meter, StoreReading};
 pub use registers::Registers;
 pub use replay::replay;
 pub use sensors::Sensors;

@@ -1,12 +1,35 @@
 //! The batteries of one bus while a run goes on, since each forecast must say how full they are.
 
 use crate::device::{Mode, Unit};
-use feederwide_grid::Case;
-use feederwide_model::{Charge, Forecast};
+use feederwide_grid::{Case, Storage};
+use feederwide_lookahead::Offers;
+use feederwide_model::{Forecast, Session};
+use feederwide_record::ChargeRow;
+
+/// How full a store is as a session begins, and what it offers its energy at.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreReading {
+    /// Its position among its bus's devices.
+    nth: usize,
+    /// With its charge then.
+    pub storage: Storage,
+    /// For the record.
+    pub row: ChargeRow,
+}
+
+impl StoreReading {
+    /// Changes its bus's forecast as a publisher and a node would.
+    pub fn pose(&self, forecast: &mut Forecast, is_provisional: bool) {
+        let storage = if is_provisional { self.storage.ahead() } else { self.storage };
+        forecast.ranges[self.nth] = storage.narrow(forecast.ranges[self.nth]);
+        forecast.costs.extend(self.row.cost_p.map(|cost_p| (self.nth, cost_p)));
+    }
+}
 
 /// Follows the orders given to a bus's batteries. Times are in seconds, on any one clock.
 #[derive(Clone, Debug)]
 pub struct Meter {
+    bus: usize,
     /// Each with its position among the bus's devices.
     batteries: Vec<(usize, Unit)>,
     /// The time of the first call, at which the batteries are as full as the case says.
@@ -17,9 +40,9 @@ impl Meter {
     /// For those devices of the bus with this index that have a capacity.
     pub fn new(case: &Case, bus: usize) -> Self {
         let devices = case.network().devices_at(bus).enumerate();
-        let batteries = devices.filter(|&(_, device)| case.charge(device).is_some());
+        let batteries = devices.filter(|&(_, device)| case.storage(device).is_some());
         let batteries = batteries.map(|(nth, device)| (nth, Unit::of(case, device, None))).collect();
-        Self { batteries, origin_s: None }
+        Self { bus, batteries, origin_s: None }
     }
 
     /// The device at this position among the bus's own takes up a mode.
@@ -31,11 +54,17 @@ impl Meter {
         }
     }
 
-    /// The conditions of `forecast` begin. Returns each battery's position among the bus's devices, and its charge.
-    pub fn read(&mut self, time_s: f64, forecast: &Forecast) -> Vec<(usize, Charge)> {
-        let read = |(nth, unit): &mut (usize, Unit)| {
-            unit.set_range(forecast.ranges[*nth]);
-            Some((*nth, unit.store?.charge))
+    /// A session begins. Returns each store's reading, with the offer that follows from it.
+    pub fn read(&mut self, time_s: f64, case: &Case, offers: &Offers, session: Session) -> Vec<StoreReading> {
+        let first = case.network().devices_at(self.bus).start;
+        let read = |&mut (nth, ref mut unit): &mut (usize, Unit)| {
+            let index = first + nth;
+            unit.set_range(case.conditions(session).ranges[index]);
+            let soc = unit.store?.charge.soc;
+            let storage = case.storage(index)?.at(soc);
+            let (device, cost_p) =
+                (case.network().devices()[index].1.id, offers.of(case, session, index, storage));
+            Some(StoreReading { nth, storage, row: ChargeRow { session, device, soc, cost_p } })
         };
         self.advance(time_s).iter_mut().filter_map(read).collect()
     }

@@ -1,5 +1,6 @@
-//! The energy in a battery. It loses none, and its own protection stops it when it is full or empty.
+//! The energy in a battery or a car. Its own protection stops it when it is full or empty.
 
+use feederwide_grid::Storage;
 use feederwide_model::Charge;
 use serde::Serialize;
 
@@ -9,6 +10,7 @@ const SECONDS_AN_HOUR: f64 = 3600.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Store {
     pub charge: Charge,
+    one_way: f64,
     pub total: BatteryTotal,
 }
 
@@ -26,15 +28,19 @@ pub struct BatteryTotal {
 }
 
 impl Store {
-    pub fn new(charge: Charge) -> Self {
-        let total =
-            BatteryTotal { batteries: 1, lowest_soc: charge.soc, highest_soc: charge.soc, cut_off: 0 };
-        Self { charge, total }
+    pub fn new(Storage { charge, one_way, due_hour }: Storage) -> Self {
+        let total = BatteryTotal {
+            batteries: due_hour.is_none().into(),
+            lowest_soc: charge.soc,
+            highest_soc: charge.soc,
+            cut_off: 0,
+        };
+        Self { charge, one_way, total }
     }
 
     /// Gives out energy, in MW times seconds, as far as there is any; or takes it in, as far as there is room.
     pub fn discharge(&mut self, energy_mws: f64) {
-        let wanted = self.charge.soc - energy_mws / SECONDS_AN_HOUR / self.charge.capacity_mwh;
+        let wanted = self.charge.soc - self.drained(energy_mws) / SECONDS_AN_HOUR / self.charge.capacity_mwh;
         let (soc, total) = (wanted.clamp(0.0, 1.0), &mut self.total);
         total.cut_off |= usize::from((soc - wanted).abs() > f64::EPSILON);
         (total.lowest_soc, total.highest_soc) = (total.lowest_soc.min(soc), total.highest_soc.max(soc));
@@ -44,13 +50,22 @@ impl Store {
     /// For how long it can go on injecting `p`.
     pub fn lasts_s(&self, p: f64) -> f64 {
         let share = if p > 0.0 { self.charge.soc } else { 1.0 - self.charge.soc };
-        if p == 0.0 { f64::INFINITY } else { share * self.charge.capacity_mwh * SECONDS_AN_HOUR / p.abs() }
+        if p == 0.0 {
+            f64::INFINITY
+        } else {
+            share * self.charge.capacity_mwh * SECONDS_AN_HOUR / self.drained(p).abs()
+        }
+    }
+
+    /// What it loses when it gives out so much.
+    fn drained(&self, given: f64) -> f64 {
+        if given > 0.0 { given / self.one_way } else { given * self.one_way }
     }
 }
 
 impl BatteryTotal {
     pub(crate) fn of(stores: impl Iterator<Item = Store>) -> Option<Self> {
-        stores.map(|store| store.total).reduce(|some, more| Self {
+        stores.map(|store| store.total).filter(|total| total.batteries > 0).reduce(|some, more| Self {
             batteries: some.batteries + more.batteries,
             lowest_soc: some.lowest_soc.min(more.lowest_soc),
             highest_soc: some.highest_soc.max(more.highest_soc),

@@ -63,7 +63,7 @@ const ASSUMED: Format<10> = (
     ],
 );
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
-const CHARGES: Format<3> = ("charges.csv", ["session", "device", "soc"]);
+const CHARGES: Format<4> = ("charges.csv", ["session", "device", "soc", "cost_p"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
 pub(crate) const MACHINES: Format<2> = ("machines.csv", ["bus", "machine"]);
 
@@ -149,8 +149,9 @@ impl Sink for Files {
             Row::Exceeded(ExceededRow { session, violation: violation @ Violation { bus, limit, .. } }) => {
                 writeln!(self.optional(EXCEEDED)?, "{session},{bus},{limit},{}", violation.excess())
             }
-            Row::Charge(ChargeRow { session, device, soc }) => {
-                writeln!(self.optional(CHARGES)?, "{session},{device},{soc}")
+            Row::Charge(ChargeRow { session, device, soc, cost_p }) => {
+                let cost_p = cost_p.map(|cost_p| cost_p.to_string()).unwrap_or_default();
+                writeln!(self.optional(CHARGES)?, "{session},{device},{soc},{cost_p}")
             }
             Row::Position(PositionRow { time_s, session, device, position }) => {
                 let time = OrEmpty(time_s.map(Seconds));
@@ -236,10 +237,20 @@ pub(crate) fn read_optional<const N: usize, T>(
 
 /// These come before the other rows, since they change the problem that those are judged by.
 pub(crate) fn read_charges(folder: &Path) -> Result<Vec<ChargeRow>, InputError> {
-    read_optional(folder, CHARGES, |[session, device, soc]| {
-        let (session, device) = (Session(session.integer()?), DeviceId(device.integer()?));
-        Ok(ChargeRow { session, device, soc: soc.share()? })
-    })
+    let (path, mut rows) = (folder.join(CHARGES.0), Vec::new());
+    if path.exists() {
+        let mut table = Table::open_with_optional(&path, CHARGES.1, &["cost_p"])?;
+        while let Some([session, device, soc, cost_p]) = table.next_row()? {
+            let (session, device) = (Session(session.integer()?), DeviceId(device.integer()?));
+            rows.push(ChargeRow {
+                session,
+                device,
+                soc: soc.share()?,
+                cost_p: cost_p.optional(Cell::number)?,
+            });
+        }
+    }
+    Ok(rows)
 }
 
 /// Hands each excursion of the stage `applied` to `take`. One in which the voltage collapsed has infinite excesses.

@@ -168,6 +168,8 @@ pub struct ChargeRow {
     pub device: DeviceId,
     /// Its state of charge.
     pub soc: f64,
+    /// The offer that was planned from that, if the case has an outlook.
+    pub cost_p: Option<f64>,
 }
 
 /// A row of `positions.csv`: the position of a stepper in a committed session, or one step towards that.

@@ -50,6 +50,8 @@ pub enum Happening {
         device: DeviceId,
         /// The reading.
         soc: f64,
+        /// The offer that was planned from it.
+        cost_p: Option<f64>,
     },
     /// With standbys: this host gained the lease of these buses, and started their controllers or, without supply, their release.
     LeaseGained(Vec<BusId>, HostId),

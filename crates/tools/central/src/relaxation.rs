@@ -36,8 +36,8 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
         shortfall: [load.p.into(), load.q.into()],
     };
     let mut buses: Vec<Bus> = sizes.iter().zip(problem.loads()).map(start).collect();
-    for (bus, device, range) in problem.devices() {
-        let [p, q] = program.add_device(device, range);
+    for (bus, device, range) in problem.priced_devices() {
+        let [p, q] = program.add_device(&device, range);
         buses[bus].shortfall[0] += p * -1.0;
         buses[bus].shortfall[1] += q * -1.0;
     }

@@ -189,8 +189,10 @@ impl Problem<'_> {
 
     /// The cost an hour of `state`, in which the devices inject `setpoints`, without any charge for its limits.
     pub fn cost(&self, setpoints: &[Power], state: &PowerFlow) -> f64 {
-        let devices =
-            self.devices().zip(setpoints).map(|((_, device, range), &at)| device.cost(range.p_ref, at));
+        let devices = self
+            .priced_devices()
+            .zip(setpoints)
+            .map(|((_, device, range), &at)| device.cost(range.p_ref, at));
         self.energy_price() * (state.flow[0].p - state.extra_load_mw + self.solar_available_mw())
             + self.loss_price() * state.losses_mw
             + devices.sum::<f64>()

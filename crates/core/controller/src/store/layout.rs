@@ -103,7 +103,7 @@ tagged! {
 
     enum ForecastKind { 0 Real, 1 Provisional };
 
-    struct Forecast { 0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor };
+    struct Forecast { 0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor, 7 costs };
 
     struct PhaseLoad { 0 connection, 1 load, 2 p_exponent, 3 q_exponent, 4 capacitor_mvar, 5 tap_pu };
 

@@ -121,6 +121,9 @@ pub struct Row {
     /// The device's greatest injection.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub p_max_kw: Option<f64>,
+    /// The device's `cost_p` in this session, in place of its case's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cost_p: Option<f64>,
     /// A battery's usable energy from empty to full. With `soc`, it narrows the range to what the battery can keep up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_kwh: Option<f64>,
@@ -179,14 +182,17 @@ impl Row {
     pub fn all_of<'a>(site: &'a Site, forecast: &'a Forecast) -> impl Iterator<Item = Self> + 'a {
         let kw = |mw: f64| mw * KW_PER_MW;
         let bus = site.bus;
-        let ranges = site.devices.iter().zip(&forecast.ranges).map(move |(device, range)| Self {
-            bus,
-            device: Some(device.id),
-            p_kw: kw(range.p_ref),
-            p_min_kw: Some(kw(range.p_min)),
-            p_max_kw: Some(kw(range.p_max)),
-            ..Self::default()
-        });
+        let ranges = site.devices.iter().zip(forecast.ranges.iter().enumerate()).map(
+            move |(device, (place, range))| Self {
+                cost_p: forecast.costs.get(&place).copied(),
+                bus,
+                device: Some(device.id),
+                p_kw: kw(range.p_ref),
+                p_min_kw: Some(kw(range.p_min)),
+                p_max_kw: Some(kw(range.p_max)),
+                ..Self::default()
+            },
+        );
         let of_load =
             move |load: Power| Self { bus, p_kw: kw(load.p), q_kvar: Some(kw(load.q)), ..Self::default() };
         let unless_zero = |number: f64| Some(number).filter(|number| *number != 0.0);
@@ -386,15 +392,23 @@ struct Draft<'a> {
     load: Option<Power>,
     phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
+    costs: BTreeMap<usize, f64>,
 }
 
 impl<'a> Draft<'a> {
     fn new(wanted: &'a RowsWanted) -> Self {
-        Self { wanted, load: None, phase_loads: Vec::new(), ranges: vec![None; wanted.devices.len()] }
+        Self {
+            wanted,
+            load: None,
+            phase_loads: Vec::new(),
+            ranges: vec![None; wanted.devices.len()],
+            costs: BTreeMap::new(),
+        }
     }
 
     fn add(&mut self, row: &Row, kind: ForecastKind) -> Result<()> {
         let (bus, phases) = (row.bus, self.wanted.phases.as_ref());
+        ensure!(row.cost_p.is_none() || row.device.is_some(), "cost_p is only for the row of a device");
         if let Some(phases) = phases.filter(|_| row.device.is_none()) {
             return self.add_phase_load(phases, row);
         }
@@ -410,6 +424,9 @@ impl<'a> Draft<'a> {
                 self.ranges[index].replace(row.range(kind)?).is_none(),
                 "device {device} has a row already"
             );
+            if row.cost_p.is_some() {
+                self.costs.insert(index, within("cost_p", row.cost_p, Forecast::LARGEST)?);
+            }
         } else {
             ensure!(self.load.replace(row.load()?).is_none(), "bus {bus} has a load row already");
         }
@@ -447,6 +464,7 @@ impl<'a> Draft<'a> {
             loss_price: submission.loss_price.unwrap_or_default(),
             load,
             ranges: ranges.collect::<Result<_>>()?,
+            costs: self.costs,
             phase_loads: self.phase_loads,
             jump_factor: submission.jump_factor,
         })

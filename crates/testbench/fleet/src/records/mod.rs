@@ -137,8 +137,8 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             Happening::Moved(bus, device, session, to) => {
                 (from_ref(bus), What::Moved(*device, *session, *to))
             }
-            &Happening::Metered { ref bus, session, device, soc } => {
-                (from_ref(bus), What::Metered(ChargeRow { session, device, soc }))
+            &Happening::Metered { ref bus, session, device, soc, cost_p } => {
+                (from_ref(bus), What::Metered(ChargeRow { session, device, soc, cost_p }))
             }
             Happening::Disturbed(buses, Disturbance::Crash) => (&buses[..], What::Crash),
             Happening::Disturbed(buses, Disturbance::Restart) => (&buses[..], What::Restart),

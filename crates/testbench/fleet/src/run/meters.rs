@@ -1,9 +1,11 @@
 //! The readings that batteries add to each forecast, from what the plant's logbook says they were told.
 
 use feederwide_grid::Case;
-use feederwide_model::{Charge, DeviceId, Session};
+use feederwide_lookahead::Offers;
+use feederwide_model::{DeviceId, Session};
 use feederwide_node::{Submission, unix_micros};
-use feederwide_plant::Meter;
+use feederwide_plant::{Meter, StoreReading};
+use feederwide_record::ChargeRow;
 use feederwide_testnode::logbook::{Entry, Happening, Logbook};
 use std::collections::BTreeMap;
 
@@ -12,14 +14,15 @@ pub(super) struct Meters<'a> {
     /// By bus index.
     meters: Vec<Meter>,
     /// Kept because a forecast that is sent again must be the same.
-    readings: BTreeMap<(Session, DeviceId), Charge>,
+    readings: BTreeMap<(Session, DeviceId), StoreReading>,
+    offers: Offers,
     logbook: Logbook,
 }
 
 impl<'a> Meters<'a> {
     pub fn new(case: &'a Case, logbook: Logbook) -> Self {
         let meters = (0..case.sites().len()).map(|bus| Meter::new(case, bus)).collect();
-        Self { case, meters, readings: BTreeMap::new(), logbook }
+        Self { case, meters, readings: BTreeMap::new(), offers: Offers::default(), logbook }
     }
 
     pub fn take(&mut self, entry: &Entry) {
@@ -33,11 +36,11 @@ impl<'a> Meters<'a> {
     /// Reads every battery, as a session begins.
     pub fn read(&mut self, session: Session) {
         let now_s = unix_micros() as f64 / 1e6;
-        for ((bus, site), meter) in self.case.sites().iter().enumerate().zip(&mut self.meters) {
-            for (nth, charge) in meter.read(now_s, &self.case.forecast_at(session, bus)) {
-                let device = site.devices[nth].id;
-                self.readings.insert((session, device), charge);
-                self.logbook.note(Happening::Metered { bus: site.bus, session, device, soc: charge.soc });
+        for (site, meter) in self.case.sites().iter().zip(&mut self.meters) {
+            for reading in meter.read(now_s, self.case, &self.offers, session) {
+                let ChargeRow { device, soc, cost_p, .. } = reading.row;
+                self.readings.insert((session, device), reading);
+                self.logbook.note(Happening::Metered { bus: site.bus, session, device, soc, cost_p });
             }
         }
         self.logbook.flush();
@@ -46,8 +49,8 @@ impl<'a> Meters<'a> {
     /// Adds those that were taken as this `session` began.
     pub fn add_readings(&self, forecast: &mut Submission, session: Session) {
         for row in &mut forecast.rows {
-            if let Some(&charge) = row.device.and_then(|device| self.readings.get(&(session, device))) {
-                row.set_charge(charge);
+            if let Some(reading) = row.device.and_then(|device| self.readings.get(&(session, device))) {
+                feederwide_lookahead::pose(row, reading.storage, reading.row.cost_p);
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::{Allowances, ChargeRow, Record, ServedCounter, ServedRow, files};
 use faults::Faults;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
-use feederwide_model::{Charge, Policy};
+use feederwide_model::Policy;
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::path::Path;
@@ -150,14 +150,14 @@ pub(crate) fn as_posed<'a>(
     if allowances.best_effort {
         posed = Cow::Owned(case.clone().under(Policy::BestEffort));
     }
-    for &ChargeRow { session, device, soc } in readings {
+    for &ChargeRow { session, device, soc, cost_p } in readings {
         let index = case.network().device_index(device).filter(|_| case.has_session(session));
-        let Some((index, charge)) = index.and_then(|index| Some((index, case.charge(index)?))) else {
+        let Some((index, storage)) = index.and_then(|index| Some((index, case.storage(index)?))) else {
             return Err(VerifyError::Foreign(format!(
                 "device {device} has no capacity in session {session}"
             )));
         };
-        posed.to_mut().narrow(session, index, Charge { soc, ..charge });
+        posed.to_mut().pose(session, index, storage.at(soc), cost_p);
     }
     Ok(posed)
 }

@@ -1,5 +1,6 @@
 //! Where the buses and the devices of a run are. Unlike a bundle, this is the truth, and the same for all machines.
 
+use feederwide_lookahead::Offers;
 use feederwide_model::{BusId, DeviceId, HostId};
 use feederwide_sunspec::Target;
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ pub(crate) struct Atlas {
     pub targets: BTreeMap<DeviceId, Target>,
     /// For each host that can have a second copy, the machine for that. Both get what is sent to the host.
     pub spares: BTreeMap<HostId, HostId>,
+    /// What the publisher plans for batteries and cars.
+    pub offers: Offers,
 }
 
 impl Atlas {

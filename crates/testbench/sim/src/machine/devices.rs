@@ -12,11 +12,9 @@ use crate::log::HostEvent;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::Asker;
-use feederwide_model::{
-    BusId, Charge, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session,
-};
-use feederwide_plant::{Meter, Mode, Readings, Registers};
-use feederwide_record::ChargeRow;
+use feederwide_lookahead::Offers;
+use feederwide_model::{BusId, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session};
+use feederwide_plant::{Meter, Mode, Readings, Registers, StoreReading};
 use feederwide_sunspec::{Call, Target};
 use feederwide_supervisor::{Answer, Cause, Contents, Failure, Request, Writes};
 use std::collections::BTreeMap;
@@ -105,16 +103,16 @@ impl Equipment {
     pub fn narrowed(
         &mut self,
         case: &Case,
+        offers: &Offers,
         bus: usize,
         session: Session,
         queue: &mut EventQueue,
-    ) -> (Forecast, Vec<(usize, Charge)>) {
+    ) -> (Forecast, Vec<StoreReading>) {
         let mut forecast = case.forecast_at(session, bus);
-        let charges = Vec::from_iter(self.meter.read(queue.now.as_secs_f64(), &forecast));
-        for &(nth, charge) in &charges {
-            forecast.ranges[nth] = charge.narrow(forecast.ranges[nth]);
-            let row = ChargeRow { session, device: case.sites()[bus].devices[nth].id, soc: charge.soc };
-            queue.log_at_device(bus, HostEvent::Metered(row));
+        let charges = self.meter.read(queue.now.as_secs_f64(), case, offers, session);
+        for reading in &charges {
+            reading.pose(&mut forecast, false);
+            queue.log_at_device(bus, HostEvent::Metered(reading.row));
         }
         (forecast, charges)
     }

@@ -332,7 +332,7 @@ impl Machine {
         let (now, issued) = (queue.now, unix_time(queue.now, 0.0));
         for bus in &mut self.buses {
             let Some(equipment) = &mut bus.equipment else { continue };
-            let (forecast, charges) = equipment.narrowed(case, bus.index, session, queue);
+            let (forecast, charges) = equipment.narrowed(case, &self.atlas.offers, bus.index, session, queue);
             let record = |kind, forecast| {
                 ForecastRecord::new(
                     &case.sites()[bus.index],
@@ -357,9 +357,7 @@ impl Machine {
             // The first session has no period before it, so its provisional forecast comes at the last moment.
             let ahead = if session == Session(1) { 1 } else { session.0 + 1 }..=session.0 + 1;
             for mut forecast in ahead.filter_map(|number| case.provisional_at(Session(number), bus.index)) {
-                for &(nth, charge) in &charges {
-                    forecast.ranges[nth] = charge.ahead().narrow(forecast.ranges[nth]);
-                }
+                charges.iter().for_each(|reading| reading.pose(&mut forecast, true));
                 let session = self.faults.number_of(bus.index, forecast.session);
                 send(now, &record(ForecastKind::Provisional, Forecast { session, ..forecast }));
             }

@@ -12,6 +12,7 @@ mod devices;
 mod failover;
 mod hosts;
 mod kept;
+mod lookahead;
 mod meters;
 mod obedience;
 mod planted_bugs;

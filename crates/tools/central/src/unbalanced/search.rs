@@ -69,8 +69,8 @@ impl<'a> Search<'a> {
         };
         let mut buses: Vec<_> = [[0, 0]].iter().chain(&lines).map(build).collect();
         let mut stake = tolerance::cost_scale(0.0, problem.loads().iter().map(|load| load.p.abs()).sum());
-        for ((bus, device, range), &start) in problem.devices().zip(start) {
-            let device = Injector::new(device, range, start, has_cost.then(|| problem.energy_price()));
+        for ((bus, device, range), &start) in problem.priced_devices().zip(start) {
+            let device = Injector::new(&device, range, start, has_cost.then(|| problem.energy_price()));
             stake += device.gradient().norm() + problem.loss_price().abs() * device.rating;
             buses[bus].devices.push(device);
         }

@@ -6,11 +6,13 @@ mod differences;
 mod jumps;
 mod limits;
 mod margins;
+mod outlook;
 mod phases;
 mod provisional;
 mod reactances;
 mod read;
 mod steppers;
+mod storage;
 mod switches;
 mod unbalance;
 mod vary;
@@ -19,6 +21,7 @@ mod write;
 pub use change::{Change, Draft, DraftError, Fields, Names};
 pub use coordinates::Coordinates;
 pub use reactances::UnratedReactance;
+pub use storage::{SESSIONS_AN_HOUR, Storage};
 pub use switches::Switch;
 
 use crate::{BusSpec, Network, Problem, Tree};
@@ -44,6 +47,9 @@ const SESSIONS: Layout<3> = ("sessions.csv", ["session", "energy_price", "loss_p
 const FORECAST: Layout<7> =
     ("forecast.csv", ["session", "bus", "device", "p_kw", "q_kvar", "p_min_kw", "p_max_kw"]);
 
+/// An optional column of [`FORECAST`].
+const COST: &str = "cost_p";
+
 /// Optional, with the columns of [`FORECAST`].
 const PROVISIONAL: &str = "provisional.csv";
 
@@ -60,6 +66,8 @@ pub struct Conditions {
     pub phase_loads: BTreeMap<usize, Vec<PhaseLoad>>,
     /// What each device may inject, by device index.
     pub ranges: Vec<DeviceRange>,
+    /// By device index, the `cost_p` that replaces a device's own.
+    pub costs: BTreeMap<usize, f64>,
     /// Where steppers stand, unless that is where the network has them. No forecast says so: their buses choose.
     pub positions: BTreeMap<DeviceId, Position>,
     /// By bus index, the [`Forecast::jump_factor`], if there is one. [`Case::with_jump_factor`] works it out.
@@ -91,6 +99,9 @@ pub struct Case {
     conditions: Vec<Conditions>,
     /// By device index, for the batteries that have a capacity.
     charges: BTreeMap<usize, Charge>,
+    storage: BTreeMap<DeviceId, storage::Listed>,
+    /// Empty, or the means of each hour of a day.
+    outlook: Vec<Conditions>,
     provisional: BTreeMap<Session, Provisional>,
     coordinates: Coordinates,
     switches: Vec<Switch>,
@@ -139,15 +150,18 @@ impl Case {
         !self.charges.is_empty()
     }
 
-    /// Narrows a battery's range in a session to what its charge then allows, and that in the provisional forecast sent with it.
-    pub fn narrow(&mut self, session: Session, device: usize, charge: Charge) {
-        let range = &mut self.conditions_mut(session).ranges[device];
-        *range = charge.narrow(*range);
+    /// Narrows a store's range in a session to what its charge then allows, and that in the provisional forecast sent with it.
+    /// Both get its offer, if it has one.
+    pub fn pose(&mut self, session: Session, device: usize, now: Storage, cost_p: Option<f64>) {
+        let pose = |conditions: &mut Conditions, storage: Storage| {
+            conditions.ranges[device] = storage.narrow(conditions.ranges[device]);
+            conditions.costs.extend(cost_p.map(|cost_p| (device, cost_p)));
+        };
+        pose(self.conditions_mut(session), now);
         // The first session has no period before it, so its own provisional forecast has the same reading.
         let first = if session == Session(1) { session } else { Session(session.0 + 1) };
         for (_, provisional) in self.provisional.range_mut(first..=Session(session.0 + 1)) {
-            let range = &mut provisional.conditions.ranges[device];
-            *range = charge.ahead().narrow(*range);
+            pose(&mut provisional.conditions, now.ahead());
         }
     }
 
@@ -218,13 +232,19 @@ impl Case {
     }
 
     fn share_of(&self, conditions: &Conditions, session: Session, bus: usize) -> Forecast {
+        let devices = self.network.devices_at(bus);
         Forecast {
             session,
             energy_price: conditions.energy_price,
             loss_price: conditions.loss_price,
             load: conditions.loads[bus],
             phase_loads: conditions.phase_loads.get(&bus).cloned().unwrap_or_default(),
-            ranges: conditions.ranges[self.network.devices_at(bus)].to_vec(),
+            costs: conditions
+                .costs
+                .range(devices.clone())
+                .map(|(at, &cost)| (at - devices.start, cost))
+                .collect(),
+            ranges: conditions.ranges[devices].to_vec(),
             jump_factor: conditions.jump_factors.get(&bus).copied(),
         }
     }

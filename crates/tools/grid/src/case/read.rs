@@ -1,9 +1,10 @@
 //! Reading a case strictly. The first fault found is reported with its file, row and value.
 
+use super::outlook::OUTLOOK;
 use super::phases::{read_connection, read_spec};
 use super::switches::{SWITCHES, read_switches, unsupplied};
 use super::{
-    BUSES, CONNECTION, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
+    BUSES, CONNECTION, COST, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
 };
 use crate::table::{Cell, InputError, Table};
@@ -28,7 +29,8 @@ impl Case {
         let path = folder.join(FORECAST.0);
         case.conditions = case.read_rows(&path)?;
         case.provisional = case.read_provisional(&folder.join(PROVISIONAL))?;
-        let case = case.completed(&path)?;
+        case.outlook = case.read_outlook(&folder.join(OUTLOOK))?;
+        let case = case.completed(&path)?.with_waiting_cars();
         case.sessions().try_for_each(|session| case.check_jumps(&path, session, case.conditions(session)))?;
         Ok(case)
     }
@@ -60,6 +62,7 @@ impl Case {
             charges.into_iter().filter_map(|(id, charge)| Some((case.network.device_index(id)?, charge)));
         let case = Self {
             charges: placed.collect(),
+            storage: case.read_storage(folder)?,
             differs_in: super::differences::read(folder)?,
             referrals: read_referred(&folder.join(BUSES.0))?,
             ..case
@@ -69,18 +72,8 @@ impl Case {
 
     /// The rows of a file like `forecast.csv`, with the prices of each of its sessions. What has no row is left [`UNREAD`].
     fn read_rows(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {
-        let unread = |&Conditions { energy_price, loss_price, .. }| Conditions {
-            energy_price,
-            loss_price,
-            loads: vec![Power { p: UNREAD, q: UNREAD }; self.sites().len()],
-            ranges: vec![
-                DeviceRange { p_ref: UNREAD, p_min: UNREAD, p_max: UNREAD };
-                self.network.devices().len()
-            ],
-            ..Conditions::default()
-        };
-        let mut sessions: Vec<Conditions> = self.conditions.iter().map(unread).collect();
-        let mut table: Table<12> = open(path, &FORECAST.1, &PHASE_LOAD_COLUMNS)?;
+        let mut sessions: Vec<Conditions> = self.conditions.iter().map(|own| self.unread(own)).collect();
+        let mut table: Table<13> = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &[COST]].concat())?;
         while let Some(row @ [session, bus, ..]) = table.next_row()? {
             if !self.unsupplied.contains(&BusId(bus.integer()?)) {
                 let conditions = sessions.get_mut(session.integer::<usize>()?.wrapping_sub(1));
@@ -92,6 +85,20 @@ impl Case {
             }
         }
         Ok(sessions.into_iter().map(|conditions| self.with_jump_factor(conditions)).collect())
+    }
+
+    /// Conditions with these prices, and no rows yet.
+    pub(super) fn unread(&self, &Conditions { energy_price, loss_price, .. }: &Conditions) -> Conditions {
+        Conditions {
+            energy_price,
+            loss_price,
+            loads: vec![Power { p: UNREAD, q: UNREAD }; self.sites().len()],
+            ranges: vec![
+                DeviceRange { p_ref: UNREAD, p_min: UNREAD, p_max: UNREAD };
+                self.network.devices().len()
+            ],
+            ..Conditions::default()
+        }
     }
 
     /// For each bus, whether anything of it has been read into these `conditions`.
@@ -320,7 +327,7 @@ fn read_prices(path: &Path) -> Result<Vec<Conditions>, InputError> {
 const UNREAD: f64 = f64::NAN;
 
 /// Sets to zero what has no row, unless that is a device at a bus that `needs_rows`.
-fn complete(
+pub(super) fn complete(
     conditions: &mut Conditions,
     network: &Network,
     needs_rows: impl Fn(usize) -> bool,
@@ -340,17 +347,18 @@ fn lacks_row(path: &Path, session: Session) -> impl Fn(DeviceId) -> InputError {
     move |device| InputError::in_file(path, format!("device `{device}` has no row for session {session}"))
 }
 
-fn read_forecast_row(
-    row: [Cell; 12],
+pub(super) fn read_forecast_row(
+    row: [Cell; 13],
     network: &Network,
     conditions: &mut Conditions,
 ) -> Result<(), InputError> {
-    let [_, bus, device, p, q, p_min, p_max, connection, capacitor, tap, p_exponent, q_exponent] = row;
+    let [_, bus, device, p, q, p_min, p_max, connection, capacitor, tap, p_exponent, q_exponent, cost_p] =
+        row;
     let most_kw = Forecast::LARGEST * KW_PER_MW;
     let megawatts = |cell: Cell| cell.within(-most_kw..=most_kw).map(|kw| kw / KW_PER_MW);
     let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
     if device.is_empty() {
-        expect_blank(&[p_min, p_max], "a fixed load")?;
+        expect_blank(&[p_min, p_max, cost_p], "a fixed load")?;
         let load = Power { p: megawatts(p)?, q: megawatts(q)? };
         let wiring = network.sites()[at].wiring.as_ref();
         if let Some((wiring, connection)) =
@@ -388,6 +396,8 @@ fn read_forecast_row(
     if range.p_min > range.p_max {
         return Err(p_min.error(format_args!("which is above p_max_kw, {}", p_max.text()?)));
     }
+    let cost_p = cost_p.optional(|cell| cell.within(-Forecast::LARGEST..=Forecast::LARGEST))?;
+    conditions.costs.extend(cost_p.map(|cost_p| (index, cost_p)));
     let earlier = std::mem::replace(&mut conditions.ranges[index], range);
     if earlier.p_ref.is_nan() { Ok(()) } else { Err(device.error("which is repeated in this session")) }
 }

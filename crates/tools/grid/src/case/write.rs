@@ -1,19 +1,21 @@
 //! Writing a case.
 
+use super::outlook::OUTLOOK;
+use super::storage::STORAGE;
 use super::{
-    BUSES, CONNECTION, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
+    BUSES, CONNECTION, COST, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, phases,
 };
 use super::{coordinates::COORDINATES, limits::LIMITS, steppers::STEPPERS, switches::SWITCHES};
 use crate::BusSpec;
 use crate::transaction::Transaction;
-use feederwide_model::{ControlMode, Device, KW_PER_MW, PhaseLoad, Power, Session};
+use feederwide_model::{ControlMode, Device, KW_PER_MW, PhaseLoad, Power};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 /// All the files that a case can have.
-const FILES: [&str; 9] = [
+const FILES: [&str; 11] = [
     BUSES.0,
     DEVICES.0,
     SESSIONS.0,
@@ -23,6 +25,8 @@ const FILES: [&str; 9] = [
     LIMITS.0,
     STEPPERS.0,
     SWITCHES.0,
+    STORAGE.0,
+    OUTLOOK,
 ];
 
 /// The cells of one row. Those beyond the file's columns are left out, and those that it lacks are empty.
@@ -74,6 +78,8 @@ impl Case {
         self.write_limits(folder)?;
         self.write_steppers(folder)?;
         self.write_switches(folder)?;
+        self.write_storage(folder)?;
+        self.write_outlook(folder)?;
         let prices = self.sessions().zip(&self.conditions);
         write_file(
             folder,
@@ -82,15 +88,25 @@ impl Case {
         )?;
         self.write_forecast(folder, FORECAST.0)?;
         let provisional = self.provisional.iter().flat_map(|(&session, provisional)| {
-            self.forecast_rows(session, &provisional.conditions, |bus| provisional.is_covered[bus])
+            self.forecast_rows(session.0, &provisional.conditions, self.conditions(session), |bus| {
+                provisional.is_covered[bus]
+            })
         });
-        write_if_any(folder, (PROVISIONAL, self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS)), provisional)
+        write_if_any(folder, (PROVISIONAL, self.forecast_columns()), provisional)
     }
 
     /// Writes only what `forecast.csv` holds, under this name.
     pub fn write_forecast(&self, folder: &Path, name: &str) -> io::Result<()> {
-        let rows = self.sessions().flat_map(|n| self.forecast_rows(n, self.conditions(n), |_| true));
-        write_file(folder, (name, self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS)), rows)
+        let rows = self
+            .sessions()
+            .flat_map(|n| self.forecast_rows(n.0, self.conditions(n), self.conditions(n), |_| true));
+        write_file(folder, (name, self.forecast_columns()), rows)
+    }
+
+    fn forecast_columns(&self) -> Vec<&'static str> {
+        let mut all = self.conditions.iter().chain(self.provisional.values().map(|own| &own.conditions));
+        let cost = all.any(|own| !own.costs.is_empty()).then_some(COST);
+        self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).into_iter().chain(cost).collect()
     }
 
     pub(super) fn columns(&self, common: &[&'static str], unbalanced: &[&'static str]) -> Vec<&'static str> {
@@ -134,13 +150,13 @@ impl Case {
     }
 
     /// The rows of the buses that are `wanted`. A load of zero has one only where the real load has.
-    fn forecast_rows(
+    pub(super) fn forecast_rows(
         &self,
-        session: Session,
+        session: u32,
         conditions: &Conditions,
+        real: &Conditions,
         wanted: impl Fn(usize) -> bool,
     ) -> Vec<Row> {
-        let real = self.conditions(session);
         let mut rows = Vec::new();
         for (bus, site) in self.sites().iter().enumerate().filter(|&(bus, _)| wanted(bus)) {
             let load_row = |load: Power| row![session, site.bus, "", kilo(load.p), kilo(load.q), "", ""];
@@ -152,10 +168,15 @@ impl Case {
                 rows.push(load_row(conditions.loads[bus]));
             }
         }
-        let devices = self.network.devices().iter().zip(&conditions.ranges);
-        for ((bus, device), range) in devices.filter(|((bus, _), _)| wanted(*bus)) {
+        let devices = self.network.devices().iter().zip(conditions.ranges.iter().enumerate());
+        for ((bus, device), (index, range)) in devices.filter(|((bus, _), _)| wanted(*bus)) {
             let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
-            rows.push(row![session, self.sites()[*bus].bus, device.id, p_ref, "", p_min, p_max]);
+            let mut row = row![session, self.sites()[*bus].bus, device.id, p_ref, "", p_min, p_max];
+            if let Some(&cost_p) = conditions.costs.get(&index) {
+                row.resize(self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).len(), String::new());
+                row.push(number(cost_p));
+            }
+            rows.push(row);
         }
         rows
     }

@@ -122,6 +122,8 @@ struct Files {
     sessions: Sheet,
     forecast: Sheet,
     provisional: Sheet,
+    outlook: Sheet,
+    storage: Sheet,
 }
 
 impl Files {
@@ -135,12 +137,25 @@ impl Files {
             sessions: Sheet::read(folder, SESSIONS.0)?,
             forecast: Sheet::read(folder, FORECAST.0)?,
             provisional: Sheet::read(folder, PROVISIONAL)?,
+            outlook: Sheet::read(folder, super::outlook::OUTLOOK)?,
+            storage: Sheet::read(folder, super::storage::STORAGE.0)?,
         })
     }
 
     fn write(&self, folder: &Path) -> csv::Result<()> {
-        let Self { buses, devices, limits, steppers, switches, sessions, forecast, provisional } = self;
-        [buses, devices, limits, steppers, switches, sessions, forecast, provisional]
+        let Self {
+            buses,
+            devices,
+            limits,
+            steppers,
+            switches,
+            sessions,
+            forecast,
+            provisional,
+            outlook,
+            storage,
+        } = self;
+        [buses, devices, limits, steppers, switches, sessions, forecast, provisional, outlook, storage]
             .iter()
             .try_for_each(|sheet| sheet.write(folder))
     }
@@ -259,6 +274,8 @@ impl Files {
     fn remove_device(&mut self, device: DeviceId) -> Result<(), String> {
         self.forecast.remove("device", device.0);
         self.provisional.remove("device", device.0);
+        self.outlook.remove("device", device.0);
+        self.storage.remove("device", device.0);
         self.devices.remove("device", device.0).then_some(()).ok_or(format!("there is no device {device}"))
     }
 
@@ -273,6 +290,7 @@ impl Files {
         }
         self.forecast.remove("bus", bus.0);
         self.provisional.remove("bus", bus.0);
+        self.outlook.remove("bus", bus.0);
         self.limits.remove("bus", bus.0);
         self.switches.remove("from_bus", bus.0);
         self.switches.remove("to_bus", bus.0);

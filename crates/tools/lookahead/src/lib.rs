@@ -1,0 +1,164 @@
+//! Plans each battery and car over the coming day, and gives the result as its `cost_p` for one session.
+//!
+//! Each store gets a share of the room on the lines above it, hour by hour, and works out by itself what its energy is then
+//! worth. So no message passes between buses, and a wrong outlook can cost money but make no commit unsafe.
+//! `docs/study/lookahead.md` is the manual, and `journal/lookahead.md` has what was tried.
+
+mod losses;
+mod room;
+mod worth;
+
+use feederwide_grid::{Case, Conditions, SESSIONS_AN_HOUR, Storage};
+use feederwide_model::{DeviceRange, KW_PER_MW, Session};
+use feederwide_node::Row;
+use losses::Losses;
+use room::{Below, Needs, Room};
+use std::collections::BTreeMap;
+use std::iter::successors;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, OnceLock};
+use worth::{Market, Step};
+
+/// For how many hours an error of the outlook lasts: in its loads and its sun, and in its price.
+const ERROR_LASTS_H: [f64; 2] = [6.0, 4.0];
+
+/// What a case's outlook says of its lines. It serves all sessions.
+pub struct Planner {
+    /// The lines that can bind, from the source outward.
+    lines: Vec<Line>,
+    /// By bus index, the place among those of the nearest at or above it.
+    nearest: Vec<Option<usize>>,
+    losses: BTreeMap<usize, Losses>,
+}
+
+struct Line {
+    bus: usize,
+    room: Room,
+    above: Option<usize>,
+    inner: Vec<usize>,
+}
+
+/// The coming day, as it looks from one session.
+pub struct Day {
+    hour: f64,
+    loss_price: f64,
+    stretches: Vec<Stretch>,
+}
+
+struct Stretch {
+    /// In hours from the session's start.
+    span: Range<f64>,
+    energy_price: f64,
+    /// For each surprise and each line.
+    needs: [Vec<Needs>; 5],
+}
+
+impl Planner {
+    /// Nothing unless the case has an outlook.
+    pub fn new(case: &Case) -> Option<Self> {
+        let hours = Vec::from_iter(case.outlook().iter().map(|hour| Below::each_bus(case, hour)));
+        if hours.is_empty() {
+            return None;
+        }
+        let (mut lines, mut nearest) = (Vec::<Line>::new(), Vec::<Option<usize>>::new());
+        for (bus, room) in Room::each_line(case, &hours).into_iter().enumerate() {
+            let (place, above) = (lines.len(), case.parent(bus).and_then(|parent| nearest[parent]));
+            nearest.push(if room.is_some() { Some(place) } else { above });
+            if let Some(room) = room {
+                above.into_iter().for_each(|above| lines[above].inner.push(place));
+                lines.push(Line { bus, room, above, inner: Vec::new() });
+            }
+        }
+        Some(Self { lines, nearest, losses: Losses::at_stores(case, &hours) })
+    }
+
+    /// The outlook from this `hour` of its day on, corrected by the forecast of the session that begins then.
+    pub fn day(&self, case: &Case, hour: f64, forecast: &Conditions) -> Day {
+        let prices = Vec::from_iter(case.outlook().iter().map(|hour| hour.energy_price));
+        let (present, seen) = (hour + 0.5 / SESSIONS_AN_HOUR, Below::each_bus(case, forecast));
+        let stretch = |span: Range<f64>| {
+            let middle = hour + span.start.midpoint(span.end);
+            let [trust, trust_in_price] = ERROR_LASTS_H.map(|hours| ((present - middle) / hours).exp());
+            let needs = worth::SURPRISES.map(|(surprise, _)| {
+                let surprise = surprise * (1.0 - trust * trust).max(0.0).sqrt();
+                let mut needs = vec![Needs::default(); self.lines.len()];
+                for (place, Line { bus, room, inner, .. }) in self.lines.iter().enumerate().rev() {
+                    let below = room.expected(middle, (present, seen[*bus]), trust).surprised(surprise);
+                    needs[place] =
+                        room.needs(below, inner.iter().map(|&at| (&self.lines[at].room, needs[at])));
+                }
+                needs
+            });
+            let error = forecast.energy_price - at_hour(&prices, present);
+            Stretch { span, energy_price: at_hour(&prices, middle) + trust_in_price * error, needs }
+        };
+        // The first stretch is the session, and they grow to an hour.
+        let after = |start: f64| start..start + (start / 4.0 + SESSIONS_AN_HOUR.recip()).min(1.0);
+        let spans = successors(Some(after(0.0)), |last| (last.end < 24.0).then(|| after(last.end)));
+        Day { hour, loss_price: forecast.loss_price, stretches: spans.map(stretch).collect() }
+    }
+
+    /// The `cost_p` at which the device with this index should offer the energy of this `storage`, if it prefers `p_ref`.
+    pub fn offer(&self, case: &Case, day: &Day, device: usize, storage: Storage, p_ref: f64) -> f64 {
+        let (bus, device) = case.network().devices()[device];
+        let end = storage.due_hour.map_or(24.0, |due| 24.0 - (day.hour - due).rem_euclid(24.0));
+        let step = |Stretch { span, energy_price, needs }: &Stretch| {
+            let (losses, price_of_losses) = (&self.losses[&bus], (energy_price + day.loss_price).max(0.0));
+            let open = Market::open(
+                energy_price
+                    + price_of_losses * at_hour(&losses.shares, day.hour + span.start.midpoint(span.end)),
+                price_of_losses * losses.fall / storage.charge.capacity_mwh,
+            );
+            let mut markets = [open; 5];
+            for place in successors(self.nearest[bus], |&place| self.lines[place].above) {
+                for (market, needs) in markets.iter_mut().zip(needs) {
+                    self.lines[place].room.narrow(market, needs[place], storage);
+                }
+            }
+            Step { hours: span.end.min(end) - span.start, markets }
+        };
+        let steps = Vec::from_iter(day.stretches.iter().take_while(|own| own.span.start < end).map(step));
+        worth::offer(&device, storage, &steps) + 2.0 * device.cost_pp * p_ref
+    }
+}
+
+/// The offers of a case's own sessions, for a run of it.
+#[derive(Default)]
+pub struct Offers {
+    planner: OnceLock<Option<Planner>>,
+    latest: Mutex<Option<(Session, Arc<Day>)>>,
+}
+
+impl Offers {
+    /// As [`Planner::offer`]. Nothing unless the case has an outlook, or if its forecast has a `cost_p` for the device.
+    pub fn of(&self, case: &Case, session: Session, device: usize, storage: Storage) -> Option<f64> {
+        let conditions = Some(case.conditions(session)).filter(|own| !own.costs.contains_key(&device))?;
+        let planner = self.planner.get_or_init(|| Planner::new(case)).as_ref()?;
+        let day = {
+            let mut latest = self.latest.lock().expect("nothing panics while it is held");
+            latest.take_if(|(of, _)| *of != session);
+            let hour = f64::from(session.0 - 1) / SESSIONS_AN_HOUR;
+            latest.get_or_insert_with(|| (session, planner.day(case, hour, conditions).into())).1.clone()
+        };
+        Some(planner.offer(case, &day, device, storage, storage.narrow(conditions.ranges[device]).p_ref))
+    }
+}
+
+/// Gives a store's row of a forecast its offer, and what its charge allows.
+pub fn pose(row: &mut Row, storage: Storage, cost_p: Option<f64>) {
+    row.cost_p = cost_p.or(row.cost_p);
+    if storage.due_hour.is_none() {
+        return row.set_charge(storage.charge);
+    }
+    let any = DeviceRange { p_ref: 0.0, p_min: f64::MIN, p_max: 0.0 };
+    let within_need = |kw: f64| kw.max(storage.narrow(any).p_min * KW_PER_MW);
+    (row.p_kw, row.capacity_kwh, row.soc) = (within_need(row.p_kw), None, None);
+    [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| kw.map(within_need));
+}
+
+/// The value at this hour of any day, between the `means` of its hours.
+fn at_hour(means: &[f64], hour: f64) -> f64 {
+    let place = (hour - 0.5).rem_euclid(24.0);
+    let [before, after] = [0, 1].map(|next| means[(place as usize + next) % 24]);
+    before + place.fract() * (after - before)
+}
