@@ -23,7 +23,7 @@ pub struct Args {
     /// Divide each transformer's load among its buses by this table of `transformer,bus,weight`.
     #[arg(long, value_name = "TABLE")]
     shares: Option<PathBuf>,
-    /// The fleet's case, as for `publish`.
+    /// The fleet's case, as for `publish`. If it has an `outlook.csv`, batteries and cars plan ahead.
     // For its gain and when to give it, see `publish`.
     #[arg(long, value_name = "DIR")]
     case: Option<PathBuf>,

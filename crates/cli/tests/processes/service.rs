@@ -71,7 +71,7 @@ fn of_two_copies_either_may_stop_with_no_session_lost_or_doubled() {
 }
 
 #[test]
-fn a_posted_table_gets_its_batterys_charge_and_one_without_loads_is_refused() {
+fn a_posted_table_gets_its_batterys_charge_and_plan_and_one_without_loads_is_refused() {
     let bench = Bench::new(3);
     write_case(&bench, ["battery"].into_iter());
     bench.edit("case/devices.csv", |text| {
@@ -83,7 +83,7 @@ fn a_posted_table_gets_its_batterys_charge_and_one_without_loads_is_refused() {
     host.start();
     host.wait_until_ready();
     bench.write("shares.csv", "transformer,bus,weight\n900,1,1\n");
-    let service = Service::start(&bench, &host, "--period-s 2 --shares shares.csv");
+    let service = Service::start(&bench, &host, "--period-s 2 --shares shares.csv --case case");
     let post = |token: &str, loads: &str| {
         let body = format!(
             "bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,capacity_kwh\n1,0,900,,-1000,1000,1000\n{loads}"
@@ -97,6 +97,14 @@ fn a_posted_table_gets_its_batterys_charge_and_one_without_loads_is_refused() {
     // It is 27% full, and keeps 2% back.
     wait_until("it gives what it can keep up for an hour", || {
         battery.look()[0].p.is_some_and(|kw| (249.0..=250.0).contains(&kw))
+    });
+    let dear = String::from_iter((0..24).map(|hour| format!("{hour},,,,,,,2000\n")));
+    bench.write(
+        "case/outlook.csv",
+        &format!("hour,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,energy_price\n{dear}"),
+    );
+    wait_until("it charges while energy is cheaper than its outlook", || {
+        battery.look()[0].p.is_some_and(|kw| kw < -100.0)
     });
 }
 

@@ -6,11 +6,13 @@
 
 mod losses;
 mod room;
+mod table;
 mod worth;
 
+pub use table::{plan_table, pose};
+
 use feederwide_grid::{Case, Conditions, SESSIONS_AN_HOUR, Storage};
-use feederwide_model::{DeviceRange, KW_PER_MW, Session};
-use feederwide_node::Row;
+use feederwide_model::Session;
 use losses::Losses;
 use room::{Below, Needs, Room};
 use std::collections::BTreeMap;
@@ -142,18 +144,6 @@ impl Offers {
         };
         Some(planner.offer(case, &day, device, storage, storage.narrow(conditions.ranges[device]).p_ref))
     }
-}
-
-/// Gives a store's row of a forecast its offer, and what its charge allows.
-pub fn pose(row: &mut Row, storage: Storage, cost_p: Option<f64>) {
-    row.cost_p = cost_p.or(row.cost_p);
-    if storage.due_hour.is_none() {
-        return row.set_charge(storage.charge);
-    }
-    let any = DeviceRange { p_ref: 0.0, p_min: f64::MIN, p_max: 0.0 };
-    let within_need = |kw: f64| kw.max(storage.narrow(any).p_min * KW_PER_MW);
-    (row.p_kw, row.capacity_kwh, row.soc) = (within_need(row.p_kw), None, None);
-    [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| kw.map(within_need));
 }
 
 /// The value at this hour of any day, between the `means` of its hours.

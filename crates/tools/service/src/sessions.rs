@@ -4,13 +4,16 @@ use crate::ledger::{Issue, Ledger};
 use crate::{Service, Settings, tables};
 use anyhow::{Context, Result, anyhow};
 use feederwide_client::ask_all;
+use feederwide_grid::Case;
 use feederwide_grid::planning::SunMemory;
+use feederwide_lookahead::plan_table;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceId, Session};
 use feederwide_node::Submission;
 use feederwide_publish::{
     Fleet, Outcome, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
+use jiff::{Zoned, civil::Time};
 use std::collections::BTreeMap;
 use std::iter::zip;
 use std::path::{Path, PathBuf};
@@ -160,6 +163,15 @@ impl Occasion<'_> {
     fn adjust(&self, table: &mut Submission, path: &Path) -> Result<()> {
         for row in table.rows.iter_mut().filter(|row| row.capacity_kwh.is_some()) {
             row.soc = row.device.and_then(|device| self.charges.get(&device).copied()).or(row.soc);
+        }
+        // A session is worth more than its plan.
+        match self.settings.case.as_deref().map(Case::read_for_planning) {
+            Some(Ok(Some(case))) => {
+                let since_midnight = Zoned::now().time().duration_since(Time::midnight());
+                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, table);
+            }
+            Some(Err(error)) => log!("warning: batteries and cars keep their fixed costs: {error}"),
+            _ => {}
         }
         for note in self.fleet.complete(table, path, self.settings.case.as_deref())? {
             log!("{note}");

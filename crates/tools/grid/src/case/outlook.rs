@@ -18,9 +18,13 @@ impl Case {
         &self.outlook
     }
 
-    /// The same case with the outlook in this folder, if that has one.
-    pub fn with_outlook_in(self, folder: &Path) -> Result<Self, InputError> {
-        Ok(Self { outlook: self.read_outlook(&folder.join(OUTLOOK))?, ..self })
+    /// Reads a case with its outlook and without its sessions. Nothing if it has no outlook.
+    pub fn read_for_planning(folder: &Path) -> Result<Option<Self>, InputError> {
+        if !folder.join(OUTLOOK).exists() {
+            return Ok(None);
+        }
+        let case = Self::read_without_sessions(folder)?;
+        Ok(Some(Self { outlook: case.read_outlook(&folder.join(OUTLOOK))?, ..case }))
     }
 
     pub(super) fn read_outlook(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {

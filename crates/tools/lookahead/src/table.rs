@@ -1,0 +1,59 @@
+//! Offers for the rows of a forecast that is about to be published.
+
+use crate::Planner;
+use feederwide_grid::{Case, Conditions, Storage};
+use feederwide_model::{Charge, DeviceRange, KW_PER_MW};
+use feederwide_node::{Row, Submission};
+
+/// Gives an offer to each store whose row has a `soc` and no `cost_p`. The table is for the session that begins at this `hour` of the day.
+pub fn plan_table(case: &Case, hour: f64, table: &mut Submission) {
+    let Some(planner) = Planner::new(case) else { return };
+    let day = planner.day(case, hour, &conditions(case, table));
+    for row in &mut table.rows {
+        let Some(index) = row.device.and_then(|device| case.network().device_index(device)) else { continue };
+        let Some((listed, soc)) = case.storage(index).zip(row.soc) else { continue };
+        let capacity_mwh = row.capacity_kwh.map_or(listed.charge.capacity_mwh, |kwh| kwh / KW_PER_MW);
+        let storage = Storage { charge: Charge { capacity_mwh, soc }, ..listed };
+        let offer = || planner.offer(case, &day, index, storage, storage.narrow(range(row)).p_ref);
+        let cost_p = row.cost_p.unwrap_or_else(offer);
+        pose(row, storage, Some(cost_p));
+    }
+}
+
+/// Gives a store's row of a forecast its offer, and what its charge allows.
+pub fn pose(row: &mut Row, storage: Storage, cost_p: Option<f64>) {
+    row.cost_p = cost_p.or(row.cost_p);
+    if storage.due_hour.is_none() {
+        return row.set_charge(storage.charge);
+    }
+    let any = DeviceRange { p_ref: 0.0, p_min: f64::MIN, p_max: 0.0 };
+    let within_need = |kw: f64| kw.max(storage.narrow(any).p_min * KW_PER_MW);
+    (row.p_kw, row.capacity_kwh, row.soc) = (within_need(row.p_kw), None, None);
+    [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| kw.map(within_need));
+}
+
+fn range(row: &Row) -> DeviceRange {
+    let [p_ref, p_min, p_max] =
+        [Some(row.p_kw), row.p_min_kw, row.p_max_kw].map(|kw| kw.unwrap_or(0.0) / KW_PER_MW);
+    DeviceRange { p_ref, p_min, p_max }
+}
+
+/// As much of a table as a plan needs: its prices and its real powers.
+fn conditions(case: &Case, table: &Submission) -> Conditions {
+    let network = case.network();
+    let mut conditions = Conditions {
+        energy_price: table.energy_price.unwrap_or_default(),
+        loss_price: table.loss_price.unwrap_or_default(),
+        loads: vec![Default::default(); network.sites().len()],
+        ranges: vec![range(&Row::default()); network.devices().len()],
+        ..Conditions::default()
+    };
+    for row in &table.rows {
+        match (row.device.map(|device| network.device_index(device)), network.bus_index(row.bus)) {
+            (Some(Some(index)), _) => conditions.ranges[index] = range(row),
+            (None, Some(bus)) => conditions.loads[bus].p += row.p_kw / KW_PER_MW,
+            _ => {}
+        }
+    }
+    conditions
+}
