@@ -3,7 +3,9 @@
 mod change;
 mod check;
 mod completions;
+mod deliver;
 mod demo;
+mod drain;
 mod generate;
 mod history;
 mod many_machines;
@@ -23,7 +25,7 @@ mod watch;
 
 use crate::exit::Exit;
 use clap::Subcommand;
-use feederwided::commands::{run as node, status, validate};
+use feederwided::commands::{install, run as node, status, validate};
 
 /// The commands, by who uses them.
 #[derive(Subcommand)]
@@ -79,6 +81,10 @@ pub enum Operate {
     Watch(watch::Args),
     /// Open and close switches, or add and remove devices and buses, in a case and in its bundles.
     Change(change::Args),
+    /// Install the bundles that have changed on their hosts, and reload those.
+    Deliver(deliver::Args),
+    /// Have a host hand its buses to its standbys, so that it can be stopped for maintenance.
+    Drain(drain::Args),
     /// Take the next of the three steps that replace every link's key.
     RotateKeys(secrets::RotateKeys),
     /// Write the MQTT broker's passwords and access list again, after a host or its token has changed.
@@ -93,6 +99,8 @@ pub enum Develop {
     Sweep(sweep::Args),
     /// Run a node as `feederwided run` does, but accept the settings of a test bench.
     Node(node::Args),
+    /// Install a bundle as `feederwided install` does, but accept the settings of a test bench.
+    Install(install::Args),
     /// Post a test bench's forecasts to one node on the wall clock, and simulate its devices.
     Feed(many_machines::Feed),
     /// Simulate a test bench's devices on a machine of their own, until stopped.
@@ -124,11 +132,14 @@ impl Command {
             Self::Operate(Operate::Status(args)) => status::run(&args),
             Self::Operate(Operate::Watch(args)) => watch::run(&args),
             Self::Operate(Operate::Change(args)) => change::run(&args),
+            Self::Operate(Operate::Deliver(args)) => deliver::run(&args),
+            Self::Operate(Operate::Drain(args)) => drain::run(&args),
             Self::Operate(Operate::RotateKeys(args)) => secrets::rotate_keys(&args),
             Self::Operate(Operate::AccessList(args)) => secrets::access_list(&args),
             Self::Operate(Operate::Completions(args)) => completions::run(&args),
             Self::Develop(Develop::Sweep(args)) => sweep::run(&args),
             Self::Develop(Develop::Node(args)) => node::run(&args, feederwide_testnode::load),
+            Self::Develop(Develop::Install(args)) => install::run(&args, feederwide_testnode::load),
             Self::Develop(Develop::Feed(args)) => many_machines::feed(&args),
             Self::Develop(Develop::Plant(args)) => many_machines::plant(&args),
             Self::Develop(Develop::Collect(args)) => many_machines::collect(&args),

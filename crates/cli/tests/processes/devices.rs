@@ -543,7 +543,10 @@ fn the_api_is_as_its_openapi_description_says() {
     // The other host of its tree never starts, so it has no clock to compare its own with.
     let lone = Bench::new(1).provision(2, "--links lan").remove(0);
     lone.start();
-    let arguments = [host, &lone].map(|host| [host.address.clone(), host.token.clone(), host.forecast(1)]);
+    let covered = Bench::new(1).provision(3, "--links lan --failover").remove(0);
+    covered.start();
+    let arguments =
+        [host, &lone, &covered].map(|host| [host.address.clone(), host.token.clone(), host.forecast(1)]);
     let checked = python("conformance.py").args(arguments.concat()).status();
     assert!(checked.unwrap().success());
 }

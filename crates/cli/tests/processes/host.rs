@@ -124,6 +124,10 @@ impl Host {
         self.node.lock().unwrap().as_ref().unwrap().signal(signal);
     }
 
+    pub fn pid(&self) -> u32 {
+        self.node.lock().unwrap().as_ref().unwrap().0.id()
+    }
+
     pub fn resident_mb(&self) -> usize {
         let pid = self.node.lock().unwrap().as_ref().unwrap().0.id();
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();

@@ -11,6 +11,7 @@ mod host;
 mod hosts;
 mod interrupted;
 mod inverters;
+mod maintenance;
 mod operating;
 mod orders;
 mod provisional;

@@ -1,7 +1,7 @@
 """Holds a running node to the OpenAPI description that it serves, and has Prometheus's own client read its metrics.
 
 Usage: conformance.py ADDRESS TOKEN FORECAST, where the node has applied that forecast, and then the same three for a node
-that has no other clock to compare its own with.
+that has no other clock to compare its own with, and for one that has standbys.
 """
 
 import http.client
@@ -14,7 +14,7 @@ import openapi_spec_validator
 import yaml
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-address, token, forecast, lone_address, lone_token, lone_forecast = sys.argv[1:]
+address, token, forecast, lone_address, lone_token, lone_forecast, covered_address, covered_token, _ = sys.argv[1:]
 
 
 def send(method, url, body=None, headers=None, to=address):
@@ -83,6 +83,16 @@ for status, bus in [("200", 1), ("400", "one"), ("404", 999)]:
 for path in ["/v1/status", "/v1/buses", "/v1/history.csv", "/v1/openapi.yaml"]:
     expect("200", "get", path, headers=reader)
 samples = [sample for family in text_string_to_metric_families(expect("200", "get", "/metrics", headers=reader)) for sample in family.samples]
+orders = [{"number": number, "action": "cap_export", "kw": 5} for number in range(9)]
+check_json(json.dumps({"orders": orders}), spec["paths"]["/v1/orders"]["post"]["requestBody"]["content"]["application/json"])
+post("200", json.dumps({"orders": orders[:8]}), path="/v1/orders")
+post("409", json.dumps({"orders": orders}), path="/v1/orders")
+expect("401", "get", "/v1/orders")
+for path in ["/v1/orders", "/v1/buses", "/v1/account.csv"]:
+    expect("200", "get", path, headers=reader)
+expect("200", "get", "/v1/briefing", "/v1/briefing?issued_unix_ms=1", headers=reader)
+post("200", "", path="/v1/drain", credential=covered_token, to=covered_address)
+expect("200", "delete", "/v1/drain", headers=reader)
 assert not untried, f"described, but never seen: {untried}"
 
 # The metrics have a series for every variant, which shows whether the description has them all.

@@ -50,6 +50,7 @@ pub struct Host<T = ()> {
     pub(crate) has_boots_pending: bool,
     pub(crate) has_seen_second_copy: bool,
     pub(crate) booted_at: Instant,
+    pub(crate) is_drained: bool,
     /// The clocks at the last step.
     pub(crate) last_step: Now,
     /// When there was last a sign of a pause: the wall clock leapt ahead of the monotonic one, or a second copy was first heard of.
@@ -115,6 +116,7 @@ impl<T: Tap> Host<T> {
             has_boots_pending: false,
             has_seen_second_copy: false,
             booted_at: now.instant,
+            is_drained: false,
             last_step: now,
             woke_at: None,
             forwards: Vec::new(),

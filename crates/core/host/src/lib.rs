@@ -20,6 +20,7 @@
 //! | `device_records` | likewise all that is known of each device |
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
+//! | `drain` | emptying it for maintenance |
 //! | `orders` | an operator's caps and hand-backs |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
@@ -34,6 +35,7 @@ mod copies;
 mod device_records;
 mod disk;
 mod doubt;
+mod drain;
 mod followed;
 mod forward;
 mod holdover;

@@ -4,7 +4,9 @@ use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_node::briefing::Briefing;
 use feederwide_node::orders::OrderReport;
-use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
+use feederwide_node::{
+    Bundle, BusStatus, DrainState, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files,
+};
 use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
 use serde::de::IgnoredAny;
@@ -34,6 +36,11 @@ const BUSES_MAX: usize = 1 << 16;
 const HISTORY_CLOCK_ERROR_MAX: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
+/// The error of a node whose history is switched off.
+#[derive(Debug, thiserror::Error)]
+#[error("it keeps no history")]
+pub struct NoHistory;
+
 /// How nodes are reached. One is shared by any number of [`Client`]s.
 #[derive(Clone)]
 pub struct Transport {
@@ -47,6 +54,17 @@ impl Transport {
     /// HTTPS if given a PEM file of certificates to trust, and otherwise HTTP.
     pub fn trusting(certificates: Option<&Path>) -> Result<Self> {
         Self::new(certificates.map(files::read_certificates).transpose()?, SEATS)
+    }
+
+    /// For the node of a bundle that runs on this machine.
+    pub fn to_own_node(bundle: &Bundle) -> Result<Self> {
+        let own = bundle
+            .config
+            .http
+            .tls
+            .as_ref()
+            .map(|tls| files::read_certificates(&bundle.resolve(&tls.certificate)));
+        Self::new(own.transpose()?.map(Trust::pinned), SEATS)
     }
 
     /// A token must reach the node alone, so there is no proxy and no redirect. No connection is kept, because a
@@ -149,7 +167,9 @@ impl Client {
     pub async fn history(self, since_unix_s: f64) -> Result<String> {
         let _seat = self.transport.seats.acquire().await?;
         let path = format!("/v1/history.csv?since_unix_s={since_unix_s}");
-        let answer = self.request(Method::GET, &path).send().await?.error_for_status()?;
+        let answer = self.request(Method::GET, &path).send().await?;
+        ensure!(answer.status() != StatusCode::NOT_FOUND, NoHistory);
+        let answer = answer.error_for_status()?;
         let date =
             answer.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
         if let Some(error) = date.map(|date| date.elapsed().unwrap_or_else(|ahead| ahead.duration())) {
@@ -165,6 +185,25 @@ impl Client {
         let request = self.request(Method::GET, &format!("/v1/briefing{}", query.unwrap_or_default()));
         let answer = request.timeout(wait + ANSWER_TIME).send().await?.error_for_status()?;
         Ok(serde_json::from_slice(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?)?)
+    }
+
+    /// Has it hand its buses to standbys: between sessions, unless that `is_forced`.
+    pub async fn drain(self, is_forced: bool) -> Result<DrainState> {
+        self.ask_drain(Method::POST, &format!("/v1/drain?force={is_forced}")).await
+    }
+
+    /// Puts it back into service.
+    pub async fn undrain(self) -> Result<DrainState> {
+        self.ask_drain(Method::DELETE, "/v1/drain").await
+    }
+
+    async fn ask_drain(&self, method: Method, path: &str) -> Result<DrainState> {
+        let answer = body_of(self.request(method, path).send().await?, SHORT_ANSWER_BYTES_MAX).await?;
+        let answer: serde_json::Value = serde_json::from_slice(&answer)?;
+        match answer["error"].as_str() {
+            Some(error) => bail!("{error}"),
+            None => Ok(serde_json::from_value(answer["drain"].clone())?),
+        }
     }
 
     /// The account of its devices over a `span` of time, as CSV.

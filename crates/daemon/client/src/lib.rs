@@ -5,5 +5,5 @@
 mod client;
 mod snapshot;
 
-pub use client::{Client, Transport, ask_all};
+pub use client::{Client, NoHistory, Transport, ask_all};
 pub use snapshot::Snapshot;

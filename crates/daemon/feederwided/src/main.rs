@@ -1,9 +1,9 @@
-//! `feederwided`: the daemon, and the two checks that an operator needs on a controller.
+//! `feederwided`: the daemon, and the few commands that an operator needs on a controller.
 
 use clap::Parser;
 use feederwide_node::Bundle;
 use feederwide_node::extensions::Extensions;
-use feederwided::commands::{Load, run, status, validate};
+use feederwided::commands::{Load, install, run, status, validate};
 use feederwided::exit;
 use std::process::ExitCode;
 
@@ -17,6 +17,8 @@ enum Command {
     Validate(validate::Args),
     /// Ask running nodes how they are.
     Status(status::Args),
+    /// Check and install the bundle that `feederwide deliver` sends, and reload the node.
+    Install(install::Args),
 }
 
 /// In the field nothing is plugged into a node.
@@ -26,6 +28,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(args) => run::run(&args, LOAD),
         Command::Validate(args) => validate::run(&args, LOAD),
+        Command::Install(args) => install::run(&args, LOAD),
         Command::Status(args) => status::run(&args),
     };
     outcome.unwrap_or_else(|error| exit::report(&error)).into()

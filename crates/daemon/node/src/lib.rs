@@ -35,7 +35,7 @@ pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, Heading, Row, RowsWanted, Submission};
 pub use history::ACCOUNT_COLUMNS;
 pub use http::{Role, Trust, listen};
-pub use status::{BusStatus, NodeStatus, Powers};
+pub use status::{BusStatus, DrainState, NodeStatus, Powers};
 pub use store::{
     OLDEST_STORE_VERSION, STORE_VERSION, StoreCounters, StoreError, StoreOwner, read_store, upgraded_records,
 };

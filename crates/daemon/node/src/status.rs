@@ -30,6 +30,9 @@ pub struct NodeStatus {
     /// Whether every bus has found the centre of its tree and caught up with its neighbours, and no former copy of the
     /// node can still be writing to its devices.
     pub ready: bool,
+    /// Whether it has been emptied for maintenance.
+    #[serde(default)]
+    pub drain: DrainState,
     /// The epoch of its controllers. Of two copies of a node, the neighbours accept the one with the higher.
     pub epoch: Epoch,
     /// Whether a second copy of this node has been running at the same time as this process.
@@ -82,6 +85,19 @@ pub struct NodeStatus {
     pub has_working_disk: bool,
     /// Its disk.
     pub store: StoreCounters,
+}
+
+/// How far a host has been emptied for maintenance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DrainState {
+    /// Not at all.
+    #[default]
+    InService,
+    /// Some bus or device still needs it.
+    Draining,
+    /// It may be stopped.
+    Drained,
 }
 
 impl NodeStatus {

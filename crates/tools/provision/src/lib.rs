@@ -1,6 +1,7 @@
 //! From a case and a list of hosts to one bundle for each host.
 
 mod broker;
+pub mod delivery;
 mod earlier;
 mod failover;
 mod fleet;
@@ -33,7 +34,7 @@ pub use numbering::Numbering;
 pub use occasion::Occasion;
 pub use partition::partition;
 pub use past::Past;
-pub use register::{Draft, REGISTER_FILE, Register, draft_register};
+pub use register::{Draft, NewDevices, REGISTER_FILE, Register, draft_register};
 pub use replan::Grouping;
 pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};

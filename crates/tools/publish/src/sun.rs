@@ -2,7 +2,7 @@
 
 use crate::Fleet;
 use anyhow::{Context, Result};
-use feederwide_client::{Client, ask_all};
+use feederwide_client::{Client, NoHistory, ask_all};
 use feederwide_grid::planning::{HighSun, SunMemory};
 use feederwide_model::DeviceRange;
 use feederwide_node::{Row, Submission};
@@ -50,7 +50,7 @@ pub fn plan_for_high_sun(
     }
     let (mut unseen, mut problems) = (BTreeSet::new(), Vec::new());
     if let Some(clients) = sources.hosts {
-        let since_unix_s = sun.since_unix_s();
+        let (since_unix_s, mut readable) = (sun.since_unix_s(), fleet.solar.clone());
         let histories = ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))?;
         for ((name, own), csv) in fleet.names().zip(fleet.devices()).zip(histories) {
             let is_own = |device| own.contains(&device);
@@ -58,10 +58,14 @@ pub fn plan_for_high_sun(
                 csv.and_then(|csv| Ok(sun.read_history(Path::new("history.csv"), csv.as_bytes(), is_own)?));
             if let Err(error) = read {
                 problems.push(format!("{name}: {}", error.root_cause()));
+                // No reading would ever raise their caps.
+                if error.is::<NoHistory>() {
+                    own.iter().for_each(|device| _ = readable.remove(device));
+                }
                 unseen.extend(own);
             }
         }
-        sun.cap_unread(&fleet.solar);
+        sun.cap_unread(&readable);
     }
     // A standby's readings begin at its takeover, and the silent home may have seen more sun before that.
     sun.doubt(&unseen);

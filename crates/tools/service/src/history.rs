@@ -25,7 +25,10 @@ const DAY_S: i64 = 24 * HOUR_S;
 const SETTLING_S: i64 = 120;
 
 /// So much is fetched at once, which bounds the memory.
-const HOST_HOURS_MAX: i64 = 2000;
+const HOST_HOURS_MAX: usize = 2000;
+
+/// And so much from one host, which must answer within seconds.
+const DEVICE_HOURS_MAX: usize = 1500;
 
 const FILE: &str = "archive.db";
 
@@ -92,7 +95,7 @@ pub(crate) fn archive(settings: &Settings) -> Result<()> {
         by_start.entry(last_s.map_or(end_s - DAY_S, |last_s| last_s + HOUR_S)).or_default().push(host);
     }
     for (&start_s, hosts) in by_start.range(..end_s) {
-        let span = start_s..end_s.min(start_s + window_s(hosts.len()));
+        let span = start_s..end_s.min(start_s + window_s(&fleet, hosts.len()));
         for (&host, rows) in hosts.iter().zip(fetch(&route, hosts, &span, STEP_S)?) {
             rows.iter().try_for_each(|rows| store(&mut archive, names[host], &span, rows))?;
         }
@@ -100,8 +103,10 @@ pub(crate) fn archive(settings: &Settings) -> Result<()> {
     Ok(())
 }
 
-fn window_s(hosts: usize) -> i64 {
-    HOUR_S * (HOST_HOURS_MAX / hosts.max(1) as i64).clamp(2, 24)
+fn window_s(fleet: &Fleet, hosts: usize) -> i64 {
+    let devices_each = fleet.placed_devices().count() / fleet.names().count().max(1);
+    let hours = (HOST_HOURS_MAX / hosts.max(1)).min(DEVICE_HOURS_MAX / devices_each.max(1));
+    HOUR_S * hours.clamp(1, 24) as i64
 }
 
 fn store(archive: &mut Connection, host: &str, span: &Range<i64>, rows: &[Row]) -> Result<()> {
@@ -157,7 +162,7 @@ impl Question {
         table.write_record(["time"].into_iter().chain(ACCOUNT_COLUMNS.split(',')).chain(["host"]))?;
         let whole = self.span.start / self.step_s * self.step_s
             ..(self.span.end + self.step_s - 1) / self.step_s * self.step_s;
-        let length_s = window_s(sources.len());
+        let length_s = window_s(fleet, sources.len());
         for start_s in (whole.start / HOUR_S * HOUR_S..whole.end).step_by(length_s as usize) {
             let span = start_s.max(whole.start)..(start_s + length_s).min(whole.end);
             let mut rows = self.gather(&span, &sources, route, archive.as_ref(), &mut totals.missing)?;

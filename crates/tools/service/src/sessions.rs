@@ -23,6 +23,9 @@ use std::time::Duration;
 /// A host that gets its rows later than this after their issue cannot vote in time.
 const DELIVERY_S: f64 = 40.0;
 
+/// What a session can take, from the reading of the charges to its outcome.
+const SESSION_S: f64 = 75.0;
+
 pub(crate) struct Sessions {
     ledger: Ledger,
 }
@@ -49,8 +52,7 @@ impl Sessions {
         let newest = self.ledger.entries(1)?.pop();
         let is_open = newest.as_ref().is_some_and(|entry| entry.outcome.is_none());
         // The next period's session would cut it short.
-        let is_late =
-            ((period_unix_s + period_s) as f64 - now_s) < DEADLINE.as_secs_f64().min(period_s as f64 / 5.0);
+        let is_late = ((period_unix_s + period_s) as f64 - now_s) < SESSION_S.min(period_s as f64 / 2.0);
         if !is_open && (is_late || self.ledger.has_period(period_unix_s)?) {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use feederwide_client::{Client, ask_all};
 use feederwide_grid::{Change, DraftError, Fields};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_provision::{
-    Grouping, Host, Inquiry, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in,
+    Grouping, Host, Inquiry, NewDevices, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in,
 };
 use feederwided::access::Access;
 use report::{remarks_on_hosts, report, warnings_of_groups};
@@ -48,6 +48,9 @@ pub struct Args {
     /// A row for devices.csv, such as `device=90,bus=7,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200`.
     #[arg(long, value_name = "ROW", value_parser = fields)]
     add_device: Vec<Fields>,
+    /// Add the devices in this table, which has the columns of devices.csv. For the register, add `serial`, `address` and `unit`.
+    #[arg(long, value_name = "FILE")]
+    add_devices: Option<PathBuf>,
     /// Remove these devices.
     #[arg(long, value_name = "DEVICE", num_args = 1..)]
     remove_device: Vec<u64>,
@@ -88,10 +91,24 @@ pub struct Args {
     // Turn it on to plan a change. No journal entry covers it.
     #[arg(long)]
     dry_run: bool,
+    /// Then install the changed bundles on their hosts and reload those, as `deliver` does.
+    // Gains the login to each affected host, so there is no gain to measure. Off since it needs the right to log in to
+    // them. Give it wherever you have that. See journal/delivery.md.
+    #[arg(long, requires = "bundles", conflicts_with = "dry_run")]
+    deliver: bool,
+    #[command(flatten)]
+    delivery: super::deliver::Options,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let (change, placed) = args.change().map_err(bad_input)?;
+    let exit = make(args)?;
+    args.bundles.as_ref().filter(|_| args.deliver).map_or(Ok(exit), |bundles| args.delivery.deliver(bundles))
+}
+
+fn make(args: &Args) -> Result<Exit> {
+    let (mut change, placed) = args.change().map_err(bad_input)?;
+    let new_devices = args.add_devices.as_deref().map(NewDevices::read).transpose()?;
+    change.add_devices.extend(new_devices.iter().flat_map(NewDevices::for_case));
     let dirs = Vec::from_iter([&*args.case].into_iter().chain(args.bundles.as_deref()));
     let zoned =
         args.zones.as_deref().map(crate::hosts::read).transpose().map_err(bad_input)?.unwrap_or_default();
@@ -116,7 +133,10 @@ pub fn run(args: &Args) -> Result<Exit> {
             .register
             .clone()
             .or(own)
-            .map(|path| Register::read(&path, &draft.case, &names))
+            .map(|path| match &new_devices {
+                Some(new) => new.add_to(&path, &draft.case, &names),
+                None => Register::read(&path, &draft.case, &names),
+            })
             .transpose()?;
         let numbering = Numbering::read(dir, &change.remove_devices, register.as_ref()).map_err(bad_input)?;
         let asks = register.is_some() || args.access.is_given();
@@ -137,6 +157,11 @@ pub fn run(args: &Args) -> Result<Exit> {
         remarks.extend(super::provision::warning_of_exposure(planned.division()));
         update = Some(planned);
     }
+    if register.is_none() && new_devices.as_ref().is_some_and(NewDevices::needs_register) {
+        return Err(bad_input(anyhow::anyhow!(
+            "the new devices' addresses need a register: give --bundles, with --register unless the fleet has one"
+        )));
+    }
     let mut report = report(&draft.case, &change, update.as_ref(), register.is_some());
     if args.dry_run {
         report.push("Nothing was written.".to_owned());
@@ -152,7 +177,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             let aside = transaction.aside(dir)?;
             Numbering::write(&names, &aside)?;
             register
-                .filter(|_| args.register.is_some())
+                .filter(|_| args.register.is_some() || new_devices.is_some())
                 .map(|register| register.write(&aside))
                 .transpose()?;
         }

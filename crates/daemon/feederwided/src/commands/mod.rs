@@ -1,5 +1,6 @@
 //! The subcommands. Each has its arguments and a `run` in a module of its own.
 
+pub mod install;
 pub mod run;
 pub mod status;
 pub mod validate;

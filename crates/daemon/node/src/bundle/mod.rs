@@ -16,6 +16,7 @@ mod earlier;
 mod endpoint;
 mod failover;
 pub mod files;
+pub mod parcel;
 mod zones;
 
 pub use config::*;

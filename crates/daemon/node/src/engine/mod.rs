@@ -1,6 +1,7 @@
 //! The event loop: gives the [`Host`] its inputs, and carries out what it asks for.
 
 mod devices;
+mod drain;
 mod event_log;
 mod handle;
 mod orders;
@@ -79,6 +80,7 @@ impl Engine {
             observer,
             requests,
         };
+        engine.recall_drain();
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {

@@ -42,6 +42,7 @@ impl Engine {
             bundle_revision: Some(self.bundle.part.newest_revision()),
             uptime_s: (clock::now() - self.started).as_secs_f64(),
             ready: host.is_ready && !buses.iter().any(|bus| bus.is_joining),
+            drain: self.drain_state(),
             epoch: host.epoch,
             has_seen_second_copy: host.has_seen_second_copy,
             session: real.iter().copied().max().unwrap_or_default().number(),

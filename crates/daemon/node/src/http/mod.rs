@@ -3,6 +3,7 @@
 mod access;
 mod connections;
 mod metrics;
+mod operating;
 mod reading;
 mod server;
 mod trust;
@@ -12,11 +13,9 @@ pub use server::listen;
 pub(crate) use server::{serve, tls_acceptor};
 pub use trust::Trust;
 
-use crate::briefing::Briefing;
 use crate::engine::Engine;
 use crate::forecast::{EarlierCopy, Heading, Intake, NotTaken, Submission};
 use crate::history::{History, Span, Unanswered, View};
-use crate::orders::Orders;
 use crate::{Bundle, BusStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
@@ -33,7 +32,7 @@ use reading::Ration;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 struct Api {
     intake: Arc<Intake>,
@@ -73,8 +72,7 @@ pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<Histo
         .route("/v1/status", get(node_status))
         .route("/v1/buses", get(all_buses))
         .route("/v1/buses/{bus}", get(one_bus))
-        .route("/v1/orders", get(show_orders).post(take_orders))
-        .route("/v1/briefing", get(briefing))
+        .merge(operating::routes())
         .route("/v1/history.csv", get(history_csv).layer(Extension(View::Samples)))
         .route("/v1/account.csv", get(history_csv).layer(Extension(View::Account)))
         .route("/v1/forecasts", post(take_forecast).layer(Extension(ForecastKind::Real)))
@@ -206,55 +204,6 @@ async fn take_forecast(
     let submission = submission.map_err(NotTaken::Bad)?;
     let session = submission.session;
     Ok(Json(json!({ "session": session, "buses": api.intake.take(submission, kind).await? })))
-}
-
-async fn take_orders(
-    State(api): State<Arc<Api>>,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<Response, Problem> {
-    let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    let orders = Orders::from_json(&body)
-        .map_err(|bad| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, format!("{bad:#}")))?;
-    let report = api.intake.engine.take_orders(orders).await;
-    let status = if report.error.is_some() { StatusCode::CONFLICT } else { StatusCode::OK };
-    Ok((status, Json(report)).into_response())
-}
-
-async fn show_orders(
-    State(api): State<Arc<Api>>,
-    Extension(role): Extension<Role>,
-) -> Result<Response, Problem> {
-    need_token(role, "the list of orders")?;
-    api.answer(role, JSON, to_json(&api.intake.engine.take_orders(Orders::default()).await))
-}
-
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Awaited {
-    issued_unix_ms: Option<u64>,
-    #[serde(default)]
-    wait_s: u64,
-}
-
-/// The answer waits for the session's end, since each new connection costs more data than it does.
-async fn briefing(
-    State(api): State<Arc<Api>>,
-    Extension(role): Extension<Role>,
-    awaited: Result<Query<Awaited>, QueryRejection>,
-) -> Result<Response, Problem> {
-    const LONGEST_WAIT_S: u64 = 50;
-    need_token(role, "a briefing")?;
-    let Query(Awaited { issued_unix_ms, wait_s }) =
-        awaited.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    let until = Instant::now() + Duration::from_secs(wait_s.min(LONGEST_WAIT_S));
-    loop {
-        let briefing =
-            api.ask(role, move |engine| Briefing::of(&engine.bus_statuses(None), issued_unix_ms)).await;
-        if until <= Instant::now() || briefing.groups.iter().all(|group| group.outcome.is_final()) {
-            return api.answer(role, JSON, to_json(&briefing));
-        }
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
 }
 
 fn need_token(role: Role, what: &str) -> Result<(), Problem> {

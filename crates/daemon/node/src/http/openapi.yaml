@@ -97,6 +97,24 @@ paths:
           description: Each device that the node can drive, and that has orders in force.
           content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
         "401": { $ref: "#/components/responses/Problem", description: The token is missing or wrong. }
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Hand all buses to standbys, for maintenance
+      description: Repeat it until it says drained. That outlasts a restart.
+      security: [{ token: [] }]
+      parameters:
+        - { in: query, name: force, schema: { type: boolean }, description: Begin even while a session is under way. }
+      responses:
+        "200": { $ref: "#/components/responses/Drain" }
+        default: { $ref: "#/components/responses/Problem", description: "401 without the right token, and 409 if it has no standbys or its disk fails." }
+    delete:
+      operationId: undrain
+      summary: Go back into service
+      security: [{ token: [] }]
+      responses:
+        "200": { $ref: "#/components/responses/Drain" }
+        default: { $ref: "#/components/responses/Problem", description: "401 without the right token, and 409 if its disk fails." }
   /v1/status:
     get:
       operationId: getStatus
@@ -198,6 +216,9 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: "The text of the bundle's token file, which allows everything. That in tokens.json allows posts and the history, and that in read-tokens.json all reading." }
   responses:
+    Drain:
+      description: How far it has been emptied.
+      content: { application/json: { schema: { type: object, properties: { drain: { $ref: "#/components/schemas/DrainState" } } } } }
     Problem:
       description: What is wrong, in words.
       content:
@@ -225,6 +246,7 @@ components:
         is_lifted: { type: boolean, description: That is final. }
         by: { type: string, maxLength: 200, description: For the log. }
         reason: { type: string, maxLength: 200, description: For the log. }
+    DrainState: { type: string, enum: [in_service, draining, drained] }
     Compliance: { type: string, enum: [not_driven, pending, unreachable, exceeding, unmeasured, complied] }
     OrderReport:
       type: object
@@ -322,6 +344,7 @@ components:
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
         assumed_devices: { type: integer, description: Those of them for which the limits are proved only at an assumed point. }
         beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
+        drain: { $ref: "#/components/schemas/DrainState" }
         ordered_devices: { type: integer, description: How many of the devices that it drives are under an operator's order. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         exceeded_limits: { type: integer, description: Limits that the setpoints in force are declared to exceed. }

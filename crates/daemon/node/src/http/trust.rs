@@ -10,7 +10,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_t
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 /// Certificates to trust. An authority's vouches for those that it has signed, and any other only for itself.
@@ -19,22 +19,38 @@ pub struct Trust {
     authorities: RootCertStore,
     /// Each with a store of itself alone.
     servers: HashMap<Vec<u8>, RootCertStore>,
+    /// Those of both kinds.
+    given: HashSet<Vec<u8>>,
+    /// Whether one of those is believed under any name.
+    is_pinned: bool,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Default for Trust {
     fn default() -> Self {
         let algorithms = crypto_provider().signature_verification_algorithms;
-        Self { authorities: RootCertStore::empty(), servers: HashMap::new(), algorithms }
+        Self {
+            authorities: RootCertStore::empty(),
+            servers: HashMap::new(),
+            given: HashSet::new(),
+            is_pinned: false,
+            algorithms,
+        }
     }
 }
 
 impl Trust {
     pub(crate) fn add(&mut self, certificate: CertificateDer) -> Result<(), Error> {
+        self.given.insert(certificate.to_vec());
         if is_authority(&certificate) == Some(true) {
             return self.authorities.add(certificate);
         }
         self.servers.entry(certificate.to_vec()).or_insert_with(RootCertStore::empty).add(certificate)
+    }
+
+    /// The same for a client that reaches the holder of one of these certificates under another name, as on loopback.
+    pub fn pinned(self) -> Self {
+        Self { is_pinned: true, ..self }
     }
 
     /// The settings of a client that trusts only these.
@@ -57,6 +73,9 @@ impl ServerCertVerifier for Trust {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        if self.is_pinned && self.given.contains(shown.as_ref()) {
+            return Ok(ServerCertVerified::assertion());
+        }
         let anchors = self.servers.get(shown.as_ref()).unwrap_or(&self.authorities);
         let check = |anchors| {
             let shown = ParsedCertificate::try_from(shown)?;

@@ -8,6 +8,7 @@
 //! | a host's `[devices]` and its `sites.json` | that has a copy, and the node takes no bundle in which they differ |
 //! | two hosts' bundles | a bus whose rows have changed is another site, so its tree has another fingerprint |
 
+mod additions;
 mod adoption;
 mod departures;
 mod read;
@@ -17,6 +18,8 @@ mod tests;
 
 pub use adoption::{Draft, draft_register};
 pub(crate) use departures::Departures;
+
+pub use additions::NewDevices;
 
 use anyhow::Context;
 use feederwide_model::{BusId, DeviceId};

@@ -59,6 +59,11 @@ impl Register {
     /// Reads the one at `path`, for a case whose devices have these `names`.
     pub fn read(path: &Path, case: &Case, names: &Names) -> Result<Self, InputError> {
         let bytes = std::fs::read(path).map_err(|error| InputError::in_file(path, error))?;
+        Self::parse(path, bytes, case, names)
+    }
+
+    /// Errors will call it `path`.
+    pub(super) fn parse(path: &Path, bytes: Vec<u8>, case: &Case, names: &Names) -> Result<Self, InputError> {
         let optional = Vec::from_iter(COLUMNS.into_iter().filter(|column| !REQUIRED.contains(column)));
         let mut table = Table::from_reader(path, &bytes[..], COLUMNS, &optional)?;
         let (equipment, mut rows) = (equipment_of(case), BTreeMap::<_, BTreeMap<_, Row>>::new());

@@ -80,6 +80,6 @@ mod tests {
         File::options().append(true).open(&book.0).unwrap().write_all(b"{\"unix_s").unwrap();
         book.enter(&order(2, false), "").unwrap();
         book.enter(&order(1, true), "").unwrap();
-        assert_eq!(book.orders().unwrap(), [order(1, true), order(2, false)]);
+        assert_eq!(book.orders().unwrap(), [order(2, false), order(1, true)]);
     }
 }

@@ -1,0 +1,99 @@
+//! Changes from a table, their delivery, and draining a host.
+
+use crate::host::start_all;
+use crate::inverters::{Chain, Inverters, write_case};
+use crate::publish::publish;
+use crate::support::{Bench, DAEMON, assert_says, wait_until};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn a_table_of_new_devices_is_delivered_also_to_a_host_that_was_dark() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar", "solar"].into_iter());
+    let inverters = Inverters::start("inverters.py", "127.0.0.1", &["704"; 4]);
+    let unit = |device: usize| {
+        format!("{device},{},unchecked,127.0.0.1:{},7", device % 2 + 1, inverters.ports[device])
+    };
+    bench.write(
+        "register.csv",
+        &format!("device,bus,serial,address,unit,write_delay_s\n{},2\n{},\n", unit(0), unit(1)),
+    );
+    let hosts =
+        bench.provision_buses(&["0", "1", "2"].map(String::from), "--links lan --register register.csv");
+    start_all(&hosts);
+    // The hosts run from `bundles`, so the workstation gets copies.
+    for copy in ["work", "backup"] {
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-a")
+                .args(["bundles", copy].map(|name| bench.path(name)))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    let login = format!(
+        "#!/bin/sh\npid=$(cat $NAME.pid) || exit 255\nexec {} install bundles/$NAME --reload \"kill -HUP $pid\"\n",
+        DAEMON.display()
+    );
+    bench.write("login", &login);
+    fs::set_permissions(bench.path("login"), fs::Permissions::from_mode(0o755)).unwrap();
+    let light =
+        |host: usize| bench.write(&format!("{}.pid", hosts[host].name()), &hosts[host].pid().to_string());
+    [0, 1].into_iter().for_each(light);
+
+    let rows = [2, 3].map(|device| format!("{},solar,1400,0,200,50\r\n", unit(device))).concat();
+    bench.write(
+        "new.csv",
+        &format!("\u{feff}device,bus,serial,address,unit,kind,s_max_kva,cost_p,cost_pp,cost_qq\r\n{rows}"),
+    );
+    bench.refuses("change case --add-devices new.csv", "need a register");
+    let said = bench
+        .exits("change case --bundles work --add-devices new.csv --deliver --login ./login --wait-s 0", 1);
+    assert_says(&said, &format!("lack their bundles: {}.", hosts[2].name()));
+    light(2);
+    assert_eq!(bench.succeed("deliver work --login ./login").matches("runs its bundle").count(), 1);
+    bench.succeed(&publish(&bench, 1).replace("bundles", "work"));
+    wait_until("all four follow", || inverters.look().iter().all(|seen| seen.p.is_some()));
+
+    assert_says(&bench.exits("deliver backup --login ./login", 1), "older than the one that is installed");
+    let (name, before) = (hosts[1].name(), hosts[1].read("node.toml"));
+    bench.edit(&format!("work/{name}/node.toml"), |text| text + "\nnonsense = 1\n");
+    assert_says(&bench.exits("deliver work --login ./login", 1), "has refused its bundle");
+    assert_eq!(hosts[1].read("node.toml"), before);
+}
+
+#[test]
+fn an_installation_is_confirmed_by_a_node_whose_certificate_is_for_another_name() {
+    let bench = Bench::new(1);
+    let (host, own) =
+        (bench.one_host(), rcgen::generate_simple_self_signed(["ash.invalid".to_owned()]).unwrap());
+    host.write("chain.pem", &own.cert.pem());
+    host.write("key.pem", &own.signing_key.serialize_pem());
+    host.edit("node.toml", |text| text + "\n[http.tls]\ncertificate = 'chain.pem'\nkey = 'key.pem'\n");
+    host.start();
+    let login = format!("{} install bundles/$NAME --reload true", DAEMON.display());
+    assert!(bench.command("deliver bundles --wait-s 0 --login").arg(login).status().unwrap().success());
+}
+
+#[test]
+fn a_drained_host_can_be_stopped_with_no_device_falling_back() {
+    let chain = Chain::provision("--links lan --failover");
+    let Chain { bench, hosts, inverters } = &chain;
+    hosts
+        .iter()
+        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
+    start_all(hosts);
+    chain.run_session(1, &[0, 1, 2]);
+    let drain = format!("drain bundles {}", hosts[1].name());
+    assert_says(&bench.succeed(&drain), "may be stopped");
+    hosts[1].kill();
+    assert_eq!(hosts[0].buses().len() + hosts[2].buses().len(), 3, "its bus runs elsewhere already");
+    chain.run_session(2, &[0, 2]);
+    hosts[1].start();
+    wait_until("it is still drained", || hosts[1].status()["drain"] == "drained");
+    bench.succeed(&format!("{drain} --undo"));
+    chain.watch_until("it has its bus back", || hosts[1].status()["devices"]["following"] == 1);
+    assert!(inverters.look().iter().all(|seen| seen.reverts == 0), "{:?}", inverters.look());
+}

@@ -1,0 +1,63 @@
+//! `feederwided install`
+
+use super::Load;
+use crate::exit::{Exit, bad_input};
+use anyhow::{Context, Result, ensure};
+use feederwide_client::{Transport, ask_all};
+use feederwide_node::Bundle;
+use feederwide_node::parcel::Parcel;
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr};
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const RELOAD_TIME: Duration = Duration::from_secs(15);
+
+/// The arguments of `install`.
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 2 if it refuses the bundle. The old one is then left as it is.")]
+pub struct Args {
+    /// The folder of the bundle to replace.
+    #[arg(default_value = "/etc/feederwide")]
+    bundle: PathBuf,
+    /// The shell command that has the node reload.
+    #[arg(long, value_name = "COMMAND", default_value = "systemctl reload-or-restart feederwide")]
+    reload: String,
+}
+
+/// Succeeds once the node runs the bundle that came on the standard input.
+pub fn run(args: &Args, load: Load) -> Result<Exit> {
+    // A connection that has broken off is worth another try, so that is no bad input.
+    let parcel: Parcel = serde_json::from_reader(io::stdin().lock())
+        .context("no whole bundle has come from `feederwide deliver`")?;
+    let staged = parcel.stage(&args.bundle).map_err(bad_input)?;
+    let bundle = staged.check(|dir| Ok(load(dir)?.0)).map_err(bad_input)?;
+    staged.install()?;
+    let status = Command::new("sh").args(["-c", &args.reload]).status()?;
+    ensure!(status.success(), "the bundle is installed, but `{}` has failed", args.reload);
+    await_reload(&bundle).context("the bundle is installed, but the node has not taken it")?;
+    Ok(Exit::Success)
+}
+
+fn await_reload(bundle: &Bundle) -> Result<()> {
+    let (mut address, began) = (bundle.config.http.listen, Instant::now());
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            Ipv6Addr::LOCALHOST.into()
+        });
+    }
+    let client = Transport::to_own_node(bundle)?.client(&address.to_string(), None);
+    loop {
+        let status = ask_all([client.clone()], |client| async move { client.status().await })?.remove(0);
+        match status.map(|status| status.bundle_revision == Some(bundle.part.newest_revision())) {
+            Ok(true) => return Ok(()),
+            answer if began.elapsed() > RELOAD_TIME => {
+                return answer.and(Err(anyhow::anyhow!("its log says why")));
+            }
+            _ => std::thread::sleep(Duration::from_millis(200)),
+        }
+    }
+}
