@@ -46,6 +46,10 @@ pub struct Args {
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,
+    /// Run as many trees together as have this many buses, and the others afterwards, to bound the memory. Each such part
+    /// has failover groups of its own.
+    #[arg(long, value_name = "N", default_value_t = Options::default().buses_at_once)]
+    buses_at_once: usize,
     /// The record of the same run without faults. Says what they cost in money, curtailed energy and time outside the limits.
     #[arg(long, value_name = "DIR")]
     baseline: Option<PathBuf>,
@@ -61,6 +65,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         machines: args.machines,
         hosts: args.hosts.as_deref().map_or(Ok(Vec::new()), crate::hosts::read).map_err(bad_input)?,
         witnesses: args.witnesses,
+        buses_at_once: args.buses_at_once,
         weather: args.weather,
         meters: args.meters,
         ..shared

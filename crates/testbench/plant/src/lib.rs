@@ -10,6 +10,7 @@
 //! A device can be given a dead time and a [`Defect`], and [`Sensors`] add lag and noise to what it measures.
 
 mod bill;
+mod course;
 mod defect;
 mod device;
 mod excursion;
@@ -24,6 +25,7 @@ mod supply;
 mod weather;
 
 pub use bill::Bill;
+pub use course::Course;
 pub use defect::Defect;
 pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
@@ -252,16 +254,10 @@ impl<'a> Plant<'a> {
     }
 
     /// Ends the run, and writes `excursions.csv` into its record's folder.
-    pub fn finish_into(mut self, folder: &Path, time_s: f64) -> io::Result<Totals> {
-        let excursions = self.finish(time_s);
-        write_excursions(folder, &excursions)?;
-        let stores = self.feeders.iter().flat_map(|feeder| &feeder.units).filter_map(|unit| unit.store);
-        let bill = Bill {
-            money: self.feeders.iter().map(|feeder| feeder.ledger.money).sum(),
-            curtailed_kwh: self.feeders.iter().map(|feeder| feeder.ledger.curtailed_kwh).sum(),
-            outside_s: excursions.iter().fold(0.0, |all_s, excursion| all_s + excursion.duration_s),
-        };
-        Ok(Totals { excursions: totals(&excursions), bill, batteries: BatteryTotal::of(stores) })
+    pub fn finish_into(self, folder: &Path, time_s: f64) -> io::Result<Totals> {
+        let mut course = Course::default();
+        course.add(self, time_s);
+        course.write_into(folder)
     }
 
     fn each_feeder(&mut self) -> impl Iterator<Item = (&mut Feeder, Problem<'_>)> {

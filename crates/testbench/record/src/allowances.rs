@@ -96,6 +96,18 @@ pub struct FaultTimes {
 }
 
 impl FaultTimes {
+    /// Adds those of other buses.
+    pub fn extend(&mut self, other: Self) {
+        let Self { by_bus, shards, rivals, unaware_releases, lost_votes, held_up, is_posted } = other;
+        self.by_bus.extend(by_bus);
+        self.shards.extend(shards);
+        self.rivals.extend(rivals);
+        self.unaware_releases.extend(unaware_releases);
+        self.lost_votes.extend(lost_votes);
+        self.held_up.extend(held_up);
+        self.is_posted |= is_posted;
+    }
+
     /// Whether the release of `bus` at this time is one of the [`unaware_releases`](Self::unaware_releases).
     pub(crate) fn was_unaware(&self, bus: BusId, time_s: f64) -> bool {
         self.unaware_releases.iter().any(|&(own, at_s)| own == bus && (at_s - time_s).abs() < 1e-6)

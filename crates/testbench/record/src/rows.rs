@@ -226,6 +226,16 @@ pub trait Sink {
     }
 }
 
+impl<S: Sink> Sink for &mut S {
+    fn push(&mut self, row: Row) -> io::Result<()> {
+        S::push(self, row)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        S::flush(self)
+    }
+}
+
 /// A whole record in memory.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {

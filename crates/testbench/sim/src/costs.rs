@@ -35,8 +35,12 @@ impl Traffic {
 
     /// The mean of the means and the greatest of the busiest.
     pub(crate) fn overall(sessions: &[Self]) -> Self {
-        let share = 1.0 / sessions.len() as f64;
-        sessions.iter().fold(Self::default(), |all, one| Self {
+        Self::weighted(sessions.iter().map(|&one| (1.0 / sessions.len() as f64, one)))
+    }
+
+    /// Likewise, where each has this share of the means.
+    pub(crate) fn weighted(parts: impl IntoIterator<Item = (f64, Self)>) -> Self {
+        parts.into_iter().fold(Self::default(), |all, (share, one)| Self {
             mean_bytes: all.mean_bytes + share * one.mean_bytes,
             busiest_bytes: all.busiest_bytes.max(one.busiest_bytes),
             settled_mean_bytes_s: all.settled_mean_bytes_s + share * one.settled_mean_bytes_s,
@@ -109,6 +113,15 @@ impl HostCost {
     /// All its data, in and out.
     pub fn data_bytes(&self) -> u64 {
         self.links_out_bytes + self.links_in_bytes + self.failover_out_bytes + self.failover_in_bytes
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        self.links_out_bytes += other.links_out_bytes;
+        self.links_in_bytes += other.links_in_bytes;
+        self.failover_out_bytes += other.failover_out_bytes;
+        self.failover_in_bytes += other.failover_in_bytes;
+        self.syncs += other.syncs;
+        self.written_bytes += other.written_bytes;
     }
 
     /// Of each machine, given the usage of them all in the order of their numbers.

@@ -24,6 +24,7 @@ mod meters;
 mod observer;
 mod options;
 mod outcome;
+mod parts;
 mod placement;
 mod recording;
 mod rig;

@@ -11,6 +11,7 @@ use crate::watch::{SectionWatch, Watch};
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_failover::Group;
 use feederwide_grid::{Case, Tree};
+use feederwide_model::HostId;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_record::{
     Breach, ClockLeap, Promise, Recorder, ServedCounter, Shard, Sink, StoppedClock, TreeAllowances,
@@ -42,6 +43,8 @@ pub(crate) struct Observer<'a, S> {
     clock_leaps: Vec<ClockLeap>,
     machine_of: Vec<usize>,
     groups: Vec<Group>,
+    /// The number that the record gives each machine, unless that is its own.
+    pub numbers: Vec<HostId>,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
@@ -67,10 +70,11 @@ impl<'a, S: Sink> Observer<'a, S> {
             clock_leaps: Vec::new(),
             machine_of,
             groups,
+            numbers: Vec::new(),
         })
     }
 
-    pub fn see(&mut self, entry: Entry) -> io::Result<()> {
+    pub fn see(&mut self, mut entry: Entry) -> io::Result<()> {
         let Some(standing) = self.holders[entry.bus].see(&entry) else { return Ok(()) };
         self.tally.count(&entry);
         self.watch.see(&entry, standing, self.sections.is_switched_out(&entry));
@@ -85,6 +89,9 @@ impl<'a, S: Sink> Observer<'a, S> {
             self.stopped_clocks.push(StoppedClock { bus, from_s, until_s });
         } else if let HostEvent::ClockLeapt(span) = entry.what {
             self.clock_leaps.push(ClockLeap { bus, at_s: entry.at.as_secs_f64(), by_s: span.as_secs_f64() });
+        }
+        if let HostEvent::LeaseGained { host, .. } = &mut entry.what {
+            *host = *self.numbers.get(host.0 as usize).unwrap_or(host);
         }
         entry.record(self.case.network(), &mut self.recorder)
     }

@@ -54,6 +54,9 @@ pub struct Options {
     // Gains the lease of a fleet without standbys, and faults that hit all the buses of a host. Off since it slows a
     // run, and a fault can then no longer hit just one bus. Sweeps turn it on. See journal/simulating-what-ships.md.
     pub witnesses: bool,
+    /// [`record`](crate::record) runs as many trees together as have this many buses, and the others afterwards. Each such
+    /// part has failover groups of its own. A larger tree is run alone.
+    pub buses_at_once: usize,
     /// The weather of a run with a plant. Without any, the forecasts come true.
     // Gains a measure of what happens between sessions, where nothing is proved: under broken clouds, fixed setpoints
     // left 2,000 buses outside their limits for 10,416 millionths of the time. Off since the promises are for the
@@ -98,6 +101,8 @@ pub enum Faults {
     RandomWithSites,
     /// They are these.
     Scripted(Script),
+    /// They have been drawn already, and may have a lead-in.
+    Scheduled(Vec<ScheduledFault>, Option<Duration>),
 }
 
 impl Faults {
@@ -143,6 +148,7 @@ impl Default for Options {
             hosts: Vec::new(),
             failover: false,
             witnesses: false,
+            buses_at_once: 40_000,
             weather: None,
             bug: None,
         }
@@ -253,8 +259,13 @@ impl Options {
 
     /// How long before the first forecast its script's first faults begin, if they do.
     pub fn lead_in(&self) -> Option<Duration> {
-        let Faults::Scripted(script) = &self.faults else { return None };
-        script.lead_in_s.map(Duration::from_secs_f64).filter(|span| span.as_micros() > 0)
+        match &self.faults {
+            Faults::Scripted(script) => {
+                script.lead_in_s.map(Duration::from_secs_f64).filter(|span| span.as_micros() > 0)
+            }
+            &Faults::Scheduled(_, lead_in) => lead_in,
+            _ => None,
+        }
     }
 
     /// What `look` makes of the layout of a run on `case`.
@@ -283,6 +294,7 @@ impl Options {
                 Faults::RandomWithChanges => Script::random_with_changes(layout, self.seed),
                 Faults::RandomWithSites => Script::random_with_sites(layout, self.seed),
                 Faults::Scripted(script) => script.clone(),
+                Faults::Scheduled(faults, _) => return Ok((Script::default(), faults.clone())),
             };
             let scheduled_faults = script.scheduled_faults(layout, self.seed)?;
             Ok((script, scheduled_faults))

@@ -2,12 +2,13 @@
 
 use crate::log::{Entry, HostEvent};
 use crate::observer::Observer;
+use crate::parts::{Part, Parts};
 use crate::run::{LONGEST_STRETCH, Run, Stretch};
 use crate::{Error, Meters, Options, Summary, Viewer};
 use feederwide_grid::Case;
 use feederwide_grid::progress::Progress;
 use feederwide_model::Instant;
-use feederwide_plant::{Excursion, Plant, Weather, write_scores};
+use feederwide_plant::{Course, Excursion, Plant, Weather, write_scores};
 use feederwide_record::{Files, Record, Sink};
 use std::borrow::Cow;
 use std::path::Path;
@@ -28,8 +29,32 @@ pub fn record_in_view(
     progress: Progress,
     mut viewer: Option<Viewer>,
 ) -> Result<Summary, Error> {
-    let mut observer = open_record(case, options, folder)?;
-    let mut run = Run::boot(case, options, &mut viewer)?;
+    let mut files = open_record(case, options, folder)?;
+    let (mut summary, mut course) = (Summary::default(), Course::default());
+    for part in Parts::new(case, options, viewer.is_some())?.iter() {
+        let [before, own] =
+            [part.buses.start, part.buses.len()].map(|buses| buses as f64 / case.sites().len() as f64);
+        let progress = |share| progress(before + own * share);
+        let own = record_part(&part, &mut files, &mut course, folder, &progress, &mut viewer)?;
+        part.add_to(&mut summary, own);
+    }
+    summary.plant = course.write_into(folder)?;
+    Ok(close_record(&summary, options, folder).map(|()| summary)?)
+}
+
+/// Adds what its plant went through to `course`, and not to its summary.
+fn record_part(
+    part: &Part,
+    files: &mut Files,
+    course: &mut Course,
+    folder: &Path,
+    progress: Progress,
+    viewer: &mut Option<Viewer>,
+) -> Result<Summary, Error> {
+    let (case, options) = (&*part.case, &part.options);
+    let mut observer = Observer::new(case, options, files)?;
+    observer.numbers.clone_from(&part.numbers);
+    let mut run = Run::boot(case, options, viewer)?;
     let real_case = options.weather.map(|_| Weather::real_case(case, options.seed));
     let real_case = real_case.as_ref().unwrap_or(case);
     let mut plant = Plant::new(real_case).with_power_cuts(options.power_cuts(case)?);
@@ -60,7 +85,7 @@ pub fn record_in_view(
                     *written = steer(case, log, plant, observer);
                 });
             }
-            run.next_stretch(step, &mut viewer)
+            run.next_stretch(step, viewer)
         });
         written?;
         progress((run.now() - Instant::default()).div_duration_f64(span).min(1.0))?;
@@ -72,9 +97,9 @@ pub fn record_in_view(
     if !comparison.is_empty() {
         write_scores(folder, &comparison)?;
     }
-    let plant = plant.finish_into(folder, run.now().as_secs_f64())?;
-    let summary = Summary { plant, comparison, ..observer.finish(&run)?.1 };
-    Ok(close_record(&summary, &run, options, folder).map(|()| summary)?)
+    course.add(plant, run.now().as_secs_f64());
+    write_issued(&run, folder)?;
+    Ok(Summary { comparison, ..observer.finish(&run)?.1 })
 }
 
 /// Runs `case` with the plant and without weather, and keeps the record in memory.
@@ -112,21 +137,20 @@ fn steer(
 }
 
 /// Writes all that is known before a run.
-pub(crate) fn open_record<'a>(
-    case: &'a Case,
-    options: &Options,
-    folder: &Path,
-) -> Result<Observer<'a, Files>, Error> {
+pub(crate) fn open_record(case: &Case, options: &Options, folder: &Path) -> Result<Files, Error> {
     let files = Files::create(folder, case.network())?;
     options.write_into(case, folder)?;
-    Observer::new(case, options, files)
+    Ok(files)
 }
 
-/// Writes all that is known only afterwards.
-pub(crate) fn close_record(summary: &Summary, run: &Run, options: &Options, folder: &Path) -> io::Result<()> {
-    if let Cow::Owned(posed) = &run.posed {
-        posed.write_forecast(folder, feederwide_record::ISSUED)?;
-    }
+/// Writes the forecasts of a run, if they were not the case's own.
+pub(crate) fn write_issued(run: &Run, folder: &Path) -> io::Result<()> {
+    let Cow::Owned(posed) = &run.posed else { return Ok(()) };
+    posed.write_forecast(folder, feederwide_record::ISSUED)
+}
+
+/// Writes the rest of what is known only afterwards.
+pub(crate) fn close_record(summary: &Summary, options: &Options, folder: &Path) -> io::Result<()> {
     summary.allowances(options).write(folder)?;
     fs::write(folder.join(feederwide_record::SUMMARY), serde_json::to_string_pretty(summary)?)
 }

@@ -2,7 +2,7 @@
 
 use crate::log::HostEvent;
 use crate::observer::Observer;
-use crate::recording::{close_record, open_record};
+use crate::recording::{close_record, open_record, write_issued};
 use crate::run::{LONGEST_STRETCH, Run, Stretch};
 use crate::{Error, Options, Summary};
 use feederwide_grid::{Case, Conditions};
@@ -32,7 +32,7 @@ impl<'a> Simulation<'a> {
     /// Boots the controllers, and stops just before the first forecast. That is time 0.
     pub fn new(case: &'a Case, options: &Options, folder: &Path) -> Result<Self, Error> {
         Ok(Self {
-            observer: open_record(case, options, folder)?,
+            observer: Observer::new(case, options, open_record(case, options, folder)?)?,
             run: Run::boot(case, options, &mut None)?,
             options: options.clone(),
             folder: folder.into(),
@@ -111,7 +111,8 @@ impl<'a> Simulation<'a> {
             self.see(stretch)?;
         }
         let (_, summary) = self.observer.finish(&self.run)?;
-        Ok(close_record(&summary, &self.run, &self.options, &self.folder).map(|()| summary)?)
+        write_issued(&self.run, &self.folder)?;
+        Ok(close_record(&summary, &self.options, &self.folder).map(|()| summary)?)
     }
 
     fn see(&mut self, stretch: Stretch) -> Result<bool, Error> {

@@ -284,7 +284,12 @@ impl Network {
 
     /// The descriptions from which [`Self::new`] builds this network again, by bus index.
     pub fn specs(&self) -> Vec<BusSpec> {
-        let describe = |(site, phases): (&Site, &Option<PhaseSpec>)| BusSpec {
+        (0..self.sites.len()).map(|bus| self.spec(bus)).collect()
+    }
+
+    pub(crate) fn spec(&self, bus: usize) -> BusSpec {
+        let (site, phases) = (&self.sites[bus], &self.phase_specs[bus]);
+        BusSpec {
             bus: site.bus,
             feed: site.line.map(|line| (site.neighbours[0], line)),
             v_min_pu: site.v_min_pu,
@@ -293,8 +298,7 @@ impl Network {
             devices: site.devices.clone(),
             phases: phases.clone(),
             jumps: site.jumps.clone(),
-        };
-        self.sites.iter().zip(&self.phase_specs).map(describe).collect()
+        }
     }
 }
 

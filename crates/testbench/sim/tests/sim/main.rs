@@ -15,6 +15,7 @@ mod kept;
 mod lookahead;
 mod meters;
 mod obedience;
+mod parts;
 mod planted_bugs;
 mod policy;
 mod power_factor;

@@ -7,6 +7,7 @@ mod jumps;
 mod limits;
 mod margins;
 mod outlook;
+mod part;
 mod phases;
 mod provisional;
 mod reactances;

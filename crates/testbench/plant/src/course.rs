@@ -1,0 +1,36 @@
+//! What the plants of one run went through, which may each have had some of its trees.
+
+use crate::store::Store;
+use crate::{BatteryTotal, Bill, Excursion, Plant, Totals, totals, write_excursions};
+use std::io;
+use std::path::Path;
+
+/// What is left of plants that have been run to their ends.
+#[derive(Default)]
+pub struct Course {
+    excursions: Vec<Excursion>,
+    stores: Vec<Store>,
+    bill: Bill,
+}
+
+impl Course {
+    /// Ends the run of one more plant at this time.
+    pub fn add(&mut self, mut plant: Plant, time_s: f64) {
+        self.excursions.extend(plant.finish(time_s));
+        for feeder in &plant.feeders {
+            self.stores.extend(feeder.units.iter().filter_map(|unit| unit.store));
+            self.bill.money += feeder.ledger.money;
+            self.bill.curtailed_kwh += feeder.ledger.curtailed_kwh;
+        }
+    }
+
+    /// Writes `excursions.csv` into the record's folder.
+    pub fn write_into(mut self, folder: &Path) -> io::Result<Totals> {
+        self.excursions.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+        write_excursions(folder, &self.excursions)?;
+        let outside_s = self.excursions.iter().fold(0.0, |all_s, excursion| all_s + excursion.duration_s);
+        let (bill, batteries) =
+            (Bill { outside_s, ..self.bill }, BatteryTotal::of(self.stores.iter().copied()));
+        Ok(Totals { excursions: totals(&self.excursions), bill, batteries })
+    }
+}
