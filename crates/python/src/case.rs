@@ -156,6 +156,7 @@ impl CheckedCase {
                 &folder,
                 &Allowances::read(&folder)?,
                 &title,
+                &[],
                 feederwide_plant::replay,
                 progress,
             )?

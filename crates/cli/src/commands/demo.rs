@@ -107,6 +107,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         &record,
         &Allowances::read(&record)?,
         TITLE,
+        &[],
         feederwide_plant::replay,
         UNWATCHED,
     )?;

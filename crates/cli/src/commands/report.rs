@@ -1,10 +1,11 @@
 //! `feederwide report`
 
 use super::verify::Circumstances;
-use crate::exit::Exit;
+use crate::exit::{Exit, bad_input};
 use crate::scenario::read;
 use anyhow::Result;
 use feederwide_grid::progress::UNWATCHED;
+use feederwide_model::BusId;
 use feederwide_plant::replay;
 use feederwide_record::report;
 use std::path::{Path, PathBuf};
@@ -15,13 +16,20 @@ pub struct Args {
     case: PathBuf,
     /// The folder that holds the record: the `--out` of `sim` or `run`. The page is written there.
     record: PathBuf,
+    /// Draw the trees of these sources. By default all are drawn, or of a case of over 20,000 buses the most troubled.
+    #[arg(long, value_name = "SOURCES", value_delimiter = ',')]
+    trees: Vec<u64>,
     #[command(flatten)]
     circumstances: Circumstances,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
     let (case, allowances) = (read(&args.case)?, args.circumstances.allowances(&args.record)?);
-    let report = report::write(&case, &args.record, &allowances, &title_of(&args.case)?, replay, UNWATCHED)?;
+    let (title, sources) = (title_of(&args.case)?, Vec::from_iter(args.trees.iter().copied().map(BusId)));
+    let report = match report::write(&case, &args.record, &allowances, &title, &sources, replay, UNWATCHED) {
+        Err(error @ report::Error::NoSuchTree(_)) => return Err(bad_input(error)),
+        other => other?,
+    };
     report.verdict.breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("To see it, open {} in a browser.", report.path.display())?;
     Ok(Exit::Success)

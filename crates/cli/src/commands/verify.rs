@@ -5,6 +5,7 @@ use crate::numbers::non_negative;
 use crate::output::{self, Format};
 use crate::scenario::read;
 use anyhow::Result;
+use feederwide_grid::statistics::percentile;
 use feederwide_model::Session;
 use feederwide_record::{Allowances, Figures, Served, ServedRow, SessionRow, Verdict, verify_folder};
 use std::io::{self, Write};
@@ -123,7 +124,17 @@ pub fn served_lines(sessions: &[ServedRow]) -> Vec<String> {
     let trees = Served::by_tree(sessions);
     let each =
         trees.iter().filter(|_| trees.len() > 1).map(|(source, own)| format!("Source {source}: {own}."));
-    each.chain([format!("Devices, over all sessions: {}.", Served::total(sessions))]).collect()
+    let told_s = sessions.iter().filter_map(|row| row.last_told_s);
+    let times = told_s.clone().next().map(|_| {
+        let [median_s, p99_s] = [50, 99].map(|percent| percentile(told_s.clone(), percent));
+        format!(" A commit reached the last of them after {median_s:.1} s in the median, and {p99_s:.1} s at the 99th percentile.")
+    });
+    each.chain([format!(
+        "Devices, over all sessions: {}.{}",
+        Served::total(sessions),
+        times.unwrap_or_default()
+    )])
+    .collect()
 }
 
 /// What has passed all the checks that could be made has not yet passed them all.

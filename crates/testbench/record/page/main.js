@@ -45,9 +45,10 @@ function firstPosition({ sessions }) {
 }
 
 function start() {
-  showHeading([count(DATA.frames.length, "session"), DATA.is_unbalanced ? "unbalanced" : "balanced"]);
+  showHeading([count(DATA.frames.length, "session"), DATA.is_unbalanced ? "unbalanced" : "balanced", ...(DATA.other_trees.length ? [`${count(DATA.other_trees.length, "more tree")} in the totals only`] : [])]);
   showBreaches();
   showTotals();
+  showTrees();
   showComparison();
   $("phases-note").hidden = !DATA.is_unbalanced;
   $("devices-part").hidden = DATA.devices.length === 0;

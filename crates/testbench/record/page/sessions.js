@@ -1,7 +1,9 @@
 // All sessions at a glance: the totals, a bar for each, and the table.
 
+const ALL_TREES = [...DATA.trees, ...DATA.other_trees];
+
 function showTotals() {
-  const all = DATA.trees.flatMap((tree) => tree.sessions);
+  const all = ALL_TREES.flatMap((tree) => tree.sessions);
   const applied = all.filter((session) => outcomeOf(session) === "applied");
   const times = applied.map((session) => session.seconds).sort((a, b) => a - b);
   const gaps = all.map((session) => session.certified_gap_percent ?? NaN);
@@ -25,7 +27,7 @@ function showTotals() {
     [`${figure(solar("curtailed"))} kWh`, `solar energy curtailed, of ${figure(solar("available"))} kWh available`],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
-    [`${servedPercent(all)}%`, `of the reachable devices served${DATA.trees.length > 1 ? `; ${servedPercent(worstServed().sessions)}% in the worst tree` : ""}`],
+    [`${servedPercent(all)}%`, `of the reachable devices served${ALL_TREES.length > 1 ? `; ${servedPercent(worstServed().sessions)}% in the worst tree` : ""}`],
   ]);
 }
 
@@ -36,7 +38,19 @@ function servedPercent(sessions) {
 }
 
 function worstServed() {
-  return DATA.trees.reduce((worst, tree) => (servedPercent(tree.sessions) < servedPercent(worst.sessions) ? tree : worst));
+  return ALL_TREES.reduce((worst, tree) => (servedPercent(tree.sessions) < servedPercent(worst.sessions) ? tree : worst));
+}
+
+function showTrees() {
+  const columns = {
+    "Source": ({ source }) => source,
+    "Buses": ({ size }) => figure(size),
+    "Sessions committed": ({ sessions }) => figure(sessions.filter((session) => session.decided_s !== null).length),
+    "Served, %": ({ sessions }) => String(servedPercent(sessions)),
+    "Remark": ({ source, buses }) => (buses ? "" : `not drawn, to keep the page small: ask for it with --trees ${source}`),
+  };
+  showRows("all-trees", columns, ALL_TREES);
+  $("all-trees-part").hidden = ALL_TREES.length < 2;
 }
 
 const UNSERVED = { left_out: "left out", late: "late", undelivered: "never told" };
@@ -98,7 +112,7 @@ const TABLE = {
   "Solar curtailed, kW": (session) => figure(curtailedKw(session)),
   "Buses out of limits at the end": ({ without, with: managed }) =>
     `${figure(without?.buses_out_of_limits)} → ${figure(managed?.buses_out_of_limits)}`,
-  "Time out of limits, s": (session) => figure(session.out_of_tolerance_s),
   "Reachable devices served": servedCell,
+  "Time out of limits, s": (session) => figure(session.out_of_tolerance_s),
   "Remark": remark,
 };

@@ -9,7 +9,7 @@ use crate::Kind;
 use crate::verify::{Change, Event, History};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use feederwide_grid::statistics::upper_median;
-use feederwide_grid::{Case, Conditions, Problem};
+use feederwide_grid::{Case, Conditions, Problem, Tree};
 use feederwide_model::{DeviceKind, KW_PER_MW, Power, Session, tolerance};
 use flate2::{Compression, write::GzEncoder};
 use serde::Serialize;
@@ -66,17 +66,25 @@ struct Lists {
 }
 
 impl Frame {
-    /// The `devices` are by their indices in the case.
-    pub fn of(case: &Case, histories: &[History], session: Session, devices: &[DeviceEnd]) -> Self {
-        let (mut columns, mut lists, mut trees) = (Columns::new(), Lists::default(), Vec::new());
-        for history @ &History { tree, .. } in histories {
+    /// The `devices` are by their indices in the case. Only a tree that is `shown` is packed, with the indices that it has there.
+    pub fn of(
+        case: &Case,
+        histories: &[History],
+        shown: &[Option<&Tree>],
+        session: Session,
+        devices: &[DeviceEnd],
+    ) -> Self {
+        let (mut kept, mut trees) = (<(Columns, Lists)>::default(), Vec::new());
+        for (history @ &History { tree, .. }, shown) in histories.iter().zip(shown) {
+            let (columns, lists) = if shown.is_some() { &mut kept } else { &mut Default::default() };
+            let (first_bus, first_device) = shown.map_or((0, 0), |own| (own.buses.start, own.devices.start));
             let (problem, own) = (case.problem(tree, session), &history.sessions[&session]);
-            lists.left_out.extend(own.left_out.iter().map(|device| tree.devices.start + device));
-            lists.provisional.extend(own.provisional.iter().map(|bus| tree.buses.start + bus));
-            let start_s = add_steps(history, session, &mut columns);
+            lists.left_out.extend(own.left_out.iter().map(|device| first_device + device));
+            lists.provisional.extend(own.provisional.iter().map(|bus| first_bus + bus));
+            let start_s = add_steps(history, session, columns);
             for &(time_s, bus, change) in &history.changes {
                 if (start_s..=start_s + tolerance::DEADLINE.as_secs_f64()).contains(&time_s) {
-                    lists.changes.push((time_s - start_s, tree.buses.start + bus, change));
+                    lists.changes.push((time_s - start_s, first_bus + bus, change));
                 }
             }
             let steps = history.steps.iter().filter(|row| row.session <= session);
@@ -84,19 +92,18 @@ impl Frame {
             let moved = Conditions { positions, ..case.conditions(session).clone() };
             let ends = &devices[tree.devices.clone()];
             let injections = Vec::from_iter(ends.iter().map(|end| end.output));
-            lists
-                .at_fallback
-                .extend(tree.devices.clone().filter(|&device| devices[device].control == Control::Fallback));
+            let fallen = (first_device..).zip(ends).filter(|(_, end)| end.control == Control::Fallback);
+            lists.at_fallback.extend(fallen.map(|(device, _)| device));
             trees.push(TreeTotals {
                 began: start_s.is_finite(),
                 start_s: start_s.is_finite().then_some(start_s),
                 solar_available_mw: problem.solar_available_mw(),
-                solar_curtailed_mw: add_devices(&problem, ends, &mut columns),
-                with: flow(&Problem::new(case.network(), tree, &moved), &injections, "with", &mut columns),
-                without: flow(&problem, &problem.preferred_setpoints(), "without", &mut columns),
+                solar_curtailed_mw: add_devices(&problem, ends, columns),
+                with: flow(&Problem::new(case.network(), tree, &moved), &injections, "with", columns),
+                without: flow(&problem, &problem.preferred_setpoints(), "without", columns),
             });
         }
-        Self { trees, packed: pack(&columns, &lists) }
+        Self { trees, packed: pack(&kept.0, &kept.1) }
     }
 }
 

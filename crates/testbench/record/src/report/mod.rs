@@ -11,6 +11,7 @@
 //! at a time, so that a day of 12,000 buses opens as fast as an hour.
 
 mod cues;
+mod drawn;
 mod frame;
 mod takeovers;
 
@@ -20,7 +21,7 @@ use crate::files::{MACHINES, as_issued, read_charges, read_optional};
 use crate::verify::{History, as_posed, judge_folder};
 use crate::{Allowances, COMPARISON, EXCURSIONS, Served, SessionRow, Verdict, VerifyError};
 use feederwide_grid::progress::{JobCounter, Progress};
-use feederwide_grid::{Case, InputError};
+use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{BusId, DeviceKind, HostId, Session, tolerance};
 use feederwide_page::{BusData, Page};
 use frame::{Frame, TreeTotals};
@@ -57,21 +58,28 @@ pub enum Error {
     /// The record could not be read or judged.
     #[error(transparent)]
     Record(#[from] VerifyError),
+    /// A tree was asked for that the case lacks.
+    #[error("no tree of the case has bus {0} as its source")]
+    NoSuchTree(BusId),
     /// The page could not be written.
     #[error("cannot write {}", .0.display())]
     Write(PathBuf, #[source] std::io::Error),
 }
 
 /// Writes `report.html` into the folder of a record of `case`. What the devices did comes from a `replay` of it.
+///
+/// It draws the trees of these `sources`. Without any, it draws all, or of a large case the most troubled.
 pub fn write(
     case: &Case,
     folder: &Path,
     allowances: &Allowances,
     title: &str,
+    sources: &[BusId],
     replay: Replay,
     progress: Progress,
 ) -> Result<Report, Error> {
-    let (verdict, html) = render(case, folder, allowances, title, replay, progress)?;
+    let (verdict, html) =
+        render(case, folder, allowances, title, drawn::named(case, sources)?, replay, progress)?;
     let path = folder.join("report.html");
     std::fs::write(&path, html).map_err(|error| Error::Write(path.clone(), error))?;
     Ok(Report { path, verdict })
@@ -82,6 +90,7 @@ fn render(
     folder: &Path,
     allowances: &Allowances,
     title: &str,
+    named: Vec<usize>,
     replay: Replay,
     progress: Progress,
 ) -> Result<(Verdict, String), VerifyError> {
@@ -91,17 +100,27 @@ fn render(
     let [verifying, replaying, drawing] =
         [0.0, 1.0, 2.0].map(|done| move |share| progress((done + share) / 3.0));
     let (verdict, histories) = judge_folder(&posed, folder, allowances, &verifying)?;
+    let places = &if named.is_empty() { drawn::most_troubled(case, &verdict) } else { named };
+    let drawn = &case.of_trees(places.iter().copied());
+    // By tree of the case: where it is among those that are drawn.
+    let shown = &Vec::from_iter(
+        (0..histories.len()).map(|place| Some(&drawn.network().trees()[places.binary_search(&place).ok()?])),
+    );
     let ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
     let counter = JobCounter::new(&drawing, case.sessions().len());
     let frames = Vec::from_iter(case.sessions()).into_par_iter().zip(ends).map(|(session, devices)| {
-        let frame = Frame::of(case, &histories, session, &devices);
+        let frame = Frame::of(case, &histories, shown, session, &devices);
         counter.count().map(|()| frame)
     });
     let frames: Vec<Frame> = frames.collect::<Result<_, _>>()?;
-    let (network, homes) = (case.network(), read_homes(folder)?);
-    let mut takeovers = Vec::from_iter(histories.iter().flat_map(|history| takeovers::find(history, &homes)));
+    let (network, homes) = (drawn.network(), read_homes(folder)?);
+    let of_tree =
+        |(&place, tree): (&usize, &Tree)| takeovers::find(&histories[place], tree.buses.start, &homes);
+    let mut takeovers = Vec::from_iter(places.iter().zip(network.trees()).flat_map(of_tree));
     takeovers.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
     let devices = network.devices().iter().map(|(bus, device)| (device.id.to_string(), *bus, device.kind));
+    let all = trees(case, drawn, shown, &verdict, &frames, read_excursions(folder)?);
+    let (trees, other_trees) = all.into_iter().partition(|tree| tree.shape.is_some());
     let data = Data {
         title,
         deadline_s: tolerance::DEADLINE.as_secs_f64(),
@@ -109,12 +128,13 @@ fn render(
         current_tolerance_share: tolerance::CURRENT_SHARE,
         cost_tolerance_share: tolerance::COST_SHARE,
         is_unbalanced: network.is_unbalanced(),
-        buses: BusData::all_of(case),
+        buses: BusData::all_of(drawn),
         devices: devices.collect(),
         takeovers,
-        trees: trees(case, &verdict, &frames, read_excursions(folder)?),
+        trees,
+        other_trees,
         comparison: read_comparison(folder)?,
-        exceeded: declared_excesses(&histories),
+        exceeded: declared_excesses(&histories, drawn),
         breaches: verdict.breaches.iter().map(ToString::to_string).collect(),
         frames: frames.iter().map(|frame| frame.packed.as_str()).collect(),
     };
@@ -124,6 +144,8 @@ fn render(
 
 fn trees<'a>(
     case: &Case,
+    drawn: &Case,
+    shown: &[Option<&Tree>],
     verdict: &'a Verdict,
     frames: &[Frame],
     excursions: Option<Excursions>,
@@ -135,19 +157,21 @@ fn trees<'a>(
             let out_of_tolerance_s = excursions.as_ref().map(|all| *all.get(&key).unwrap_or(&0.0));
             SessionData { verdict, devices: served.devices, totals: frame.trees[nth], out_of_tolerance_s }
         });
-        let shape = feederwide_page::TreeData::of(case, tree);
-        trees.push(TreeData { shape, sessions: sessions.collect() });
+        let shape = shown[nth].map(|tree| feederwide_page::TreeData::of(drawn, tree));
+        let (source, size) = (tree.source.to_string(), tree.buses.len());
+        trees.push(TreeData { shape, source, size, sessions: sessions.collect() });
     }
     trees
 }
 
-fn declared_excesses(histories: &[History]) -> Vec<(Session, usize, String)> {
+fn declared_excesses(histories: &[History], drawn: &Case) -> Vec<(Session, usize, String)> {
     let mut all = Vec::new();
     for history in histories {
         for (&session, own) in &history.sessions {
-            let bus =
-                |id| history.case.network().bus_index(id).expect("the history has only the case's buses");
-            all.extend(own.exceeded.iter().map(|one| (session, bus(one.bus), format!("{one:#}"))));
+            let bus = |id| drawn.network().bus_index(id);
+            all.extend(
+                own.exceeded.iter().filter_map(|one| Some((session, bus(one.bus)?, format!("{one:#}")))),
+            );
         }
     }
     all
@@ -194,7 +218,9 @@ struct Data<'a> {
     /// Each with its number as text, and the index of its bus.
     devices: Vec<(String, usize, DeviceKind)>,
     takeovers: Vec<takeovers::Takeover>,
+    /// Those that are drawn. All the indices of buses and devices count only these.
     trees: Vec<TreeData<'a>>,
+    other_trees: Vec<TreeData<'a>>,
     comparison: Vec<(String, Vec<f64>)>,
     /// Each declared excess, with the index of its bus and in words.
     exceeded: Vec<(Session, usize, String)>,
@@ -205,7 +231,9 @@ struct Data<'a> {
 #[derive(Serialize)]
 struct TreeData<'a> {
     #[serde(flatten)]
-    shape: feederwide_page::TreeData,
+    shape: Option<feederwide_page::TreeData>,
+    source: String,
+    size: usize,
     sessions: Vec<SessionData<'a>>,
 }
 

@@ -21,13 +21,13 @@ pub struct Takeover {
     until_s: Option<f64>,
 }
 
-/// Those in one tree, in order of time.
-pub fn find(history: &History, homes: &BTreeMap<BusId, HostId>) -> Vec<Takeover> {
+/// Those in one tree, in order of time. The page gives its source the index `first_bus`.
+pub fn find(history: &History, first_bus: usize, homes: &BTreeMap<BusId, HostId>) -> Vec<Takeover> {
     let mut takeovers: Vec<Takeover> = Vec::new();
     // By bus: what has stopped it and when, and the takeover under which it was last started.
     let (mut stopped, mut started_by) = (BTreeMap::new(), BTreeMap::<usize, usize>::new());
     for &(time_s, bus, change) in &history.changes {
-        let (home, bus) = (homes.get(&history.bus_id(bus)).copied(), history.tree.buses.start + bus);
+        let (home, bus) = (homes.get(&history.bus_id(bus)).copied(), first_bus + bus);
         if !matches!(change, Change::Paused | Change::Restarted | Change::Resumed)
             && let Some(former) = started_by.remove(&bus)
         {

@@ -4,7 +4,7 @@ use super::{Allowances, Change, History, NEVER};
 use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage, Shard};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{HostId, Session};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Buses are the tree's own indices, and times are the record's.
@@ -23,10 +23,21 @@ impl<'a> Faults<'a> {
             allowances.first_issue_s.unwrap_or_else(|| history.issued_by_s(Session(1), allowances.period_s));
         let (mut shard_of, mut by_machine) = (BTreeMap::new(), BTreeMap::new());
         if let Some(times) = &allowances.fault_times {
+            let ids = BTreeSet::from_iter((0..history.tree.buses.len()).map(|bus| history.bus_id(bus)));
+            let span = ids.first().copied().unwrap_or_default()..=ids.last().copied().unwrap_or_default();
+            let mut members = BTreeSet::<&HostId>::new();
             for shard in &times.shards {
-                shard_of.extend(shard.buses.iter().map(|&bus| (bus, shard)));
+                for &bus in shard.buses.range(span.clone()).filter(|bus| ids.contains(bus)) {
+                    shard_of.insert(bus, shard);
+                    members.extend(&shard.group);
+                }
+            }
+            for shard in times.shards.iter().filter(|shard| members.contains(&shard.home)) {
                 let outages = shard.buses.iter().filter_map(|bus| times.by_bus.get(bus)).flatten().copied();
-                by_machine.insert(shard.home, outages.filter(|outage| outage.hit == Hit::Machine).collect());
+                let own: &mut Vec<Outage> = by_machine.entry(shard.home).or_default();
+                for outage in outages.filter(|outage| outage.hit == Hit::Machine) {
+                    own.extend(Some(outage).filter(|outage| !own.contains(outage)));
+                }
             }
         }
         let shards = (0..history.tree.buses.len()).map(|bus| shard_of.get(&history.bus_id(bus)).copied());

@@ -30,6 +30,9 @@ fn its_record_is_that_of_one_fleet_with_the_same_faults() {
     };
     assert_eq!(counts(&whole), counts(&in_parts));
     assert!((in_parts.plant.bill.money / whole.plant.bill.money - 1.0).abs() < 0.01);
-    let first_group = |summary: &Summary| summary.fault_times.shards[0].group.iter().max().unwrap().0;
-    assert!(first_group(&whole) > 16 && first_group(&in_parts) < 12);
+    let spread = |summary: &Summary| {
+        let group = &summary.fault_times.shards[0].group;
+        group.iter().max().unwrap().0 - group.iter().min().unwrap().0
+    };
+    assert!(spread(&in_parts) < 12 && spread(&whole) > 16, "a part has groups of its own");
 }
