@@ -156,7 +156,14 @@ tests:
       - { series: 'feederwide_left_out_devices{job="feederwide", instance="a"}', values: 0 1x35 }
       - { series: 'feederwide_left_out_devices{job="feederwide", instance="b"}', values: 0 2x35 }
       - { series: 'feederwide_assumed_devices{job="feederwide", instance="b"}', values: 0 2x5 }
+      - { series: 'feederwide_exposed_limits{job="feederwide", instance="b"}', values: 0 3x35 }
     alert_rule_test:
+      - { eval_time: 30m, alertname: LimitsExposed, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: LimitsExposed
+        exp_alerts:
+          - exp_labels: { job: feederwide, severity: ticket }
+            exp_annotations: { summary: "Left-out devices may break 3 limits, if they do not do what is expected." }
       - { eval_time: 1m, alertname: DevicesAssumed, exp_alerts: [] }
       - eval_time: 2m
         alertname: DevicesAssumed

@@ -70,6 +70,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $value }} devices are left out of the sessions, and are at their fallbacks." }
 
+      # That is usual for a while on a feeder at its limits.
+      - alert: LimitsExposed
+        expr: sum by (job) (feederwide_exposed_limits) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Left-out devices may break {{ $value }} limits, if they do not do what is expected." }
+
       - alert: DevicesAssumed
         expr: sum by (job) (feederwide_assumed_devices) > 0
         for: 1m

@@ -124,7 +124,15 @@ class Record:
     @cached_property
     def exceeded(self) -> pd.DataFrame:
         """With best effort, each `limit` that a `bus` declared to be exceeded in a `session`, and the greatest possible `excess`."""
-        path = self.folder / "exceeded.csv"
+        return self._declared("exceeded.csv")
+
+    @cached_property
+    def exposed(self) -> pd.DataFrame:
+        """The same for each limit that left-out devices may break, if they do not do what is expected of them."""
+        return self._declared("exposed.csv")
+
+    def _declared(self, name: str) -> pd.DataFrame:
+        path = self.folder / name
         return _tables.read(path) if path.exists() else pd.DataFrame(columns=["session", "bus", "limit", "excess"])
 
     def verify(self, *, threads: int | None = None, progress: bool | None = None) -> Verdict:

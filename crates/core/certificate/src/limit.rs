@@ -22,6 +22,8 @@ use std::ops::Add;
 pub struct DeclaredLimit {
     cost: LimitCost,
     reach: Reach,
+    /// The same for the ranges.
+    exposure: Reach,
     /// The bound, if it is at the margin's edge or just beyond it.
     ceiling: Option<f64>,
 }
@@ -40,7 +42,7 @@ impl DeclaredLimit {
             let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
             (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).clamp(0.0, USABLE)))
         });
-        Some(Self { cost, reach, ceiling })
+        Some(Self { cost, reach, exposure: own.spread.exposure.of(kind), ceiling })
     }
 
     /// The magnitude that the power flow must be proved not to pass.
@@ -50,7 +52,7 @@ impl DeclaredLimit {
 
     /// The same, away from the expected point. Nothing is charged there, so a margin's edge does not count.
     pub fn bound_for_ranges(&self) -> f64 {
-        self.cost.bound(self.reach.max(Reach::InMargin), USABLE)
+        self.cost.bound_for_ranges(self.reach, self.exposure, USABLE)
     }
 
     /// At least the limit's cost up to the [`bound`](Self::bound), as a function of the squared magnitude. It is tight

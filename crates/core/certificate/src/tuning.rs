@@ -18,12 +18,16 @@ pub const SOURCE_REGION_SIZES: f64 = 4.0;
 pub const RANGE_RESIDUAL_PU: f64 = 0.04;
 /// A region for the ranges grows by this many times the estimated spread of a balanced voltage...
 pub const BALANCED_SPREADS: f64 = 1.25;
-/// ...or of a phasor or a flow. Each hop shrinks a disc by its own share, and those add up to more than the whole.
+/// ...or of a voltage phasor. Each hop shrinks a disc by its own share, and those add up to more than the whole...
+pub const UNBALANCED_SPREADS: f64 = 1.6;
+/// ...or of a current or a flow.
 pub const DISC_SPREADS: f64 = 2.0;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.
 pub const CURRENT_RADIUS: f64 = 0.25;
 /// An unbalanced bus that narrows its region of voltages keeps this share of the radius. It must not be above 1.
 pub const NARROW_REGION_SHARE: f64 = 0.3;
+/// A disc is not shrunk for a bound to which it contributes less than this share of the gain.
+pub const WEAK_GAIN_SHARE: f64 = 0.05;
 /// How strongly the centre of an unbalanced parent's region is drawn to the estimate, where the ratio leaves it free.
 pub const PULL_TO_ESTIMATE: f64 = 1e-6;
 

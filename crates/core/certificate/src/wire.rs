@@ -18,6 +18,18 @@ pub fn at_most(number: f64) -> f64 {
     f64::from(if f64::from(near) > number { near.next_down() } else { near })
 }
 
+/// Those of the least `f32` that is no less than the magnitude of `size`.
+fn bits_up(size: f64) -> u32 {
+    (at_most(-size.abs()) as f32).abs().to_bits()
+}
+
+/// A [fraction](Writer::fraction) of 1 has this many steps.
+const FRACTION_STEPS: f64 = ((1 << 23) - 1) as f64;
+
+/// A [rough](Writer::rough_up) number is an `f32` without so many of its lowest bits, counted from 2⁻³².
+const ROUGH_SHIFT: u32 = 13;
+const ROUGH_ORIGIN: u32 = (127 - 32) << (23 - ROUGH_SHIFT);
+
 /// The nearest vector that the wire carries exactly.
 pub fn nearest_vector(vector: Vec2) -> Vec2 {
     vector.map(nearest)
@@ -92,6 +104,31 @@ impl Writer<'_> {
         number.into()
     }
 
+    /// Writes the nearest to a `number` from -1 to 1 that three bytes can say, and returns the size of the error.
+    pub fn fraction(&mut self, number: f64) -> f64 {
+        let steps = (number.clamp(-1.0, 1.0) * FRACTION_STEPS).round() as i32;
+        self.0.extend(&steps.to_le_bytes()[..3]);
+        (f64::from(steps) / FRACTION_STEPS - number).abs()
+    }
+
+    /// Writes the three highest bytes of an `f32` that is no less than `size`, which must not be negative.
+    pub fn short_up(&mut self, size: f64) {
+        self.0.extend(&bits_up(size).saturating_add(0xff).to_le_bytes()[1..]);
+    }
+
+    /// The same for one that is no greater.
+    pub fn short_down(&mut self, size: f64) {
+        self.0.extend(&(at_most(size) as f32).to_le_bytes()[1..]);
+    }
+
+    /// Writes two bytes for a number that is no less than `size`, and at most 0.1% more. Returns whether there is one.
+    pub fn rough_up(&mut self, size: f64) -> bool {
+        let code =
+            bits_up(size).div_ceil(1 << ROUGH_SHIFT).saturating_sub(ROUGH_ORIGIN).max((size > 0.0).into());
+        self.0.extend((code as u16).to_le_bytes());
+        code <= u16::MAX.into()
+    }
+
     /// Writes all 64 bits.
     pub fn exact(&mut self, number: f64) {
         self.0.extend(number.to_le_bytes());
@@ -122,6 +159,21 @@ impl Reader<'_> {
         let (field, rest) = self.0.split_first_chunk()?;
         self.0 = rest;
         Some(*field)
+    }
+
+    pub fn fraction(&mut self) -> Option<f64> {
+        let [low, middle, high] = self.take()?;
+        Some(f64::from(i32::from_le_bytes([0, low, middle, high]) >> 8) / FRACTION_STEPS)
+    }
+
+    pub fn short_size(&mut self) -> Option<f64> {
+        let [low, middle, high] = self.take()?;
+        Reader(&[0, low, middle, high]).size()
+    }
+
+    pub fn rough_size(&mut self) -> Option<f64> {
+        let code = u32::from(u16::from_le_bytes(self.take()?));
+        Some(if code == 0 { 0.0 } else { f32::from_bits((code + ROUGH_ORIGIN) << ROUGH_SHIFT).into() })
     }
 
     pub fn byte(&mut self) -> Option<u8> {

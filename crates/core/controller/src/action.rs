@@ -124,6 +124,9 @@ pub struct Event {
     /// With `Converged` and `Apply`, the limits that the vote declares to be exceeded.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exceeded: Vec<Violation>,
+    /// Likewise, those that it declares to be exposed to the ranges of left-out devices.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed: Vec<Violation>,
     /// With `Converged`, which vote of each neighbour farther from the centre it merges.
     pub merged: Vec<(Port, u64)>,
 }

@@ -342,7 +342,10 @@ impl Iteration {
         let review_at = self.review_ranges_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
-        let stepped = is_due && self.step(links, urgency, now);
+        let stepped = is_due && self.step(site, links, urgency, now);
+        if stepped {
+            self.follow_prices(site, urgency);
+        }
         let session = self.session();
         let lacks_forecast = self.peers.iter().any(|peer| peer.is_ahead_of(session));
         let retreat_at = Some(self.started_at + STEP_PATIENCE)
@@ -414,7 +417,7 @@ impl Iteration {
         Some(wanted.max(port_free).max(rested.unwrap_or_default()))
     }
 
-    fn step(&mut self, links: &mut [Link], urgency: Urgency, now: Instant) -> bool {
+    fn step(&mut self, site: &Site, links: &mut [Link], urgency: Urgency, now: Instant) -> bool {
         self.needs_step = false;
         let awaited = self.peers.iter().filter(|peer| self.awaits(peer)).count();
         if awaited > 1 || self.peers.iter().any(|peer| peer.heard.is_none()) {
@@ -430,7 +433,7 @@ impl Iteration {
         let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
         assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
-        self.update_spread();
+        self.update_spread(site);
         let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));

@@ -191,6 +191,9 @@ pub struct Applied {
     /// The bus's limits that they are declared to exceed, with best effort.
     #[serde(default)]
     pub exceeded: Vec<Exceeded>,
+    /// Those that they keep while every left-out device of the tree does what is expected of it, and may exceed by so much otherwise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exposed: Vec<Exceeded>,
     /// One for each device that takes part.
     #[serde(default)]
     pub setpoints: Vec<DeviceSetpoint>,

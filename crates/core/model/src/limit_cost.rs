@@ -162,6 +162,16 @@ impl LimitCost {
         kind.beyond(at, declared.min(allowed) + tolerances * kind.tolerance())
     }
 
+    /// The same for all that left-out devices may do. A margin does not count there, and any limit may have an `exposure`.
+    pub fn bound_for_ranges(&self, reach: Reach, exposure: Reach, tolerances: f64) -> f64 {
+        match exposure {
+            Reach::Beyond(whole) if exposure > reach => {
+                self.bound(Reach::InMargin, f64::from(whole) + tolerances)
+            }
+            _ => self.bound(reach.max(Reach::InMargin), tolerances),
+        }
+    }
+
     /// The kinks that can be passed, from the inside.
     pub fn priced_kinks(&self) -> impl Iterator<Item = Kink> + use<> {
         self.margin.into_iter().chain([self.limit]).filter(|kink| kink.slope.is_finite())

@@ -1,6 +1,8 @@
 //! How far the devices that cannot be commanded may move a feeder from its expected point.
 
-use crate::{Complex, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Phasors, Power, rectangular};
+use crate::{
+    Complex, Declaration, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Phasors, Power, rectangular,
+};
 use nalgebra::{DMatrix, DVector};
 use std::ops::Add;
 
@@ -16,6 +18,8 @@ pub struct Spread {
     pub voltage_pu: f64,
     /// The same for a current.
     pub current_pu: f64,
+    /// How far beyond its limits the bus lets the ranges take it, for want of room. Unlike the rest, this is proved.
+    pub exposure: Declaration,
 }
 
 impl Spread {

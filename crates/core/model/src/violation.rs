@@ -81,6 +81,14 @@ impl Declaration {
         Self(Limit::ALL.map(|limit| self.of(limit).max(other.of(limit))))
     }
 
+    /// Only what goes further than the `other`.
+    pub fn beyond(self, other: Self) -> Self {
+        Self(
+            Limit::ALL
+                .map(|limit| if self.of(limit) > other.of(limit) { self.of(limit) } else { Reach::Kept }),
+        )
+    }
+
     /// The limits of this `bus` that it declares to be exceeded.
     pub fn violations(self, bus: BusId) -> Vec<Violation> {
         let exceeded = |limit| match self.of(limit) {

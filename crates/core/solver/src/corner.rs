@@ -21,7 +21,8 @@
 //! If no setpoints keep a limit that has no price, its multiplier grows without bound, and if some do, it stays finite. Once it has
 //! *run away*, and is as great as [`MOST_STATE`] makes it, the feeder turns to its [nearest miss](crate::nearest_miss).
 //!
-//! A deep tree's [margin](crate::margin) moves each corner inwards, and so does a [spread](crate::spread), unless its state shows that it is hard to keep as it is.
+//! A deep tree's [margin](crate::margin) moves each corner inwards, unless its state shows that it is hard to keep as it is.
+//! So does the [room](crate::room) for the ranges.
 
 /// With state 0 the corner lies just outside the limit, which keeps the complementarity gap small.
 const BASE_SHIFT: f64 = -1.5;
@@ -80,6 +81,8 @@ pub struct Corner {
     top_state: f64,
     /// How far one unit of margin moves it.
     margin_unit: f64,
+    /// Whether it is so hard to keep that it has begun to move back out.
+    pub is_strained: bool,
 }
 
 /// A limit's excess, in the unit that gives its penalty a curvature of 1 beyond the corner.
@@ -118,17 +121,27 @@ impl Corner {
             price,
             top_state,
             margin_unit,
+            is_strained: kept < 1.0,
         }
     }
 
     /// A corner without a price, which begins to push five widths inside `at`.
     pub fn wall(at: f64, width: f64, gain: f64) -> Self {
-        Self { at, width, gain, shift: 3.0, price: f64::INFINITY, top_state: MOST_STATE, margin_unit: 0.0 }
+        Self {
+            at,
+            width,
+            gain,
+            shift: 3.0,
+            price: f64::INFINITY,
+            top_state: MOST_STATE,
+            margin_unit: 0.0,
+            is_strained: false,
+        }
     }
 
-    /// A corner without a price or a state.
-    pub fn fixed(at: f64, width: f64, gain: f64) -> Self {
-        Self { shift: 0.0, ..Self::wall(at, width, gain) }
+    /// A corner without a price or a state, which has been `loosened` by so much. Its [`margin_price`](Self::margin_price) is that of taking this back.
+    pub fn loosened(at: f64, loosened: f64, width: f64, gain: f64) -> Self {
+        Self { shift: 0.0, margin_unit: loosened.abs(), ..Self::wall(at, width, gain) }
     }
 
     /// The multiplier at `x`, negative for a lower limit.

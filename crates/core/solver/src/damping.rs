@@ -33,6 +33,9 @@ const ANCHOR_LAG_S: f64 = 0.7;
 const ORDINARY_PREMIUM: f64 = 5.0;
 /// An anchor rests while it distorts such a premium by less than this share.
 const HARMLESS_SHARE: f64 = 1e-3;
+const STRAIN_WEIGHT: f64 = 2.0;
+/// Best effort must prove its cost at such prices, so its anchors have to arrive.
+const BEST_EFFORT_WEIGHT: f64 = 0.4;
 
 /// What a bus remembers of its `N` prices, as premiums over the energy price, and its devices' anchors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,7 +82,7 @@ impl<const N: usize> Damping<N> {
 
     /// The devices' problems, with their proximal terms.
     pub fn devices(&self, site: &Site, forecast: &Forecast, scale: PriceScale) -> Vec<DeviceProblem> {
-        let proximal_weight = self.proximal_weight(scale);
+        let proximal_weight = self.proximal_weight(site, scale);
         let devices = site.devices.iter().zip(&forecast.ranges).zip(&self.anchors);
         devices
             .map(|((device, range), anchor)| DeviceProblem::new(device, range, proximal_weight, anchor))
@@ -87,10 +90,11 @@ impl<const N: usize> Damping<N> {
     }
 
     /// The least change of price that may move a device by its rating.
-    fn proximal_weight(&self, scale: PriceScale) -> f64 {
+    fn proximal_weight(&self, site: &Site, scale: PriceScale) -> f64 {
         // Behind a limit that gives way, prices swing by thousands of typical ones.
         let swing = scale.typical.max(0.1 * self.mean_premium.norm());
-        2.0 * self.strain(scale)
+        let per_strain = if site.softness.is_best_effort { BEST_EFFORT_WEIGHT } else { STRAIN_WEIGHT };
+        per_strain * self.strain(scale)
             + 3.0 * scale.resolution
             + 0.3 * self.price_deviation
             + 4.0 * self.oscillation() * swing
@@ -144,8 +148,9 @@ impl<const N: usize> Damping<N> {
         scale: PriceScale,
         elapsed_s: f64,
     ) -> bool {
-        let proximal_weight = self.proximal_weight(scale);
-        let (mut moving, harmless) = (false, 0.3 * scale.resolution + HARMLESS_SHARE * self.strain(scale));
+        let proximal_weight = self.proximal_weight(site, scale);
+        let share_of_strain = if site.softness.is_best_effort { 0.0 } else { HARMLESS_SHARE };
+        let (mut moving, harmless) = (false, 0.3 * scale.resolution + share_of_strain * self.strain(scale));
         for ((anchor, setpoint), device) in self.anchors.iter_mut().zip(setpoints).zip(&site.devices) {
             let lag = Vector2::new(setpoint.p, setpoint.q) - *anchor;
             let distortion = 2.0 * proximal_curvature(device, proximal_weight).dot(&lag.abs());

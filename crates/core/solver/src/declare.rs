@@ -36,8 +36,7 @@ pub fn declare(
         let Some(LimitCost { margin, limit, .. }) = task.site.limit_cost(kind) else { return Reach::Kept };
         let magnitude = worst(kind);
         let tolerances = |at| kind.excess(at, magnitude) / kind.tolerance();
-        let excess =
-            kind.excess(limit.at, magnitude + kind.sign() * task.spread.towards(kind)) / kind.tolerance();
+        let excess = tolerances(limit.at);
         if (is_infeasible || task.is_last_call) && limit.slope.is_finite() && excess > from {
             Reach::Beyond((excess + DOUBT_SHARE * excess.max(0.0) + doubt).ceil() as u16)
         } else if margin.is_some_and(|edge| tolerances(edge.at) > HELD) {

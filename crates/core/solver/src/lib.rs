@@ -29,6 +29,7 @@ mod margin;
 mod method;
 mod nearest_miss;
 mod response;
+mod room;
 mod scale;
 mod search;
 mod session;

@@ -69,6 +69,8 @@ pub struct Task<'a> {
     pub is_last_call: bool,
     /// See [`Solver::set_spread`].
     pub spread: &'a Spread,
+    /// Whether the limits are moved inwards by that.
+    pub keeps_room: bool,
     /// See [`Solver::edge_share`].
     pub edge_share: f64,
     /// How much wider the limits' corners still are for the [cold start](crate::cold_start).
@@ -157,10 +159,25 @@ impl Solver {
 
     /// Moves each limit inwards by as much as the ranges of the feeder can move its magnitude outwards. That is not saved.
     pub fn set_spread(&mut self, spread: Spread) {
-        self.spread = spread;
+        self.spread = Spread { exposure: self.spread.exposure, ..spread };
     }
 
-    /// What was last [set](Self::set_spread).
+    /// Whether the bus keeps that [room](crate::room).
+    pub fn keeps_room(&self) -> bool {
+        of_any_kind!(&self.iterate, iterate => !iterate.room.is_given_up)
+    }
+
+    /// Has it try again, because it needs other room now.
+    pub fn reclaim_room(&mut self) {
+        of_any_kind!(&mut self.iterate, iterate => iterate.room = Default::default());
+    }
+
+    /// A change of price that would move most of the tree's devices.
+    pub fn typical_price(&self) -> f64 {
+        of_any_kind!(&self.iterate, iterate => iterate.scales.prices.typical)
+    }
+
+    /// What was last [set](Self::set_spread), with the exposure of the last step.
     pub fn spread(&self) -> &Spread {
         &self.spread
     }
@@ -220,6 +237,7 @@ impl Solver {
             is_deep: self.is_deep,
             is_last_call: self.is_last_call,
             spread: &self.spread,
+            keeps_room: self.keeps_room(),
             edge_share: self.edge_share(),
             cold_widening: self.cold_start.widening(),
         };
@@ -232,6 +250,7 @@ impl Solver {
         } else {
             Duration::ZERO
         };
+        self.spread.exposure = of_any_kind!(&self.iterate, iterate => iterate.room.exposure);
         (self.last_step, self.is_best_effort) = (now, site.softness.is_best_effort);
         self.next_step = (is_moving || self.residual() > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale);
     }
@@ -274,7 +293,16 @@ impl Solver {
         let (forecast, cold_widening) = (self.forecast.as_ref()?, self.cold_start.widening());
         let (is_deep, is_last_call, edge_share) = (self.is_deep, self.is_last_call, self.edge_share());
         iterate.corrected(
-            Task { site, forecast, is_deep, is_last_call, spread: &self.spread, edge_share, cold_widening },
+            Task {
+                site,
+                forecast,
+                is_deep,
+                is_last_call,
+                spread: &self.spread,
+                keeps_room: self.keeps_room(),
+                edge_share,
+                cold_widening,
+            },
             vote,
         )
     }
@@ -284,6 +312,17 @@ impl Solver {
         let least = NEARLY_WORST * self.miss().unwrap_or(0.0);
         of_any_kind!(&self.iterate, iterate => iterate.limits.violation(bus))
             .filter(|own| f64::from(own.tolerances()) >= least)
+    }
+
+    /// After a step towards the nearest miss: says what more the bus's left-out devices would earn at its prices, if they could be commanded.
+    pub fn set_forgone(&mut self, profit: f64) {
+        of_any_kind!(&mut self.iterate, iterate => iterate.outlay.room.price = profit);
+    }
+
+    /// Whether those of the whole tree could relieve the worst limits of all their excess. The same prices measure both.
+    pub fn could_be_relieved(&self) -> bool {
+        let scales = of_any_kind!(&self.iterate, iterate => &iterate.scales);
+        scales.miss().is_some() && scales.room_price() > scales.margin_price()
     }
 
     /// Whether the nearest miss has been so gross for so long that there is no solution, even if no limit can be blamed.

@@ -29,6 +29,8 @@ const OUTWARD_SHARE: f64 = 0.08;
 /// ...and by this share of the way that its phasor can go in any direction, on a balanced and on an unbalanced feeder.
 const BALANCED_ASIDE_SHARE: f64 = 0.02;
 const UNBALANCED_ASIDE_SHARE: f64 = 0.06;
+/// There the errors of the tangents grow with the square of that way.
+const ASIDE_SHARE_PER_PU: f64 = 3.0;
 
 /// No honest extent comes near this.
 const LARGEST: f32 = 1e6;
@@ -154,7 +156,10 @@ impl Spreads {
             current_pu: currents.reach().max(),
             ..Spread::default()
         };
-        let aside_share = if site.wiring.is_some() { UNBALANCED_ASIDE_SHARE } else { BALANCED_ASIDE_SHARE };
+        let aside_share = match site.wiring {
+            Some(_) => UNBALANCED_ASIDE_SHARE + ASIDE_SHARE_PER_PU * self.own.voltage_pu,
+            None => BALANCED_ASIDE_SHARE,
+        };
         let with_caution = |outward: f64, farthest: f64| {
             outward + caution * (OUTWARD_SHARE * outward + aside_share * farthest)
         };

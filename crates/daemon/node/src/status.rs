@@ -54,6 +54,9 @@ pub struct NodeStatus {
     /// For how many of those the limits are proved only at an assumed point.
     #[serde(default)]
     pub assumed_devices: usize,
+    /// The limits that a left-out device may break, if it does not do what is expected of it.
+    #[serde(default)]
+    pub exposed_limits: usize,
     /// How many of the devices that it drives are under an operator's order.
     #[serde(default)]
     pub ordered_devices: usize,
@@ -182,10 +185,13 @@ impl BusStatus {
         Self { beyond_limit: beyond_limit(site, referral, self.measured, &self.devices), ..self }
     }
 
-    /// The limits that the setpoints in force exceed, in words, if there are any.
+    /// The limits that the setpoints in force exceed or leave exposed, in words, if there are any.
     pub fn exceeded(&self) -> Option<String> {
         let words = |one: &Exceeded| format!("{:#}", Violation::new(self.bus, one.limit, one.excess));
-        let all: Vec<_> = self.applied.as_ref()?.exceeded.iter().map(words).collect();
+        let Applied { exceeded, exposed, .. } = self.applied.as_ref()?;
+        let exposed =
+            exposed.iter().map(|one| words(one) + " if left-out devices do not do what is expected");
+        let all: Vec<_> = exceeded.iter().map(words).chain(exposed).collect();
         (!all.is_empty()).then(|| all.join("; "))
     }
 

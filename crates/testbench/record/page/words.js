@@ -19,7 +19,8 @@ function remark(session) {
   if (outcomeOf(session) === "failed") return whyFailed(session);
   const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
   const assumed = session.assumed && `${count(session.assumed, "device")} only assumed`;
-  return [assumed, session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
+  const exposed = session.exposed && `${count(session.exposed, "limit")} exposed to left-out devices`;
+  return [assumed, exposed, session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
 }
 
 /** What the setpoints do under the real forecast, if they were proved for a provisional one. */

@@ -62,6 +62,7 @@ const ASSUMED: Format<10> = (
         "assumed",
     ],
 );
+const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
 const CHARGES: Format<4> = ("charges.csv", ["session", "device", "soc", "cost_p"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
@@ -84,7 +85,7 @@ impl Files {
     /// Starts a record of `network` in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path, network: &Network) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, MACHINES.0, POSITIONS.0];
+        let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, EXPOSED.0, MACHINES.0, POSITIONS.0];
         let optional = tables.into_iter().chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY]);
         optional.map(|name| folder.join(name)).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let has_curves = network.has_curves();
@@ -146,8 +147,10 @@ impl Sink for Files {
                     .try_for_each(|&mw| write!(file, "{},", Kilo(mw)))?;
                 writeln!(file, "{}", OrEmpty(is_assumed.then_some(1)))
             }
-            Row::Exceeded(ExceededRow { session, violation: violation @ Violation { bus, limit, .. } }) => {
-                writeln!(self.optional(EXCEEDED)?, "{session},{bus},{limit},{}", violation.excess())
+            Row::Exceeded(ExceededRow { session, violation })
+            | Row::Exposed(ExceededRow { session, violation }) => {
+                let file = self.optional(if matches!(row, Row::Exposed(_)) { EXPOSED } else { EXCEEDED })?;
+                writeln!(file, "{session},{},{},{}", violation.bus, violation.limit, violation.excess())
             }
             Row::Charge(ChargeRow { session, device, soc, cost_p }) => {
                 let cost_p = cost_p.map(|cost_p| cost_p.to_string()).unwrap_or_default();
@@ -300,7 +303,8 @@ pub(crate) fn read_rows(
             take(ASSUMED.0, cells[0], assumed(cells)?)?;
         }
     }
-    read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], exceeded(cells)?))?;
+    read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], Row::Exceeded(exceeded(cells)?)))?;
+    read_optional(folder, EXPOSED, |cells| take(EXPOSED.0, cells[0], Row::Exposed(exceeded(cells)?)))?;
     read_optional(folder, POSITIONS, |cells| take(POSITIONS.0, cells[0], position(cells)?)).map(drop)
 }
 
@@ -355,10 +359,10 @@ fn assumed(cells: [Cell; 10]) -> Result<Row, InputError> {
     Ok(Row::Assumed(AssumedRow { session, bus, device, fallback_mw, range }))
 }
 
-fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<Row, InputError> {
+fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<ExceededRow, InputError> {
     let limit = limit.text()?.parse().map_err(|_| limit.error("but must be v_max, v_min or i_max"))?;
     let violation = Violation::new(BusId(bus.integer()?), limit, excess.non_negative()?);
-    Ok(Row::Exceeded(ExceededRow { session: Session(session.integer()?), violation }))
+    Ok(ExceededRow { session: Session(session.integer()?), violation })
 }
 
 fn position([time, session, device, position]: [Cell; 4]) -> Result<Row, InputError> {

@@ -162,6 +162,9 @@ impl<S: Sink> Recorder<S> {
     /// Notes the setpoints in a bus's committed vote, and writes what that vote did without or exceeds.
     fn note_contents(&mut self, index: usize, session: Session, vote: &Vote) -> io::Result<()> {
         let bus = self.network.sites()[index].bus;
+        for &violation in vote.exposed {
+            self.sink.push(Row::Exposed(ExceededRow { session, violation }))?;
+        }
         for &violation in vote.exceeded {
             self.sink.push(Row::Exceeded(ExceededRow { session, violation }))?;
         }

@@ -150,7 +150,7 @@ impl RecordedRange {
     }
 }
 
-/// A row of `exceeded.csv`: a limit that a bus declared to be exceeded, in a committed session.
+/// A row of `exceeded.csv` or `exposed.csv`: a limit that a bus declared to be so, in a committed session.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ExceededRow {
     /// The session.
@@ -211,6 +211,7 @@ pub enum Row {
     Fallback(FallbackRow),
     Assumed(AssumedRow),
     Exceeded(ExceededRow),
+    Exposed(ExceededRow),
     Charge(ChargeRow),
     Position(PositionRow),
 }
@@ -249,6 +250,8 @@ pub struct Record {
     pub assumed: Vec<AssumedRow>,
     /// The limits that sessions exceed.
     pub exceeded: Vec<ExceededRow>,
+    /// Those that left-out devices may take them beyond.
+    pub exposed: Vec<ExceededRow>,
     /// The batteries' readings.
     pub charges: Vec<ChargeRow>,
     /// The steppers' positions.
@@ -264,6 +267,7 @@ impl Record {
             .chain(self.fallbacks.iter().copied().map(Row::Fallback))
             .chain(self.assumed.iter().copied().map(Row::Assumed))
             .chain(self.exceeded.iter().copied().map(Row::Exceeded))
+            .chain(self.exposed.iter().copied().map(Row::Exposed))
             .chain(self.charges.iter().copied().map(Row::Charge))
             .chain(self.positions.iter().copied().map(Row::Position))
     }
@@ -277,6 +281,7 @@ impl Sink for Record {
             Row::Fallback(row) => self.fallbacks.push(row),
             Row::Assumed(row) => self.assumed.push(row),
             Row::Exceeded(row) => self.exceeded.push(row),
+            Row::Exposed(row) => self.exposed.push(row),
             Row::Charge(row) => self.charges.push(row),
             Row::Position(row) => self.positions.push(row),
         }

@@ -171,6 +171,9 @@ impl<'a> ServedCounter<'a> {
                 *self.fate(network.device_index(row.device?)?, row.session) = Fate::LeftOut;
                 self.course(network.bus_index(row.bus)?, row.session).is_assumed |= row.range?.is_assumed;
             }
+            Row::Exposed(row) => {
+                self.course(network.bus_index(row.violation.bus)?, row.session).is_assumed = true
+            }
             _ => {}
         }
         Some(())

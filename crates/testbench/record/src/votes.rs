@@ -15,6 +15,7 @@ pub(crate) struct OpenVotes {
     exceeded: Vec<Violation>,
     positions: Vec<Position>,
     left_out: Vec<LeftOut>,
+    exposed: Vec<Violation>,
 }
 
 struct Head {
@@ -23,7 +24,7 @@ struct Head {
     is_provisional: bool,
     is_unproved: bool,
     /// Where its part of each list ends, and the next vote's begins.
-    ends: [u32; 5],
+    ends: [u32; 6],
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +38,7 @@ pub(crate) struct Vote<'a> {
     pub exceeded: &'a [Violation],
     pub positions: &'a [Position],
     pub left_out: &'a [LeftOut],
+    pub exposed: &'a [Violation],
 }
 
 impl OpenVotes {
@@ -48,6 +50,7 @@ impl OpenVotes {
         self.exceeded.extend(&event.exceeded);
         self.positions.extend(&event.positions);
         self.left_out.extend(&event.left_out);
+        self.exposed.extend(&event.exposed);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
         let lengths = [
             self.setpoints.len(),
@@ -55,6 +58,7 @@ impl OpenVotes {
             self.exceeded.len(),
             self.positions.len(),
             self.left_out.len(),
+            self.exposed.len(),
         ];
         let ends = lengths.map(|end| end as u32);
         let &Event { is_provisional, is_unproved, .. } = event;
@@ -70,7 +74,7 @@ impl OpenVotes {
 
     fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
-        let starts = self.heads[..place].last().map_or([0; 5], |before| before.ends);
+        let starts = self.heads[..place].last().map_or([0; 6], |before| before.ends);
         let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
         Vote {
             time_s: head.time_s,
@@ -82,6 +86,7 @@ impl OpenVotes {
             exceeded: &self.exceeded[part(2)],
             positions: &self.positions[part(3)],
             left_out: &self.left_out[part(4)],
+            exposed: &self.exposed[part(5)],
         }
     }
 }

@@ -52,6 +52,8 @@ pub struct Outcome {
     pub exceeded: usize,
     /// The devices that it left out, at the buses that applied it.
     pub left_out: usize,
+    /// The limits that those may break, if they do not do what is expected of them.
+    pub exposed: usize,
     /// The buses that voted on a provisional forecast. Those whose real one still came in time did not apply that vote.
     pub provisional: usize,
     /// The buses that reported it as in doubt.
@@ -173,6 +175,7 @@ impl<'a> OutcomeCounter<'a> {
                 if is_first(&mut bus.applied) {
                     row.appliers += 1;
                     outcome.exceeded += event.exceeded.len();
+                    outcome.exposed += event.exposed.len();
                     outcome.late_applies += usize::from(age > DEADLINE);
                     outcome.applied_s = if_all(row.appliers);
                 }

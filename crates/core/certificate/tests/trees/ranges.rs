@@ -6,7 +6,7 @@ use crate::soundness::{TOO_MUCH, audit_every_centre};
 use crate::{for_seeds, random};
 use feederwide_certificate::{Obstacle, widening_pu};
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Complex, ControlMode, InjectionRange, Phasors, Power, tolerance};
+use feederwide_model::{Complex, ControlMode, InjectionRange, Phasors, Power, Reach, tolerance};
 use feederwide_solver::OperatingPoint;
 use rand::Rng;
 
@@ -72,7 +72,9 @@ fn a_limit_that_the_worst_corner_just_breaks_is_refused() {
         let share = random::log_uniform(dice, 0.001, 1.0);
         tree.blur_flows(dice, share);
         let proved = tree.buses().filter(|&centre| tree.bound_cost(centre).is_ok()).count();
-        truth.encroach(bus, limit, TOO_MUCH);
+        let exposure = [0, 0, 3, 40][proved % 4];
+        tree.spreads[bus].exposure.0.fill(if exposure > 0 { Reach::Beyond(exposure) } else { Reach::Kept });
+        truth.encroach(bus, limit, TOO_MUCH + f64::from(exposure));
         tree.case = truth.case;
         assert_eq!(tree.buses().find(|&centre| tree.bound_cost(centre).is_ok()), None);
         proved

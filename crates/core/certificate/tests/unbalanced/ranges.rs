@@ -4,7 +4,7 @@ use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
 use feederwide_certificate::widening_pu;
-use feederwide_model::{ControlMode, InjectionRange, Limit, Phasors, Power, tolerance};
+use feederwide_model::{ControlMode, InjectionRange, Limit, Phasors, Power, Reach, tolerance};
 use feederwide_solver::OperatingPoint;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -69,7 +69,11 @@ fn no_corner_breaks_the_tightest_limits_that_are_proved() {
         tree.silence(&silent);
         spoil(&mut tree, sampler.magnitude(1e-5, 1e-2), &mut sampler);
         let (kind, centre) = (Limit::ALL[dice.random_range(0..3)], dice.random_range(0..tree.sites.len()));
-        tree.worst_excess_when_just_proved(&silent, kind, centre)
+        // An exposure loosens the limits for the ranges by just so much, and not at all for the expected point.
+        let exposure = [0, 0, 1, 4][centre % 4];
+        let reach = if exposure > 0 { Reach::Beyond(exposure) } else { Reach::Kept };
+        tree.spreads.iter_mut().for_each(|spread| spread.exposure.0.fill(reach));
+        Some(tree.worst_excess_when_just_proved(&silent, kind, centre)? - f64::from(exposure))
     });
     let excesses: Vec<_> = excesses.collect();
     assert!(excesses.iter().all(|&excess| excess <= 0.95 + 1e-6), "{excesses:?}");

@@ -272,7 +272,8 @@ impl Controller {
         let neighbours = &self.site.neighbours;
         let mismatch = self.tree_wide.mismatch();
         let solver = self.iteration.solver();
-        let violation = solver.violation(self.site.bus).map(Objection::Infeasible);
+        let cause = if solver.could_be_relieved() { Objection::Stranded } else { Objection::Infeasible };
+        let violation = solver.violation(self.site.bus).map(cause);
         let infeasible = violation.or(solver.is_hopeless().then_some(Objection::NoSolution));
         mismatch
             .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))

@@ -5,7 +5,7 @@
 //! not lately been read back may or may not be there. Nor need a battery or load stop at the end of its forecast range.
 //! Its fallback is then *doubtful*, and the session takes the end of the
 //! range that needs no further room. It begins at the higher, since most limits that bind are on export, and turns to the
-//! lower if it is late and its prices call for that.
+//! lower as soon as its prices call for that. An inverter that kept its cap when it was last heard is still expected to.
 //!
 //! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
 
@@ -14,6 +14,9 @@ use feederwide_model::{
     ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Power, Site, tolerance,
 };
 use serde::{Deserialize, Serialize};
+
+/// Where limits bind on both sides, the prices would turn a device to and fro.
+const MOST_TURNS: u8 = 2;
 
 /// A device that a vote gives no setpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,8 +39,19 @@ pub(super) enum Doubt {
     Higher,
     /// The other.
     Lower,
-    /// No setpoints keep the limits otherwise, so the point that the session assumes counts on the case's cap.
+    /// The limits cannot be kept otherwise, so the session expects the case's cap.
     CaseCap,
+}
+
+/// What the prices at a left-out device say of the point that it is solved for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pull {
+    /// A limit needs room in case it injects less.
+    Down,
+    /// Or more.
+    Up,
+    /// What it is taken to inject is straining a limit.
+    Strained,
 }
 
 impl Devices {
@@ -47,33 +61,45 @@ impl Devices {
         if !state.has_answered && device.q_per_p.is_none() && (device.has_curve() || self.has_changed) {
             range = range.with_any_curve(device);
         }
-        let unhindered_mw = Device { fallback_mw: state.cap_mw, ..*device }.farthest_fallback_p(forecast);
-        let case_cap_mw = device.fallback_mw.filter(|_| state.cap_mw.is_none());
-        let [limited_mw, capped_mw] = [None, case_cap_mw].map(|cap_mw| {
-            state.within_limits(device, forecast, unhindered_mw.min(cap_mw.unwrap_or(f64::MAX)))
-        });
-        let is_doubtful =
-            [capped_mw, range.expected.p].iter().any(|p| (p - unhindered_mw).abs() > tolerance::DEVICE_MW);
+        let [unhindered_mw, limited_mw, capped_mw] = state.likely_mw(device, forecast);
+        let had_cap = device
+            .fallback_mw
+            .zip(state.former_cap_mw)
+            .is_some_and(|(case, read)| (case - read).abs() <= ACCURACY_SHARE * device.s_max_mva);
         let p = match (state.doubt, self.is_assuming) {
-            _ if !is_doubtful => unhindered_mw,
+            _ if !state.is_doubtful(device, forecast) => unhindered_mw,
+            _ if had_cap => capped_mw,
             (Doubt::Higher, false) => range.p_mw[1],
-            (Doubt::Lower | Doubt::CaseCap, false) => range.p_mw[0],
+            (Doubt::Lower, false) => range.p_mw[0],
             (Doubt::Higher | Doubt::Lower, true) => limited_mw,
-            (Doubt::CaseCap, true) => capped_mw,
+            (Doubt::CaseCap, _) => capped_mw,
         };
         let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
-        LeftOut { device: place, forecast, range, is_assumed: self.is_assuming && !range.is_point() }
+        LeftOut {
+            device: place,
+            forecast,
+            range,
+            is_assumed: (self.is_assuming || self.are_too_wide) && !range.is_point(),
+        }
     }
 
-    /// For the rest of the session, solves for the lower end of a device whose fallback is doubtful.
-    pub fn solve_for_lower_point(&mut self, device: usize) {
-        self.states[device].doubt = Doubt::Lower;
-    }
-
-    /// For the rest of the session, assumes that a device keeps the cap that its case gives it, if none has been read back.
-    pub fn assume_case_cap(&mut self, device: usize) {
-        self.states[device].doubt = Doubt::CaseCap;
+    /// Moves a device whose fallback is doubtful to the point that its prices call for, until they call for another or the
+    /// doubt ends. Returns whether that changes the problem.
+    pub fn follow(&mut self, device: &Device, one: &LeftOut, pull: Option<Pull>) -> bool {
+        let state = &mut self.states[one.device];
+        if !state.is_doubtful(device, one.forecast) {
+            state.doubt = Doubt::Higher;
+            return false;
+        }
+        state.doubt = match (state.doubt, pull) {
+            (Doubt::Higher, Some(Pull::Strained)) if device.fallback_mw.is_some() => Doubt::CaseCap,
+            (Doubt::Higher, Some(Pull::Down)) if state.turns < MOST_TURNS => Doubt::Lower,
+            (Doubt::Lower, Some(Pull::Up)) if state.turns < MOST_TURNS => Doubt::Higher,
+            _ => return false,
+        };
+        state.turns += 1;
+        true
     }
 
     /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
@@ -84,6 +110,20 @@ impl Devices {
 }
 
 impl State {
+    /// What the device gives if nothing hinders it, under the limits that it has published, and under the case's cap as well.
+    fn likely_mw(&self, device: &Device, forecast: DeviceRange) -> [f64; 3] {
+        let unhindered_mw = Device { fallback_mw: self.cap_mw, ..*device }.farthest_fallback_p(forecast);
+        let case_cap_mw = device.fallback_mw.filter(|_| self.cap_mw.is_none()).unwrap_or(f64::MAX);
+        let under = |cap_mw: f64| self.within_limits(device, forecast, unhindered_mw.min(cap_mw));
+        [unhindered_mw, under(f64::MAX), under(case_cap_mw)]
+    }
+
+    fn is_doubtful(&self, device: &Device, forecast: DeviceRange) -> bool {
+        let [unhindered_mw, _, capped_mw] = self.likely_mw(device, forecast);
+        let others = [capped_mw, self.range(device, forecast).expected.p];
+        others.iter().any(|p| (p - unhindered_mw).abs() > tolerance::DEVICE_MW)
+    }
+
     fn range(&self, device: &Device, forecast: DeviceRange) -> InjectionRange {
         let corners = |[least, most]: [Power; 2]| {
             [least, most, Power { p: least.p, q: most.q }, Power { p: most.p, q: least.q }]
@@ -167,6 +207,11 @@ mod tests {
             one
         }
 
+        fn pull(&mut self, pull: Pull) {
+            let one = self.left_out();
+            assert!(self.devices.follow(&self.site.devices[0], &one, Some(pull)));
+        }
+
         /// The least that it is proved for, what it is solved for, and the most, in kW.
         fn kilowatts(&self) -> [f64; 3] {
             let InjectionRange { expected, p_mw: [least, most], .. } = self.left_out().range;
@@ -210,7 +255,7 @@ mod tests {
         let tripped = || Bus::with_one(DeviceKind::Solar, SUN).publishing(0.0, 0.0);
         assert_eq!((tripped().kilowatts(), tripped().left_out().is_assumed), ([0.0, 30.0, 30.0], false));
         let (mut late, mut assuming) = (tripped(), tripped());
-        late.devices.solve_for_lower_point(0);
+        late.pull(Pull::Down);
         assert_eq!((late.kilowatts(), late.left_out().is_assumed), ([0.0, 0.0, 30.0], false));
         assuming.devices.is_assuming = true;
         assert_eq!((assuming.kilowatts(), assuming.left_out().is_assumed), ([0.0, 0.0, 30.0], true));
@@ -220,10 +265,9 @@ mod tests {
     #[test]
     fn a_late_session_assumes_the_case_s_cap_only_if_nothing_else_keeps_the_limits() {
         let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
-        bus.devices.solve_for_lower_point(0);
         bus.devices.is_assuming = true;
         assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
-        bus.devices.assume_case_cap(0);
+        bus.pull(Pull::Strained);
         assert_eq!(bus.kilowatts(), [0.0, 8.0, 30.0]);
     }
 

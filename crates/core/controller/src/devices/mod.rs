@@ -18,6 +18,7 @@ mod problem;
 mod rounding;
 
 pub use left_out::LeftOut;
+pub(crate) use left_out::Pull;
 pub(crate) use problem::Problem;
 pub(crate) use rounding::Sensitivity;
 
@@ -72,6 +73,8 @@ pub(crate) struct Devices {
     has_changed: bool,
     /// Whether the session has given up proving the ranges.
     pub is_assuming: bool,
+    /// Whether they move this bus so far that no proof would cover its own.
+    pub are_too_wide: bool,
     is_buffer: bool,
     /// Whether a device cannot be released, and the bus has yet to learn what it was last told.
     awaits_orders: bool,
@@ -97,6 +100,10 @@ struct State {
     /// What that comes to, by the bus's past orders.
     held: Option<Held>,
     doubt: Doubt,
+    /// How often that has changed in this session.
+    turns: u8,
+    /// The cap that was read back before it fell silent, once that is too long ago to narrow its range.
+    former_cap_mw: Option<f64>,
     /// If it has two rates, the session keeps it to the convex part that is nearest to this.
     part_near: Option<Power>,
 }
@@ -108,6 +115,7 @@ impl Devices {
             steppers: Steering::of(site),
             has_changed,
             is_assuming: false,
+            are_too_wide: false,
             is_buffer: false,
             awaits_orders: false,
             needs_probe: false,
@@ -162,17 +170,19 @@ impl Devices {
         DeviceFacts { cap_mw, limits, seen, lingering, .. }: DeviceFacts,
     ) -> bool {
         let Some(state) = self.states.get_mut(device) else { return false };
+        state.former_cap_mw =
+            state.cap_mw.or(state.former_cap_mw).filter(|_| cap_mw.is_none() && seen.is_none());
         let before = (state.cap_mw, state.capability, state.seen, state.lingering);
         (state.cap_mw, state.capability, state.seen, state.lingering) = (cap_mw, limits, seen, lingering);
         before != (cap_mw, limits, seen, lingering)
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
-        self.is_assuming = false;
+        (self.is_assuming, self.are_too_wide) = (false, false);
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            (state.doubt, state.part_near) = Default::default();
+            (state.turns, state.part_near) = Default::default();
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
@@ -203,7 +213,7 @@ impl Devices {
         if let DeviceCondition::Ready(resolution) = &mut condition {
             // That is taken out, since it does not change the problem.
             state.has_answered = !std::mem::take(&mut resolution.keeps_other_curve);
-            state.capability = resolution.capability;
+            (state.capability, state.former_cap_mw) = (resolution.capability, None);
         }
         state.condition = Some(condition);
         if condition != DeviceCondition::Unknown {

@@ -1,57 +1,65 @@
 //! How the iteration makes room for the ranges of the devices that are left out, and when it gives that up.
 
 use super::Iteration;
+use crate::devices::{LeftOut, Pull};
 use crate::pace::Urgency;
-use feederwide_model::{InjectionRange, Instant, Site, Spread};
+use feederwide_certificate::LATE;
+use feederwide_model::{Device, InjectionRange, Instant, Power, Site, Spread};
 use std::time::Duration;
 
 /// The solver only estimates how far the ranges move the limits, and room that is not needed costs some of the 1%. So a
-/// session that stays open tries each of these cautions from its age on, and again after its [`TURN`].
-const CAUTIONS: [(Duration, f64); 6] = [
-    (Duration::ZERO, 0.0),
-    (Duration::from_secs(5), 1.0),
-    (Duration::from_secs(10), 3.0),
-    (TURN, 0.0),
-    (Duration::from_secs(21), 1.0),
-    (Duration::from_secs(27), 3.0),
-];
-/// A deep tree would not come to rest again, so it has only this one.
-const DEEP_CAUTION: f64 = 1.0;
+/// session that stays open tries each of these cautions from its age on.
+const CAUTIONS: [(Duration, f64); 4] =
+    [(Duration::ZERO, 0.0), (Duration::from_secs(5), 1.0), (Duration::from_secs(10), 3.0), (LATE, 3.0)];
+/// An unbalanced feeder has so much more. A deep tree would not come to rest again, so it has only this.
+const FURTHER_CAUTION: f64 = 1.0;
 
-/// The age at which a session turns to the other ends of doubtful devices, and to one part of each battery with two rates.
-const TURN: Duration = Duration::from_secs(15);
+/// The unbalanced proof seldom covers ranges that move a voltage phasor farther than this. A bus that is moved so far assumes its own
+/// devices for the rest of the session, unless its limits leave ample room and there is time to try.
+const WIDEST_PU: f64 = 0.07;
+
+/// The premium, in typical prices, that turns a doubtful device to the other end of its range.
+const TURNING_PREMIUM: f64 = 0.25;
+/// From each of the [`CAUTIONS`] on, the premium below which an inverter is taken to keep the cap that its case gives it.
+/// The last is about where wasting power pays, so that the cost cannot be proved.
+const STRAINED_PREMIUMS: [f64; 4] = [f64::NEG_INFINITY, -20.0, -5.0, -1.0];
 
 impl Iteration {
     /// The ranges that a vote must prove, by their devices' places.
     pub fn ranges_to_prove(&self) -> Vec<(usize, InjectionRange)> {
-        let problem = self.problem.as_ref().filter(|_| !self.devices.is_assuming);
+        let problem =
+            self.problem.as_ref().filter(|_| !self.devices.is_assuming && !self.devices.are_too_wide);
         problem.map(|problem| problem.ranges()).unwrap_or_default()
     }
 
     /// Sets whether the session is so late that it proves only the expected points.
-    ///
-    /// If no setpoints keep the limits even then, an inverter is taken to keep the cap that its case gives it.
     pub fn set_assuming(&mut self, site: &Site, is_assuming: bool) {
         if std::mem::replace(&mut self.devices.is_assuming, is_assuming) == is_assuming {
             return;
         }
-        let left_out =
-            Vec::from_iter(self.problem.iter().flat_map(|problem| &problem.left_out).map(|one| one.device));
-        let was_infeasible = self.fruitless > 0 && self.unproved == 0;
-        if is_assuming && (self.solver.has_run_away() || was_infeasible) {
-            left_out.iter().for_each(|&device| self.devices.assume_case_cap(device));
-        }
-        if !left_out.is_empty() {
+        if self.problem.as_ref().is_some_and(|problem| !problem.left_out.is_empty()) {
             self.pose_again(site);
         }
         self.needs_step |= !self.spreads.own().is_none();
     }
 
     /// Gives the solver its spread. The neighbours are told of the ranges even once those are given up, for the next session.
-    pub(super) fn update_spread(&mut self) {
+    pub(super) fn update_spread(&mut self, site: &Site) {
         let Some(problem) = &self.problem else { return };
-        let caution = if self.is_deep { DEEP_CAUTION } else { CAUTIONS[self.range_reviews].1 };
-        self.spreads.update(&problem.site, &problem.ranges(), caution, || self.solver.operating_point());
+        let caution = match (self.is_deep, &problem.site.wiring) {
+            (true, _) => FURTHER_CAUTION,
+            (false, Some(_)) => FURTHER_CAUTION + CAUTIONS[self.range_reviews].1,
+            (false, None) => CAUTIONS[self.range_reviews].1,
+        };
+        let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
+        self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
+        let is_wide =
+            site.wiring.is_some() && !ranges.is_empty() && self.spreads.own().voltage_pu > WIDEST_PU;
+        if is_wide && (self.is_deep || self.range_reviews > 0 || !self.solver.keeps_room()) {
+            self.devices.are_too_wide = true;
+            self.pose_again(site);
+            return self.update_spread(site);
+        }
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {
@@ -59,9 +67,36 @@ impl Iteration {
         });
     }
 
+    /// After a step: moves each device whose fallback is doubtful to the point that needs least room.
+    pub(super) fn follow_prices(&mut self, site: &Site, urgency: Urgency) {
+        let Some(problem) = self.problem.as_ref().filter(|problem| !problem.left_out.is_empty()) else {
+            return;
+        };
+        let (premiums, mut has_changed) = (self.solver.device_premiums(site), false);
+        if self.solver.miss().is_some() {
+            let forgone = |one: &LeftOut| forgone(&site.devices[one.device], one, premiums[one.device]);
+            self.solver.set_forgone(problem.left_out.iter().map(forgone).sum());
+        }
+        // A deep tree's prices swing for longer.
+        let strained = STRAINED_PREMIUMS[self.range_reviews.min(if self.is_deep { 2 } else { 3 })];
+        for one in &problem.left_out {
+            let Power { p, q } = premiums[one.device];
+            let pull = match (p + one.range.q_per_p * q) / self.solver.typical_price() {
+                premium if premium < strained && urgency == Urgency::SessionOpen => Some(Pull::Strained),
+                premium if premium.abs() < TURNING_PREMIUM => None,
+                premium => Some(if premium > 0.0 { Pull::Down } else { Pull::Up }),
+            };
+            has_changed |= self.devices.follow(&site.devices[one.device], one, pull);
+        }
+        if has_changed {
+            self.solver.reclaim_room();
+            self.pose_again(site);
+        }
+    }
+
     /// Takes the next stage of an open session that ranges or half circles bear on, if that is due. Returns when the next is.
     ///
-    /// At the [`TURN`], a device goes to its lower end unless the prices there call for less injection.
+    /// A [`LATE`] session turns to one part of each battery with two rates.
     pub(super) fn review_ranges_if_due(
         &mut self,
         site: &Site,
@@ -77,13 +112,7 @@ impl Iteration {
             return Some(self.started_at + age);
         }
         (self.range_reviews, self.needs_step) = (self.range_reviews + 1, true);
-        if has_choices && age == TURN {
-            let premiums = self.solver.device_premiums(site);
-            for one in &problem.left_out {
-                if premiums[one.device].p + one.range.q_per_p * premiums[one.device].q >= 0.0 {
-                    self.devices.solve_for_lower_point(one.device);
-                }
-            }
+        if age == LATE && problem.half_circles().next().is_some() {
             for device in problem.half_circles() {
                 self.devices.keep_to_part_near(device, self.solver.setpoints()[device]);
             }
@@ -91,4 +120,12 @@ impl Iteration {
         }
         self.review_ranges_if_due(site, urgency, now)
     }
+}
+
+/// What more `device` would earn at a `premium` that dwarfs its costs, if it were not left out.
+fn forgone(device: &Device, one: &LeftOut, Power { p, q }: Power) -> f64 {
+    let far = 100.0 * device.s_max_mva / p.hypot(q).max(1e-9);
+    let (best, expected) =
+        (device.nearest(one.forecast, Power { p: far * p, q: far * q }), one.range.expected);
+    (p * (best.p - expected.p) + q * (best.q - expected.q)).max(0.0)
 }

@@ -44,7 +44,7 @@ tagged! {
     // 3 and 7 are retired.
     enum Objection {
         0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 4 Hindered(hindrance),
-        5 Infeasible(violation), 6 Unsound(obstacle), 8 NoSolution,
+        5 Infeasible(violation), 6 Unsound(obstacle), 8 NoSolution, 9 Stranded(violation),
     } else Self::Unsound(Obstacle::Residual);
 
     enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };
@@ -69,7 +69,7 @@ tagged! {
 
     // 1 and 2 are retired.
     struct Plan {
-        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out, 7 stance,
+        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out, 7 stance, 8 exposed,
     } unsaved { keeps_current_margin };
 
     enum Stance { 0 Active, 1 Passive, 2 Lingering } else Self::Active;

@@ -181,6 +181,7 @@ pub(super) fn assess(
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),
+        exposed: own.spread.exposure.beyond(own.estimate.declared()).violations(problem.site.bus),
         keeps_current_margin: problem.site.softness.current.margin > 0.0
             && own.estimate.declared().of(Limit::Current) == Reach::Kept,
     };

@@ -48,6 +48,8 @@ pub(crate) struct Plan {
     pub is_provisional: bool,
     /// The limits that it declares to be exceeded.
     pub exceeded: Vec<Violation>,
+    /// Those that the ranges of left-out devices, anywhere in the tree, may take it beyond.
+    pub exposed: Vec<Violation>,
     /// Whether its line has a margin, and stays out of it. After a restart the line sheds only above its rating.
     pub keeps_current_margin: bool,
     pub stance: Stance,

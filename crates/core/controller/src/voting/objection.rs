@@ -20,6 +20,9 @@ pub(crate) enum Objection {
     /// It could not carry out a commit.
     #[error(transparent)]
     Hindered(Hindrance),
+    /// As the next, but only because devices are left out.
+    #[error("{0}, for want of devices that are out of reach")]
+    Stranded(Violation),
     /// The limits cannot all be kept. The setpoints that come nearest miss this one most.
     #[error("{0} at the best setpoints that were found")]
     Infeasible(Violation),

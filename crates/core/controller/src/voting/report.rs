@@ -7,7 +7,7 @@ use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, 
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, CostGap, Reason, Stance, VoteId};
 use feederwide_certificate::{Certificate, Obstacle};
-use feederwide_model::{BusId, Instant, Limit, Reach, Site};
+use feederwide_model::{BusId, Instant, Limit, Reach, Site, Violation};
 use std::time::Duration;
 
 /// An ordinary changeover takes one round trip on a link, and so is over well within this.
@@ -26,7 +26,7 @@ pub(super) fn event(
             session,
             vote,
             used,
-            setpoints: Plan { setpoints, left_out, positions, is_provisional, exceeded, .. },
+            setpoints: Plan { setpoints, left_out, positions, is_provisional, exceeded, exposed, .. },
         } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
@@ -39,6 +39,7 @@ pub(super) fn event(
                 positions,
                 is_provisional,
                 exceeded,
+                exposed,
                 merged,
                 ..Event::of(EventKind::Converged, session)
             }
@@ -47,9 +48,13 @@ pub(super) fn event(
             Event { gap_share, ..committed(EventKind::Decide, commit, Some(commit.candidate)) }
         }
         Released { commit, vote } => committed(EventKind::Release, commit, vote),
-        Applied { commit, vote, setpoints: Plan { setpoints, left_out, exceeded, .. } } => {
-            Event { setpoints, left_out, exceeded, ..committed(EventKind::Apply, commit, Some(vote)) }
-        }
+        Applied { commit, vote, setpoints: Plan { setpoints, left_out, exceeded, exposed, .. } } => Event {
+            setpoints,
+            left_out,
+            exceeded,
+            exposed,
+            ..committed(EventKind::Apply, commit, Some(vote))
+        },
         Failed(failure) => Event {
             reason: Some(failure.reason.to_string()),
             ..Event::of(EventKind::Failed, failure.session)
@@ -108,7 +113,9 @@ impl Voting {
         let doubts = site.steppers().iter().zip(iteration.doubts());
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
-        let exceeded = plan.exceeded.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() });
+        let shown = |all: &[Violation]| {
+            all.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() }).collect()
+        };
         let left_out = |counts: &dyn Fn(&LeftOut) -> bool| {
             let counted = plan.left_out.iter().filter(|one| counts(one));
             counted.filter_map(|one| Some(site.devices.get(one.device)?.id)).collect()
@@ -121,7 +128,8 @@ impl Voting {
             issued_unix_ms: session.issued_ms(),
             age_s: age.as_secs_f64(),
             is_provisional: plan.is_provisional,
-            exceeded: exceeded.collect(),
+            exceeded: shown(&plan.exceeded),
+            exposed: shown(&plan.exposed),
             is_unproved: unproved.is_some(),
             gap_share: unproved.and_then(CostGap::share),
             setpoints: devices()
@@ -171,7 +179,10 @@ impl From<Objection> for Cause {
             Objection::Mismatch(Parameter::Prices | Parameter::JumpFactor, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Mismatch(Parameter::Edition, _) => Self::DifferentTables,
-            Objection::Infeasible(_) | Objection::NoSolution | Objection::Unsound(DeviceRange) => Self::Limit,
+            Objection::Stranded(_)
+            | Objection::Infeasible(_)
+            | Objection::NoSolution
+            | Objection::Unsound(DeviceRange) => Self::Limit,
             Objection::Unsound(Inexact { .. }) => Self::Inexact,
             Objection::Unsound(_) => Self::Unproved,
         }

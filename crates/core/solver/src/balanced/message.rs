@@ -1,4 +1,4 @@
-//! What one bus tells a neighbour: eighteen numbers and a flag, whatever lies behind it.
+//! What one bus tells a neighbour: nineteen numbers and a flag, whatever lies behind it.
 
 use super::{Response, Triple};
 use crate::line_end::{LineMessage, Move, Reply};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const NUMBERS: usize = 9 + SCALE_NUMBERS;
 
 /// How many of each number's four bytes are sent. The numbers of scale only steer the search, so they are shorter.
-const WIDTHS: [usize; NUMBERS] = [4, 4, 4, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3, 3, 3, 3, 2, 2];
+const WIDTHS: [usize; NUMBERS] = [4, 4, 4, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3, 3, 3, 3, 3, 2, 2];
 
 /// No honest number comes near this, and products of several stay finite.
 const LARGEST: f32 = (1u64 << 60) as f32;
@@ -72,7 +72,7 @@ impl LineMessage<3> for Message {
 
 impl Message {
     /// The size on the wire.
-    pub const BYTES: usize = 62;
+    pub const BYTES: usize = 65;
 
     /// The wire form.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {

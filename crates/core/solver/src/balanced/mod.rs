@@ -19,6 +19,7 @@ use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
 use crate::line_end::{LineMessage, Neighbour, Reply};
 use crate::response::{Vector, closed_loop};
+use crate::room::Room;
 use crate::scale::{Outlay, Scales};
 use crate::session::Task;
 use crate::spread::OperatingPoint;
@@ -60,7 +61,9 @@ pub struct Iterate {
     pub limits: Limits,
     pub damping: Damping,
     pub scales: Scales,
-    outlay: Outlay,
+    #[serde(skip)]
+    pub room: Room,
+    pub outlay: Outlay,
     pub residual: f64,
     declared: Declaration,
 }
@@ -109,6 +112,7 @@ impl Iterate {
             limits: Limits::default(),
             damping: Damping::new(method == Method::Curvature, site),
             scales: Scales::default(),
+            room: Room::default(),
             outlay: Outlay::default(),
             residual: 0.0,
             declared: Declaration::default(),
@@ -141,9 +145,12 @@ impl Iterate {
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
             *setpoint = problem.setpoint(&self.point.supply.xy());
         }
+        let (voltage, current) = self.point.magnitudes();
+        let worst = |kind| if kind == Limit::Current { current } else { voltage };
         let is_moving = self.update_multipliers(&step, &solved)
             | self.damping.update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
-            | self.scales.update_margin(budget_share, elapsed_s);
+            | self.scales.update_margin(budget_share, &self.room, elapsed_s)
+            | self.room.review(task, &self.scales, self.outlay.room, worst, elapsed_s);
         self.declared = self.declaration(task, &self.point);
         is_moving
     }
@@ -240,6 +247,7 @@ impl Iterate {
             / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
             miss: self.outlay.miss,
+            room: penalties.quote(supply.z, current, &self.scales),
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
             margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };

@@ -19,7 +19,7 @@ use super::subproblem::{Point, Subproblem};
 use super::{Iterate, Response, Triple, energy_price};
 use crate::line_end::LineMessage;
 use crate::session::Task;
-use feederwide_model::{Estimate, Limit, Port, Power, Reach, SubtreeVote, tolerance};
+use feederwide_model::{Estimate, Limit, Port, Power, SubtreeVote, tolerance};
 
 impl Iterate {
     pub fn corrected(
@@ -40,7 +40,11 @@ impl Iterate {
         let set_back = if site.softness.voltage.margin > 0.0 { 2.0 * tolerance::VOLTAGE_PU } else { 0.0 };
         // Whatever the ranges do, the voltage must stay within this.
         let true_end = |kind| {
-            Some(site.limit_cost(kind)?.bound(self.declared.of(kind).max(Reach::InMargin), 1.0).powi(2))
+            Some(
+                site.limit_cost(kind)?
+                    .bound_for_ranges(self.declared.of(kind), task.spread.exposure.of(kind), 1.0)
+                    .powi(2),
+            )
         };
         let mut for_ranges = [true_end(Limit::VoltageLow)?, true_end(Limit::VoltageHigh)?];
         let mut bound = Response::constant(load);

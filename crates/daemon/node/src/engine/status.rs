@@ -52,6 +52,7 @@ impl Engine {
             phases,
             devices,
             left_out_devices: committed().map(|applied| applied.left_out.len()).sum(),
+            exposed_limits: applied().map(|applied| applied.exposed.len()).sum(),
             assumed_devices: committed().map(|applied| applied.assumed.len()).sum(),
             ordered_devices: buses
                 .iter()

@@ -68,6 +68,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
             "gap_share": applied.gap_share,
             "left_out": applied.left_out,
             "assumed": applied.assumed,
+            "exposed": applied.exposed,
         })
     });
     let device = |status: &DeviceStatus| {

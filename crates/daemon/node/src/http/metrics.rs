@@ -108,6 +108,8 @@ impl Page {
         self.count("left_out_devices", "Devices that the setpoints in force leave out", left_out);
         let help = "Left-out devices for which the limits are proved only at an assumed point";
         self.count("assumed_devices", help, node.assumed_devices);
+        let help = "Limits that a left-out device may break, if it does not do what is expected of it";
+        self.count("exposed_limits", help, node.exposed_limits);
         let void = node.proof_void_buses;
         self.count("proof_void_buses", "Buses whose devices do not do what the newest proof counts on", void);
         let beyond = node.beyond_limit_buses;

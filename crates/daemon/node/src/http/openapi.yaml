@@ -342,6 +342,7 @@ components:
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         broker_problem: { type: [string, "null"], description: "Why no forecast can come from its MQTT broker, if it has one and none can." }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
+        exposed_limits: { type: integer, description: "The limits that a left-out device may break, if it does not do what is expected of it." }
         assumed_devices: { type: integer, description: Those of them for which the limits are proved only at an assumed point. }
         beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
         drain: { $ref: "#/components/schemas/DrainState" }
@@ -421,6 +422,14 @@ components:
                 properties:
                   limit: { type: string, enum: [v_max, v_min, i_max] }
                   excess: { type: number, description: "By how much at most: per unit, or as a share of the rating." }
+            exposed:
+              description: The limits of this bus, if any, that hold while every left-out device of the tree does what is expected of it, but not for all that those may do.
+              type: array
+              items:
+                type: object
+                properties:
+                  limit: { type: string, enum: [v_max, v_min, i_max] }
+                  excess: { type: number, description: "The proved bound on the excess: per unit, or as a share of the rating." }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
             positions:
               type: object

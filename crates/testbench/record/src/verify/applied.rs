@@ -4,6 +4,7 @@
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, History, Promise};
 use crate::{ExcursionRow, Kind};
+use feederwide_model::{Limit, tolerance};
 use std::ops::Range;
 
 /// Curves have settled this long after an order, or a stepper's move.
@@ -14,8 +15,10 @@ pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
     let sessions =
         history.sessions.iter().filter(|(_, own)| !allowances.disturbed && is_proved_as_it_was(own));
     let breaches = sessions.filter_map(|(&session, own)| {
-        let ExcursionRow { duration_s, voltage_pu, current_share, .. } =
-            own.excursions.iter().find(|row| is_with_all_obeying(history, own, row))?;
+        let ExcursionRow { duration_s, voltage_pu, current_share, .. } = own
+            .excursions
+            .iter()
+            .find(|row| !is_declared(own, row) && is_with_all_obeying(history, own, row))?;
         let detail = format!(
             "with every device at its setpoint, the plant was beyond its limits for {duration_s:.0} s, \
              by {voltage_pu:.4} pu and {:.1}% of a rating",
@@ -32,6 +35,17 @@ fn is_proved_as_it_was(own: &SessionHistory) -> bool {
     own.events.iter().any(|event| event.kind == Kind::Apply)
         && own.provisional.is_empty()
         && own.exceeded.is_empty()
+}
+
+/// Whether the session declared at least that much exposure to left-out devices.
+fn is_declared(own: &SessionHistory, row: &ExcursionRow) -> bool {
+    let covers = |is_current: bool, tolerances: f64| {
+        let of_kind = own.exposed.iter().filter(|one| (one.limit == Limit::Current) == is_current);
+        tolerances <= 1.0 + f64::from(of_kind.map(|one| one.tolerances()).max().unwrap_or(0))
+    };
+    !own.exposed.is_empty()
+        && covers(false, row.voltage_pu / tolerance::VOLTAGE_PU)
+        && covers(true, row.current_share / tolerance::CURRENT_SHARE)
 }
 
 /// Whether the excursion lasted into a time when all had obeyed. What fails only afterwards does not excuse it.

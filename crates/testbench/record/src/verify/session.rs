@@ -7,7 +7,7 @@ use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
@@ -60,6 +60,7 @@ pub fn judge(
         in_doubt: check.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
         left_out: own.left_out.len(),
         assumed: own.ranges.values().filter(|range| range.is_assumed).count(),
+        exposed: own.exposed.len(),
         provisional: own.provisional.len(),
         certified_gap_percent: own.certified_gap.map(|share| 100.0 * share),
         exceeded: own.exceeded.len(),
@@ -227,7 +228,7 @@ impl SessionCheck<'_> {
         let assessment = problem.assess(&powers(&setpoints));
         if !assessment.is_feasible() {
             self.breach(Promise::Converged, format!("limits are broken: {assessment}"));
-        } else if let Some(violation) = self.undeclared_excess(&powers(&setpoints)) {
+        } else if let Some(violation) = self.undeclared_excess(&powers(&setpoints), &BTreeSet::new()) {
             self.breach(Promise::Converged, format!("{violation}, which is more than was declared"));
         }
         self.check_against_fallbacks(assessment.cost);
@@ -246,14 +247,18 @@ impl SessionCheck<'_> {
     /// The limits hold for whatever the devices that were left out may do, and no curve answers that.
     fn check_ranges(&mut self, as_given: Problem) {
         let Ok(setpoints) = self.committed_setpoints() else { return };
+        if self.own.ranges.is_empty() && !self.own.exposed.is_empty() && !self.allowances.faults {
+            self.breach(Promise::Converged, "limits are declared to be exposed, although nothing had failed");
+        }
         if let Some(fault) = ranges::fault(self.own, as_given) {
             self.breach(Promise::Converged, fault);
         }
         let fault =
             ranges::outcomes(self.own, as_given, &powers(&setpoints)).into_iter().find_map(|injections| {
                 let assessment = as_given.assess(&injections);
-                let is_broken = match as_given.is_best_effort() {
-                    true => self.undeclared_excess(&injections).is_some(),
+                let is_declared = as_given.is_best_effort() || !self.own.exposed.is_empty();
+                let is_broken = match is_declared && assessment.worst_excess.is_finite() {
+                    true => self.undeclared_excess(&injections, &self.own.exposed).is_some(),
                     false => assessment.worst_excess > 1.0,
                 };
                 let curve = ranges::answering_curve(as_given, &setpoints, &injections)
@@ -293,11 +298,12 @@ impl SessionCheck<'_> {
     }
 
     /// With best effort: the worst limit that is exceeded by more than was declared, and its tolerance.
-    fn undeclared_excess(&self, setpoints: &[Power]) -> Option<Violation> {
-        let declared = self.own.exceeded.iter();
+    fn undeclared_excess(&self, setpoints: &[Power], further: &BTreeSet<Violation>) -> Option<Violation> {
+        let declared = self.own.exceeded.iter().chain(further);
         let declared: BTreeMap<_, _> = declared.map(|one| ((one.bus, one.limit), one.tolerances())).collect();
-        let mut violations =
-            self.problem.is_best_effort().then(|| self.problem.violations(setpoints))?.into_iter();
+        let mut violations = (self.problem.is_best_effort() || !further.is_empty())
+            .then(|| self.problem.violations(setpoints))?
+            .into_iter();
         violations.find(|one| one.tolerances() - 1 > *declared.get(&(one.bus, one.limit)).unwrap_or(&0))
     }
 

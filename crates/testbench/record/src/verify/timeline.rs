@@ -87,6 +87,8 @@ pub struct SessionHistory {
     pub provisional: BTreeSet<usize>,
     /// The limits that its buses declared to be exceeded, worst first.
     pub exceeded: BTreeSet<Violation>,
+    /// Those that they declared to be exposed to the ranges.
+    pub exposed: BTreeSet<Violation>,
     /// When the plant was beyond a limit, with its devices at this session's setpoints.
     pub excursions: Vec<ExcursionRow>,
     /// The earliest reason given for failing, with its time.
@@ -204,6 +206,10 @@ impl<'a> Timeline<'a> {
             Row::Exceeded(ExceededRow { session, violation }) => {
                 let (history, _) = self.find_bus(violation.bus)?;
                 history.sessions.entry(session).or_default().exceeded.insert(violation);
+            }
+            Row::Exposed(ExceededRow { session, violation }) => {
+                let (history, _) = self.find_bus(violation.bus)?;
+                history.sessions.entry(session).or_default().exposed.insert(violation);
             }
             Row::Position(row) => self.add_position(row)?,
             Row::Charge(_) => {}

@@ -92,6 +92,9 @@ pub struct SessionRow {
     /// Those of them for which the limits were proved only at the expected point.
     #[serde(default)]
     pub assumed: usize,
+    /// The limits that it keeps at the expected point, but not throughout the ranges.
+    #[serde(default)]
+    pub exposed: usize,
     /// The buses that solved it on their provisional forecasts.
     #[serde(default)]
     pub provisional: usize,

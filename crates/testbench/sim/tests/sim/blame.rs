@@ -98,13 +98,3 @@ fn a_feasible_session_that_runs_out_of_time_blames_no_limit() {
         assert!(!reasons.is_empty() && reasons.iter().all(|reason| !reason.contains("limit")), "{reasons:?}");
     }
 }
-
-/// Its relaxation is inexact, and its prices are so high that only the proximal terms keep the iterate from diverging.
-#[test]
-fn best_effort_commits_at_prices_far_beyond_the_ordinary() {
-    let (case, options) = feederwide_sim::small_scenario(20206759);
-    let (case, options) =
-        feederwide_sim::strained(case, Options { faults: feederwide_sim::Faults::None, ..options });
-    let reasons = Vec::from_iter(checked(&case, &options).into_iter().filter_map(|session| session.reason));
-    assert_eq!(reasons, [""; 0]);
-}

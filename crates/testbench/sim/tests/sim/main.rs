@@ -20,6 +20,7 @@ mod planted_bugs;
 mod policy;
 mod power_factor;
 mod provisional;
+mod ranges;
 mod real_layout;
 mod restarts;
 mod scenarios;

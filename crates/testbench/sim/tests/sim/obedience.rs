@@ -7,9 +7,9 @@ use crate::{
 };
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Capability, Charge, DeviceId, DeviceKind, DeviceRange, Power, Resolution};
+use feederwide_model::{Capability, Charge, DeviceId, DeviceKind, DeviceRange, Power, Resolution, Violation};
 use feederwide_plant::Stage;
-use feederwide_record::{Allowances, Breach, Record, verify_folder};
+use feederwide_record::{Allowances, Breach, ExceededRow, Record, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, Trial, trial};
 use std::convert::identity;
 
@@ -200,9 +200,10 @@ fn a_lost_inverter_that_may_give_less_breaks_no_limit_unless_it_is_marked() {
     }
 }
 
-/// Whether each device that a session has left out is marked as assumed.
+/// For each device that a session has left out, whether it is assumed or that session has an exposed limit.
 fn marks(record: &Record) -> Vec<bool> {
-    record.assumed.iter().map(|row| row.range.unwrap().is_assumed).collect()
+    let is_exposed = |session| record.exposed.iter().any(|row| row.session == session);
+    record.assumed.iter().map(|row| row.range.unwrap().is_assumed || is_exposed(row.session)).collect()
 }
 
 /// The line has room for the inverter's sun, and with the higher rating for all that a curve for other limits would absorb.
@@ -264,7 +265,11 @@ fn verify_does_not_take_the_votes_word_for_a_range() {
     let is_found =
         |record: &Record, words| breaches(&uncapped, record).iter().any(|one| one.detail.contains(words));
     assert_eq!((marks(&record), is_found(&record, "may do")), (vec![true; 2], false));
-    record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.is_assumed = false);
+    for ExceededRow { violation, .. } in &mut record.exposed {
+        *violation = Violation::new(violation.bus, violation.limit, violation.excess() / 4.0);
+    }
+    assert!(is_found(&record, "a left-out device may do"));
+    record.exposed.clear();
     assert!(is_found(&record, "a left-out device may do"));
     record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[0] = range.p_mw[1]);
     assert!(is_found(&record, "leaves out 0"));

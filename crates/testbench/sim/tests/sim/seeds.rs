@@ -143,8 +143,7 @@ fn a_tree_that_only_just_keeps_its_limits_fails_no_session_by_chance() {
 }
 
 #[test]
-#[should_panic(expected = "every session commits")]
-fn known_issue_a_tree_whose_relaxation_is_inexact_commits_only_by_chance() {
+fn best_effort_commits_a_tree_whose_relaxation_is_inexact() {
     let (case, options) = small_scenario(20206759);
     let (case, options) = strained(case, options);
     let endings = crate::endings(&case, &Options { seed: 1, faults: Faults::None, ..options.clone() });

@@ -5,15 +5,15 @@
 //! limits along one phase of a feeder all depend on the cut in nearly the same way.
 
 use super::enclosure::{Enclosure, Region, Scope, Vector, magnitudes};
-use super::paraboloid::{Paraboloid, Substitution};
+use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
-use feederwide_model::Limit;
+use feederwide_model::{Limit, MOST_PHASES};
 
-/// Enough for an upper and a lower limit on each of three phases, and one more. A summary that has ranges has no room for that one.
+/// Enough for an upper and a lower limit on each of three phases, and one more. With ranges, each phase has one more.
 pub const fn most_conditions(has_ranges: bool) -> usize {
-    if has_ranges { 6 } else { 7 }
+    if has_ranges { 9 } else { 7 }
 }
 
 /// On the wire, this bit marks a condition that need hold only at the expected point.
@@ -24,11 +24,13 @@ pub struct Condition {
     excess: Paraboloid,
     /// What to report if it cannot hold.
     obstacle: Obstacle,
-    /// Only the edge of a margin need not hold for the ranges.
+    /// Only the edge of a margin and an exposed limit need not hold for the ranges.
     pub scope: Scope,
 }
 
 impl Condition {
+    pub const MAX_BYTES: usize = 1 + (2 * 3 + 2) * MOST_PHASES + 4;
+
     /// Keeps `phasor` within a `limit` of this `kind`.
     ///
     /// An upper one is `|phasor|² - limit² <= 0`. A lower one holds if it does for the part in the expected direction.
@@ -85,16 +87,23 @@ impl Condition {
         Raise { value, curvature, loss }
     }
 
+    /// It has been normalised, so no slope exceeds 1.
     pub fn write(&self, out: &mut Writer, region: &Region) {
         out.byte(self.obstacle.code() | (ONLY_EXPECTED * u8::from(self.scope == Scope::Expected)));
-        self.excess.write(out, &region.widest());
+        let (Paraboloid { value, slope, curvature }, radii) = (&self.excess, region.widest());
+        let error: f64 =
+            slope.iter().enumerate().map(|(at, slope)| out.fraction(*slope) * radii[at / 2]).sum();
+        let too_great = curvature.iter().filter(|curvature| !out.rough_up(**curvature)).count();
+        out.up(if too_great == 0 { value + error } else { f64::INFINITY });
     }
 
     pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
         let first = input.byte()?;
         let scope = if first & ONLY_EXPECTED == 0 { Scope::Ranges } else { Scope::Expected };
         let obstacle = Obstacle::from_code(first & !ONLY_EXPECTED)?;
-        Some(Self { obstacle, scope, excess: Paraboloid::read(input, phases)? })
+        let slope = read_vector(input, 2 * phases, Reader::fraction)?;
+        let curvature = read_vector(input, phases, Reader::rough_size)?;
+        Some(Self { obstacle, scope, excess: Paraboloid { slope, curvature, value: input.finite()? } })
     }
 }
 

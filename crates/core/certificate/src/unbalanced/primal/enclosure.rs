@@ -1,5 +1,6 @@
 //! Phasors that are affine in some other phasors, give or take a bounded error.
 
+use crate::tuning::WEAK_GAIN_SHARE;
 use derive_more::Add;
 use feederwide_model::{Complex, Phasors, Zonotope, rectangular};
 use nalgebra::{DMatrix, DVector, Vector2};
@@ -88,13 +89,23 @@ impl Region {
 }
 
 /// Shrinks `radii` until these `gains` make no more of them than there is `room` for.
+///
+/// A phasor that hardly bears on a row keeps its radius, or the narrowest phase would set the radii of all.
 fn shrink(radii: &mut Vector, gains: &Matrix, room: &Vector) -> Option<()> {
-    for (row, room) in gains.row_iter().zip(room) {
-        let radius = Some(room / row.sum()).filter(|_| *room > 0.0)?;
+    for (row, &room) in gains.row_iter().zip(room) {
+        let of_weak = |weak| {
+            (row.iter().zip(&*radii).filter(|(gain, _)| **gain <= weak))
+                .map(|(gain, own)| gain * own)
+                .sum::<f64>()
+        };
+        let weak =
+            Some(WEAK_GAIN_SHARE * row.sum()).filter(|&weak| of_weak(weak) < room / 4.0).unwrap_or(0.0);
+        let strong: f64 = row.iter().filter(|gain| **gain > weak).sum();
+        let radius = Some((room - of_weak(weak)) / strong).filter(|_| room > 0.0)?;
         radii
             .iter_mut()
             .zip(&row)
-            .filter(|(_, gain)| **gain > 0.0)
+            .filter(|(_, gain)| **gain > weak)
             .for_each(|(own, _)| *own = own.min(radius));
     }
     Some(())

@@ -27,15 +27,14 @@ impl Side {
     pub const MAX_BYTES: usize = {
         let (phases, coordinates) = (MOST_PHASES, 2 * MOST_PHASES);
         let (paraboloid, region) = (4 * (coordinates + 1 + phases), 4 * (coordinates + phases));
-        let ranges = 4 * phases * (1 + Zonotope::BOX_NUMBERS);
-        assert!(ranges >= (most_conditions(false) - most_conditions(true)) * (1 + paraboloid));
+        let ranges = 3 * phases * (1 + Zonotope::BOX_NUMBERS);
         2 * region
             + 4 * coordinates * coordinates
             + paraboloid
             + 4
             + 1
             + ranges
-            + most_conditions(true) * (1 + paraboloid)
+            + most_conditions(true) * Condition::MAX_BYTES
     };
 
     /// A side that has nothing in it yet.
@@ -109,9 +108,9 @@ impl Side {
         out.byte(self.conditions.len() as u8);
         self.conditions.iter().for_each(|condition| condition.write(out, region));
         if self.has_ranges() {
-            region.range_radii.iter().for_each(|radius| _ = out.down(*radius));
+            region.range_radii.iter().for_each(|radius| out.short_down(*radius));
             let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree));
-            extents.into_iter().for_each(|extent| _ = out.up(extent));
+            extents.into_iter().for_each(|extent| out.short_up(extent));
         }
     }
 
@@ -127,8 +126,8 @@ impl Side {
         let count = input.byte().filter(|count| usize::from(*count) <= most_conditions(has_ranges))?;
         let conditions = (0..count).map(|_| Condition::read(input, phases)).collect::<Option<_>>()?;
         if has_ranges {
-            region.range_radii = read_vector(input, phases, Reader::size)?;
-            let extents = read_vector(input, Zonotope::BOX_NUMBERS * phases, Reader::size)?;
+            region.range_radii = read_vector(input, phases, Reader::short_size)?;
+            let extents = read_vector(input, Zonotope::BOX_NUMBERS * phases, Reader::short_size)?;
             output.spread =
                 Zonotope::from_box(extents.as_slice(), &Self::axes(&region, &output.value, is_subtree));
         }

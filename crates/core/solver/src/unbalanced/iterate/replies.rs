@@ -56,6 +56,7 @@ impl<const D: usize> Iterate<D> {
         self.outlay = Outlay {
             loss_mw: wiring.branch.as_ref().map_or(0.0, |branch| loss_mw(branch, &self.point.demand)),
             margin_price: penalties.margin_price(&self.point.supply, &self.point.demand),
+            room: penalties.quote(&self.point.supply, &self.point.demand, &self.scales),
             ..self.outlay
         };
         if let Some(feed) = feed {

@@ -1,0 +1,51 @@
+//! Many silent devices on a feeder that sits on its limits.
+
+use crate::{changed, checked, passed, script, sunny, verdicts, with_script};
+use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::Policy;
+use feederwide_sim::Verdict::{Applied, Failed};
+use feederwide_sim::{Options, Trial};
+
+/// From the second session on.
+fn losing(share: f64) -> Options {
+    with_script(&script(
+        &format!("who = {{ share = {share:?} }}; session = 1; after_s = 200"),
+        "'unreachable'",
+    ))
+}
+
+/// `verify` holds the cost against an optimum without room, and each limit against what its bus has declared.
+#[test]
+fn room_that_is_too_dear_exposes_only_the_limits_that_need_it() {
+    let exposed = [1, 2, 3].map(|seed| {
+        let Trial { summary, record, .. } = passed(&sunny(150, 15, 2).unbalanced(seed), &losing(0.08));
+        assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+        assert!(record.assumed.iter().all(|row| !row.range.unwrap().is_assumed), "seed {seed}");
+        summary.sessions[1].exposed
+    });
+    assert!((1..100).contains(exposed.iter().max().unwrap()), "{exposed:?}");
+}
+
+#[test]
+fn an_inverter_is_still_expected_at_its_cap_after_a_long_silence() {
+    let Trial { summary, record, .. } = passed(&sunny(100, 15, 6).with_solar_fallback(0.0015), &losing(0.3));
+    assert_eq!(verdicts(&summary.sessions), [Applied; 6]);
+    let last =
+        Vec::from_iter(record.assumed.iter().filter(|row| row.session.0 == 6).flat_map(|row| row.range));
+    assert!(last.iter().any(|range| range.p_mw[1] > 0.003), "the caps have aged");
+    assert!(last.iter().all(|range| range.expected_mw <= 0.0015 && !range.is_assumed), "{last:?}");
+}
+
+#[test]
+fn a_failure_says_whether_the_devices_that_are_out_of_reach_are_its_cause() {
+    let recipe = Recipe { buses: 100, depth: 15, sessions: 3, start_hour: 17.8, ..Recipe::default() };
+    let evening = generate(&recipe).unwrap();
+    let case = changed(evening, [3], |third| (0..100).for_each(|bus| third.scale_load(bus, 2.0)));
+    let sessions = checked(&case, &losing(0.9));
+    assert_eq!(verdicts(&sessions), [Applied, Failed, Failed]);
+    let reasons = [1, 2].map(|at| sessions[at].reason.as_ref().unwrap());
+    assert!(reasons.iter().all(|reason| reason.contains("its limit")), "{reasons:?}");
+    assert_eq!(reasons.map(|reason| reason.contains("out of reach")), [true, false], "{reasons:?}");
+    let best_effort = Options { policy: Policy::BestEffort, ..losing(0.9) };
+    assert_eq!(checked(&case, &best_effort)[1].outcome, Applied);
+}
