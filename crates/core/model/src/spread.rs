@@ -1,9 +1,7 @@
 //! How far the devices that cannot be commanded may move a feeder from its expected point.
 
-use crate::{
-    Complex, Declaration, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Phasors, Power, rectangular,
-};
-use nalgebra::{DMatrix, DVector};
+use crate::padded::{self, Matrix, PerPhasor, Vector};
+use crate::{Complex, Declaration, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Power};
 use std::ops::Add;
 
 /// A bus's estimate of how far the [ranges](InjectionRange) of its feeder may move its voltages and its line's currents.
@@ -49,24 +47,18 @@ impl Leg {
 
 /// A set of changes of some phasors: the sums `Σ t_k g_k` of its generators `g_k`, with each `t_k` from 0 to 1.
 ///
-/// It holds 0, and a linear map or a sum of such sets is exactly another. The generators are the columns of a matrix, in
-/// [`rectangular`] coordinates.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Zonotope(DMatrix<f64>);
+/// It holds 0, and a linear map or a sum of such sets is exactly another.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Zonotope(Vec<Vector>);
 
 impl Zonotope {
     /// The numbers that a [box](Self::boxed) has for each phasor.
     pub const BOX_NUMBERS: usize = 4;
 
-    /// No change, of phasors with so many coordinates.
-    pub fn zero(coordinates: usize) -> Self {
-        Self(DMatrix::zeros(coordinates, 0))
-    }
-
     /// How the currents that a bus draws at this `voltage` change, as each device in `ranges` leaves its `origin`.
     pub fn of_devices(
         legs: &Legs,
-        voltage: &Phasors,
+        voltage: &[Complex],
         ranges: &[(usize, InjectionRange)],
         origin: impl Fn(usize, &InjectionRange) -> Power,
     ) -> Self {
@@ -74,70 +66,58 @@ impl Zonotope {
         for (device, range) in ranges {
             let own = &legs.of_device[*device];
             for step in range.steps_from(origin(*device, range)) {
-                let mut drawn = Phasors::zeros(voltage.len());
+                let mut drawn = [Complex::ZERO; MOST_PHASES];
                 for leg in own.iter().map(|&leg| legs.all[leg]) {
-                    let current =
-                        -(Complex::from(step) / own.len() as f64 / leg.voltage(voltage.as_slice())).conj();
+                    let current = -(Complex::from(step) / own.len() as f64 / leg.voltage(voltage)).conj();
                     drawn[leg.from] += current;
                     leg.to.into_iter().for_each(|to| drawn[to] -= current);
                 }
-                generators.push(rectangular::vector(&drawn));
+                generators.push(padded::vector(&drawn));
             }
         }
-        Self::of(2 * voltage.len(), &generators)
-    }
-
-    fn of(coordinates: usize, generators: &[DVector<f64>]) -> Self {
-        Self(DMatrix::from_fn(coordinates, generators.len(), |row, column| generators[column][row]))
+        Self(generators)
     }
 
     /// Whether it has no generator.
     pub fn is_zero(&self) -> bool {
-        self.0.ncols() == 0
+        self.0.is_empty()
     }
 
     /// `matrix` times each change.
-    pub fn mapped(&self, matrix: &DMatrix<f64>) -> Self {
-        if self.is_zero() { Self::zero(matrix.nrows()) } else { Self(matrix * &self.0) }
-    }
-
-    /// The changes of one phasor.
-    pub fn phasor(&self, index: usize) -> Self {
-        Self(self.0.rows(2 * index, 2).into())
+    pub fn mapped(&self, matrix: &Matrix) -> Self {
+        Self(self.0.iter().map(|generator| matrix * generator).collect())
     }
 
     /// The point about which it is symmetric.
-    pub fn middle(&self) -> DVector<f64> {
-        self.0.column_sum() / 2.0
+    pub fn middle(&self) -> Vector {
+        self.0.iter().sum::<Vector>() / 2.0
     }
 
     /// The most that `direction · change` can differ from its value at the [`middle`](Self::middle).
-    pub fn half_width(&self, direction: &DVector<f64>) -> f64 {
-        self.0.column_iter().map(|generator| generator.dot(direction).abs()).sum::<f64>() / 2.0
+    pub fn half_width(&self, direction: &Vector) -> f64 {
+        self.0.iter().map(|generator| generator.dot(direction).abs()).sum::<f64>() / 2.0
     }
 
     /// For each phasor, a bound on how far its change lies from the [`middle`](Self::middle).
-    pub fn radii(&self) -> DVector<f64> {
-        self.of_own_box(|[ahead, back, left, right]| (ahead + back).hypot(left + right) / 2.0)
+    pub fn radii(&self) -> PerPhasor {
+        self.of_own_box(|[ahead, back, left, right]| Complex::new(ahead + back, left + right) / 2.0)
     }
 
     /// For each phasor, a bound on the magnitude of its change.
-    pub fn reach(&self) -> DVector<f64> {
-        self.of_own_box(|[ahead, back, left, right]| ahead.max(back).hypot(left.max(right)))
+    pub fn reach(&self) -> PerPhasor {
+        self.of_own_box(|[ahead, back, left, right]| Complex::new(ahead.max(back), left.max(right)))
     }
 
-    /// Measures a box about each phasor, which lies along its longest generator.
-    fn of_own_box(&self, measure: impl Fn([f64; 4]) -> f64) -> DVector<f64> {
-        DVector::from_fn(self.0.nrows() / 2, |phasor, _| {
+    /// The length of a `diagonal` in a box about each phasor, which lies along its longest generator.
+    fn of_own_box(&self, diagonal: impl Fn([f64; 4]) -> Complex) -> PerPhasor {
+        PerPhasor::from_fn(|phasor, _| {
             let longest = self.changes(phasor).max_by(|a, b| a.norm_sqr().total_cmp(&b.norm_sqr()));
-            measure(self.extents(phasor, longest.unwrap_or_default()))
+            diagonal(self.extents(phasor, longest.unwrap_or_default())).norm_sqr().sqrt()
         })
     }
 
     fn changes(&self, phasor: usize) -> impl Iterator<Item = Complex> {
-        self.0
-            .column_iter()
-            .map(move |generator| Complex::new(generator[2 * phasor], generator[2 * phasor + 1]))
+        self.0.iter().map(move |generator| Complex::new(generator[2 * phasor], generator[2 * phasor + 1]))
     }
 
     /// How far one phasor can move along `axis`, against it, and at right angles to its left and its right.
@@ -154,38 +134,35 @@ impl Zonotope {
     }
 
     /// The [`extents`](Self::extents) of each phasor along its own one of the `axes`. That is what travels.
-    pub fn boxed(&self, axes: &Phasors) -> Vec<f64> {
+    pub fn boxed(&self, axes: &[Complex]) -> Vec<f64> {
         axes.iter().enumerate().flat_map(|(phasor, &axis)| self.extents(phasor, axis)).collect()
     }
 
     /// All the changes within such a box.
-    pub fn from_box(extents: &[f64], axes: &Phasors) -> Self {
+    pub fn from_box(extents: &[f64], axes: &[Complex]) -> Self {
         let turns = [Complex::ONE, -Complex::ONE, Complex::I, -Complex::I];
         let generator = |(at, &extent): (usize, &f64)| {
-            let (phasor, mut change) = (at / Self::BOX_NUMBERS, Phasors::zeros(axes.len()));
+            let (phasor, mut change) = (at / Self::BOX_NUMBERS, [Complex::ZERO; MOST_PHASES]);
             change[phasor] = extent * turns[at % Self::BOX_NUMBERS] * unit(axes[phasor]);
-            rectangular::vector(&change)
+            padded::vector(&change)
         };
         let sides = extents.iter().enumerate().filter(|(_, extent)| **extent != 0.0);
-        Self::of(2 * axes.len(), &Vec::from_iter(sides.map(generator)))
+        Self(sides.map(generator).collect())
     }
 }
 
 /// Any direction will do for a phasor that has none.
 fn unit(phasor: Complex) -> Complex {
-    if phasor.norm_sqr().is_normal() { phasor / phasor.norm() } else { Complex::ONE }
+    if phasor.norm_sqr().is_normal() { phasor / phasor.norm_sqr().sqrt() } else { Complex::ONE }
 }
 
 /// Each change of one set, plus each of the other.
 impl Add for Zonotope {
     type Output = Self;
 
-    fn add(self, other: Self) -> Self {
-        if other.is_zero() {
-            return self;
-        }
-        let columns = self.0.ncols() + other.0.ncols();
-        Self(DMatrix::from_iterator(self.0.nrows(), columns, self.0.iter().chain(&other.0).copied()))
+    fn add(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
     }
 }
 
@@ -201,11 +178,12 @@ mod tests {
             shares in prop::array::uniform5(prop_oneof![Just(0.0), Just(1.0), 0.0..1.0]),
             numbers in prop::array::uniform4(-1.0..1.0f64),
         ) {
-            let set = Zonotope(DMatrix::from_vec(4, 5, entries));
-            let (change, direction) = (&set.0 * DVector::from_row_slice(&shares), DVector::from_row_slice(&numbers));
-            let axes = rectangular::phasors(&numbers);
+            let pad = |four: &[f64]| Vector::from_fn(|at, _| four.get(at).copied().unwrap_or(0.0));
+            let set = Zonotope(entries.chunks(4).map(pad).collect());
+            let change: Vector = set.0.iter().zip(shares).map(|(generator, share)| share * generator).sum();
+            let (direction, axes) = (pad(&numbers), padded::phasors(&pad(&numbers)));
             for outer in [Zonotope::from_box(&set.boxed(&axes), &axes), set.clone()] {
-                let off_middle = &change - outer.middle();
+                let off_middle = change - outer.middle();
                 prop_assert!(off_middle.dot(&direction).abs() <= outer.half_width(&direction) + 1e-12);
                 for phasor in 0..2 {
                     prop_assert!(change.rows(2 * phasor, 2).norm() <= outer.reach()[phasor] + 1e-12);

@@ -13,8 +13,9 @@
 //! inverter that is expected at all its sun can only lower the voltages, so it takes no room from their upper limits.
 //! A balanced feeder counts as one phase. All this only steers the search: no proof rests on it.
 
+use feederwide_model::padded::{self, Matrix};
 use feederwide_model::{
-    Complex, InjectionRange, Leg, Legs, Limit, Phasors, Port, Site, Spread, Tie, Zonotope, rectangular,
+    Complex, InjectionRange, Leg, Legs, Limit, Phasors, Port, Site, Spread, Tie, Zonotope,
 };
 use nalgebra::DMatrix;
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,7 @@ const LARGEST: f32 = 1e6;
 pub struct SpreadMessage(Vec<[u8; 3]>);
 
 impl SpreadMessage {
-    fn of(changes: &Zonotope, axes: &Phasors) -> Self {
+    fn of(changes: &Zonotope, axes: &[Complex]) -> Self {
         let shortened = |extent: f64| {
             let [_, high @ ..] = ((extent as f32).clamp(0.0, LARGEST).to_bits() + 0x80).to_le_bytes();
             high
@@ -62,14 +63,10 @@ impl SpreadMessage {
     }
 
     /// One that makes no sense for a cut with these voltages counts for nothing.
-    fn changes(&self, axes: &Phasors) -> Zonotope {
+    fn changes(&self, axes: &[Complex]) -> Zonotope {
         let is_sane = self.0.len() == Zonotope::BOX_NUMBERS * axes.len()
             && self.extents().all(|extent| (0.0..=LARGEST.into()).contains(&extent));
-        if is_sane {
-            Zonotope::from_box(&Vec::from_iter(self.extents()), axes)
-        } else {
-            Zonotope::zero(2 * axes.len())
-        }
+        if is_sane { Zonotope::from_box(&Vec::from_iter(self.extents()), axes) } else { Zonotope::default() }
     }
 
     /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
@@ -137,19 +134,24 @@ impl Spreads {
             return;
         }
         let (circuit, point) = (Circuit::of(site), point());
-        let mut currents =
-            Zonotope::of_devices(&circuit.legs, &point.voltage, ranges, |_, range| range.expected);
-        for (port, selection) in site.child_ports().zip(&circuit.selections) {
-            let of_child = self.heard[port].changes(&picked(selection, &point.voltage));
-            currents = currents + of_child.mapped(&selection.transpose());
+        let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
+        let mut currents = match ranges {
+            [] => Zonotope::default(),
+            _ => Zonotope::of_devices(&legs(site), voltage, ranges, |_, range| range.expected),
+        };
+        let children = || {
+            site.child_ports().zip(&circuit.selections).map(|(port, (selection, phases))| {
+                (port, selection, padded::phasors(&(selection * padded::vector(voltage))), *phases)
+            })
+        };
+        for (port, selection, picked, phases) in children() {
+            currents = currents + self.heard[port].changes(&picked[..phases]).mapped(&selection.transpose());
         }
-        let voltages = self.heard[0].changes(&point.parent_voltage).mapped(&circuit.ratio)
+        let voltages = self.heard[0].changes(parent_voltage).mapped(&circuit.ratio)
             + currents.mapped(&-circuit.impedance);
-        self.to_tell[0] =
-            SpreadMessage::of(&currents.mapped(&circuit.ratio.transpose()), &point.parent_voltage);
-        for (port, selection) in site.child_ports().zip(&circuit.selections) {
-            self.to_tell[port] =
-                SpreadMessage::of(&voltages.mapped(selection), &picked(selection, &point.voltage));
+        self.to_tell[0] = SpreadMessage::of(&currents.mapped(&circuit.ratio.transpose()), parent_voltage);
+        for (port, selection, picked, phases) in children() {
+            self.to_tell[port] = SpreadMessage::of(&voltages.mapped(selection), &picked[..phases]);
         }
         self.own = Spread {
             voltage_pu: voltages.reach().max(),
@@ -178,7 +180,7 @@ fn towards_limits(
     currents: &Zonotope,
     with_caution: impl Fn(f64, f64) -> f64,
 ) -> [f64; 3] {
-    let across = voltages.mapped(&rectangular::matrix(&(leg.incidence(point.voltage.len()) / leg.nominal)));
+    let across = voltages.mapped(&(padded::incidence(leg) / leg.nominal));
     let [up, down, left, right] = across.extents(0, leg.voltage(point.voltage.as_slice()));
     let current = point.current[leg.from];
     let [more, less, one_side, other_side] = currents.extents(leg.from, current);
@@ -193,17 +195,22 @@ fn towards_limits(
     })
 }
 
-fn picked(selection: &DMatrix<f64>, voltage: &Phasors) -> Phasors {
-    rectangular::phasors((selection * rectangular::vector(voltage)).as_slice())
+/// Those of the bus's devices.
+fn legs(site: &Site) -> Legs {
+    match &site.wiring {
+        Some(wiring) => wiring.legs(&site.devices, &[]),
+        None => {
+            Legs { all: vec![Leg::BALANCED], loads: Vec::new(), of_device: vec![vec![0]; site.devices.len()] }
+        }
+    }
 }
 
-/// A fed bus of either kind of feeder, with its matrices in [`rectangular`] coordinates.
+/// A fed bus of either kind of feeder.
 struct Circuit {
-    ratio: DMatrix<f64>,
-    impedance: DMatrix<f64>,
-    /// They pick each child's phases.
-    selections: Vec<DMatrix<f64>>,
-    legs: Legs,
+    ratio: Matrix,
+    impedance: Matrix,
+    /// They pick each child's phases, of which it has so many.
+    selections: Vec<(Matrix, usize)>,
     limited: Vec<Leg>,
 }
 
@@ -214,26 +221,21 @@ impl Circuit {
         else {
             let z = site.line.map_or(Complex::ZERO, |line| Complex::new(line.r_pu, line.x_pu));
             return Self {
-                ratio: DMatrix::identity(2, 2),
-                impedance: rectangular::matrix(&DMatrix::repeat(1, 1, z)),
-                selections: vec![DMatrix::identity(2, 2); site.child_ports().len()],
-                legs: Legs {
-                    all: vec![Leg::BALANCED],
-                    loads: Vec::new(),
-                    of_device: vec![vec![0]; site.devices.len()],
-                },
+                ratio: padded::identity(1),
+                impedance: padded::matrix(&DMatrix::repeat(1, 1, z)),
+                selections: vec![(padded::identity(1), 1); site.child_ports().len()],
                 limited: vec![Leg::BALANCED],
             };
         };
-        let selection = |tie: &Tie| rectangular::matrix(&wiring.phases.selection(&tie.phases));
+        let selection =
+            |tie: &Tie| (padded::matrix(&wiring.phases.selection(&tie.phases)), tie.phases.count());
         // Loads between any two phases may be forecast.
         let pairs = (0..wiring.phases.count()).flat_map(|to| (0..to).map(move |from| (from, Some(to))));
         let terminals = (0..wiring.phases.count()).map(|phase| (phase, None)).chain(pairs);
         Self {
-            ratio: rectangular::matrix(&branch.ratio),
-            impedance: rectangular::matrix(&branch.impedance),
+            ratio: padded::matrix(&branch.ratio),
+            impedance: padded::matrix(&branch.impedance),
             selections: wiring.children.iter().map(selection).collect(),
-            legs: wiring.legs(&site.devices, &[]),
             limited: terminals.map(|(from, to)| wiring.leg(from, to)).collect(),
         }
     }

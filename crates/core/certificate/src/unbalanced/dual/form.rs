@@ -63,13 +63,13 @@ impl Form {
     /// Adds `Re(factor · Σ conj(left) right)`.
     pub fn add_product(&mut self, factor: impl Into<Complex>, left: &Affine, right: &Affine) {
         let half = factor.into() / 2.0;
-        self.matrix.gemm_ad(half, left, right, Complex::ONE);
-        self.matrix.gemm_ad(half.conj(), right, left, Complex::ONE);
+        add_adjoint_product(&mut self.matrix, half, left, right);
+        add_adjoint_product(&mut self.matrix, half.conj(), right, left);
     }
 
     /// Adds `weight · Σ |phasors|²`.
     pub fn add_square(&mut self, weight: f64, phasors: &Affine) {
-        self.matrix.gemm_ad(weight.into(), phasors, phasors, Complex::ONE);
+        add_adjoint_product(&mut self.matrix, weight.into(), phasors, phasors);
     }
 
     /// Adds `weight |residual|² - Re(conj(multiplier) residual)`, which is nothing in any power flow if `residual` is.
@@ -88,7 +88,9 @@ impl Form {
             let entry = if row < phases { voltage[(row, column)] } else { current[(row - phases, column)] };
             if column == 0 { entry - cut.centre[row] } else { entry }
         });
-        self.matrix.gemm_ad(Complex::ONE, &change, &(&cut.matrix * &change), Complex::ONE);
+        let mut half_way = DMatrix::zeros(change.ncols(), change.nrows());
+        add_adjoint_product(&mut half_way, Complex::ONE, &change, &cut.matrix);
+        add_adjoint_product(&mut self.matrix, Complex::ONE, &change, &half_way.adjoint());
     }
 
     /// The least value over all but the first `kept` variables, as a form in those. Nothing if there is no least value.
@@ -174,6 +176,19 @@ impl Form {
             matrix[(at, at)] = if at == 0 { input.exact()? } else { input.finite()? }.into();
         }
         Some(Self { centre, matrix })
+    }
+}
+
+/// Adds `factor leftᴴ right` to `sum`. Most entries of `left` are zero, and take no time.
+fn add_adjoint_product(sum: &mut DMatrix<Complex>, factor: Complex, left: &Affine, right: &DMatrix<Complex>) {
+    let (rows, size) = left.shape();
+    assert_eq!((right.nrows(), sum.shape()), (rows, (size, right.ncols())), "the matrices fit together");
+    let (columns, sum, right) = (right.ncols(), sum.as_mut_slice(), right.as_slice());
+    for (at, entry) in left.as_slice().iter().enumerate().filter(|(_, entry)| **entry != Complex::ZERO) {
+        let (row, variable, weight) = (at % rows, at / rows, factor * entry.conj());
+        for column in 0..columns {
+            sum[variable + size * column] += weight * right[row + rows * column];
+        }
     }
 }
 

@@ -4,11 +4,12 @@
 //! remain, the two that are cheapest to merge are replaced by one that implies both. That is usually cheap, because the
 //! limits along one phase of a feeder all depend on the cut in nearly the same way.
 
-use super::enclosure::{Enclosure, Region, Scope, Vector, magnitudes};
+use super::enclosure::{Enclosure, Region, Scope};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
+use feederwide_model::padded::{PerPhasor, Vector, magnitudes};
 use feederwide_model::{Limit, MOST_PHASES};
 
 /// Enough for an upper and a lower limit on each of three phases, and one more. With ranges, each phase has one more.
@@ -35,15 +36,14 @@ impl Condition {
     ///
     /// An upper one is `|phasor|² - limit² <= 0`. A lower one holds if it does for the part in the expected direction.
     pub fn new(kind: Limit, phasor: &Enclosure, limit: f64, region: &Region, scope: Scope) -> Self {
-        let at_most =
-            Paraboloid { curvature: Vector::repeat(1, 1.0), ..Paraboloid::constant(-limit * limit, 2) };
+        let at_most = Paraboloid { curvature: PerPhasor::x(), ..Paraboloid::constant(-limit * limit) };
         let (excess, obstacle) = match kind {
             Limit::VoltageHigh => (at_most, Obstacle::VoltageHigh),
             Limit::Current => (at_most, Obstacle::Current),
             Limit::VoltageLow => {
-                let direction = phasor.value.try_normalize(0.0).unwrap_or_else(|| Vector::zeros(2));
+                let direction = phasor.value.try_normalize(0.0).unwrap_or_else(Vector::zeros);
                 (
-                    Paraboloid { value: limit, slope: -direction, curvature: Vector::zeros(1) },
+                    Paraboloid { value: limit, slope: -direction, curvature: PerPhasor::zeros() },
                     Obstacle::VoltageLow,
                 )
             }
@@ -74,16 +74,16 @@ impl Condition {
     /// gap is small, the value is raised first.
     fn covering(&self, other: &Self, expected_offset: f64) -> Raise {
         let (own, other) = (&self.excess, &other.excess);
-        let apart = magnitudes(&(&own.slope - &other.slope));
-        let bend = apart.sum() / 4.0 * &apart;
+        let apart = magnitudes(&(own.slope - other.slope));
+        let bend = apart.sum() / 4.0 * apart;
         let offset = expected_offset.max(own.value.abs());
-        let spare = (&own.curvature - &other.curvature).map(|spare| spare.max(0.0));
+        let spare = (own.curvature - other.curvature).map(|spare| spare.max(0.0));
         let gap_needing_no_more = bend.component_div(&spare).fold(0.0, f64::max);
         let wanted_gap = (apart.norm() * offset / 2.0).min(gap_needing_no_more);
         let value = own.value.max(other.value + wanted_gap);
         let gap = wanted_gap.max(own.value - other.value).max(f64::MIN_POSITIVE);
-        let curvature = own.curvature.sup(&(&other.curvature + bend / gap));
-        let loss = (value - own.value) / offset + (&curvature - &own.curvature).amax() * offset;
+        let curvature = own.curvature.sup(&(other.curvature + bend / gap));
+        let loss = (value - own.value) / offset + (curvature - own.curvature).amax() * offset;
         Raise { value, curvature, loss }
     }
 
@@ -91,9 +91,8 @@ impl Condition {
     pub fn write(&self, out: &mut Writer, region: &Region) {
         out.byte(self.obstacle.code() | (ONLY_EXPECTED * u8::from(self.scope == Scope::Expected)));
         let (Paraboloid { value, slope, curvature }, radii) = (&self.excess, region.widest());
-        let error: f64 =
-            slope.iter().enumerate().map(|(at, slope)| out.fraction(*slope) * radii[at / 2]).sum();
-        let too_great = curvature.iter().filter(|curvature| !out.rough_up(**curvature)).count();
+        let error: f64 = (0..2 * region.phases).map(|at| out.fraction(slope[at]) * radii[at / 2]).sum();
+        let too_great = (0..region.phases).filter(|&at| !out.rough_up(curvature[at])).count();
         out.up(if too_great == 0 { value + error } else { f64::INFINITY });
     }
 
@@ -109,7 +108,7 @@ impl Condition {
 
 struct Raise {
     value: f64,
-    curvature: Vector,
+    curvature: PerPhasor,
     /// The room that is given up, as a share of the distance at which it matters.
     loss: f64,
 }

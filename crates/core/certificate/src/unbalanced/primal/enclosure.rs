@@ -2,20 +2,20 @@
 
 use crate::tuning::WEAK_GAIN_SHARE;
 use derive_more::Add;
-use feederwide_model::{Complex, Phasors, Zonotope, rectangular};
-use nalgebra::{DMatrix, DVector, Vector2};
-
-pub type Vector = DVector<f64>;
-pub type Matrix = DMatrix<f64>;
+use feederwide_model::padded::{self, Matrix, PerPhasor, Vector, magnitudes};
+use feederwide_model::{Complex, Leg, Zonotope};
+use nalgebra::{Matrix3, Vector2};
 
 /// One disc for each phasor of a variable. The variable's *offset* is its distance from `centre`.
 #[derive(Clone, Debug)]
 pub struct Region {
+    /// How many phasors it has. The others have no radius.
+    pub phases: usize,
     pub centre: Vector,
     /// Those that the variable must keep to at the expected point.
-    pub radii: Vector,
+    pub radii: PerPhasor,
     /// Those that it must keep to whatever the devices do within their ranges.
-    pub range_radii: Vector,
+    pub range_radii: PerPhasor,
 }
 
 /// What a statement holds for.
@@ -29,20 +29,17 @@ pub enum Scope {
 
 impl Region {
     /// Discs of one radius, whose centres are as near to `estimate` as the wire can say.
-    pub fn around(estimate: &Phasors, radius: f64) -> Self {
-        Self {
-            centre: rectangular::vector(estimate).map(crate::wire::nearest),
-            radii: Vector::repeat(estimate.len(), radius),
-            range_radii: Vector::repeat(estimate.len(), radius),
-        }
+    pub fn around(estimate: &[Complex], radius: f64) -> Self {
+        let (phases, centre) = (estimate.len(), padded::vector(estimate).map(crate::wire::nearest));
+        Self { phases, centre, radii: on_each(phases, radius), range_radii: on_each(phases, radius) }
     }
 
     /// The same discs, with so much more room for the ranges.
     pub fn widened(self, more: f64) -> Self {
-        Self { range_radii: self.radii.add_scalar(more), ..self }
+        Self { range_radii: self.radii + on_each(self.phases, more), ..self }
     }
 
-    pub fn radii_for(&self, scope: Scope) -> &Vector {
+    pub fn radii_for(&self, scope: Scope) -> &PerPhasor {
         match scope {
             Scope::Expected => &self.radii,
             Scope::Ranges => &self.range_radii,
@@ -50,19 +47,13 @@ impl Region {
     }
 
     /// The radii within which the variable stays in either case.
-    pub fn widest(&self) -> Vector {
+    pub fn widest(&self) -> PerPhasor {
         self.radii.sup(&self.range_radii)
     }
 
     /// The variable itself.
     pub fn variable(&self) -> Enclosure {
-        let size = self.centre.len();
-        Enclosure {
-            value: self.centre.clone(),
-            slope: Matrix::identity(size, size),
-            error: Vector::zeros(size / 2),
-            spread: Zonotope::zero(size),
-        }
+        Enclosure { slope: padded::identity(self.phases), ..Enclosure::constant(self.centre) }
     }
 
     /// Replaces the disc of one phasor by the largest that lies both in it and in another. Fails if they do not meet.
@@ -81,17 +72,22 @@ impl Region {
     /// Shrinks the discs until `image`, a function of this variable, stays within `target`. Fails if it does not do
     /// so even at the centre.
     pub fn shrink_to_keep(&mut self, image: &Enclosure, target: &Self) -> Option<()> {
-        let (gains, off_centre) = (gains(&image.slope), magnitudes(&(&image.value - &target.centre)));
-        let room = |radii: &Vector| radii - &image.error - &off_centre;
-        shrink(&mut self.radii, &gains, &room(&target.radii))?;
-        shrink(&mut self.range_radii, &gains, &(room(&target.range_radii) - image.spread.reach()))
+        let (gains, off_centre) = (gains(&image.slope), magnitudes(&(image.value - target.centre)));
+        let room = target.radii - image.error - off_centre;
+        let range_room = target.range_radii - image.error - off_centre - image.spread.reach();
+        shrink(&mut self.radii, &gains, &room.as_slice()[..target.phases])?;
+        shrink(&mut self.range_radii, &gains, &range_room.as_slice()[..target.phases])
     }
+}
+
+fn on_each(phases: usize, number: f64) -> PerPhasor {
+    PerPhasor::from_fn(|at, _| if at < phases { number } else { 0.0 })
 }
 
 /// Shrinks `radii` until these `gains` make no more of them than there is `room` for.
 ///
 /// A phasor that hardly bears on a row keeps its radius, or the narrowest phase would set the radii of all.
-fn shrink(radii: &mut Vector, gains: &Matrix, room: &Vector) -> Option<()> {
+fn shrink(radii: &mut PerPhasor, gains: &Matrix3<f64>, room: &[f64]) -> Option<()> {
     for (row, &room) in gains.row_iter().zip(room) {
         let of_weak = |weak| {
             (row.iter().zip(&*radii).filter(|(gain, _)| **gain <= weak))
@@ -117,79 +113,55 @@ fn shrink(radii: &mut Vector, gains: &Matrix, room: &Vector) -> Option<()> {
 pub struct Enclosure {
     pub value: Vector,
     pub slope: Matrix,
-    pub error: Vector,
+    pub error: PerPhasor,
     pub spread: Zonotope,
 }
 
 impl Enclosure {
-    /// Phasors that do not depend on a variable of `columns` coordinates.
-    pub fn constant(value: Vector, error: Vector, columns: usize) -> Self {
-        Self { slope: Matrix::zeros(value.len(), columns), spread: Zonotope::zero(value.len()), value, error }
+    /// Phasors that do not depend on the variable.
+    pub fn constant(value: Vector) -> Self {
+        Self { value, slope: Matrix::zeros(), error: PerPhasor::zeros(), spread: Zonotope::default() }
     }
 
-    /// These phasors with their variable at its centre, as a constant in another of `columns` coordinates.
-    pub fn at_centre(&self, columns: usize) -> Self {
-        Self {
-            spread: self.spread.clone(),
-            ..Self::constant(self.value.clone(), self.error.clone(), columns)
-        }
+    /// These phasors with their variable at its centre, as a constant in another.
+    pub fn at_centre(&self) -> Self {
+        Self { slope: Matrix::zeros(), ..self.clone() }
     }
 
     /// `matrix` times these phasors.
     pub fn mapped(&self, matrix: &Matrix) -> Self {
         Self {
-            value: matrix * &self.value,
-            slope: matrix * &self.slope,
-            error: gains(matrix) * &self.error,
+            value: matrix * self.value,
+            slope: matrix * self.slope,
+            error: if self.error == PerPhasor::zeros() { self.error } else { gains(matrix) * self.error },
             spread: self.spread.mapped(matrix),
         }
     }
 
     /// These phasors, less a constant.
     pub fn less(&self, constant: &Vector) -> Self {
-        Self { value: &self.value - constant, ..self.clone() }
+        Self { value: self.value - constant, ..self.clone() }
     }
 
     /// One of these phasors.
     pub fn phasor(&self, index: usize) -> Self {
-        Self {
-            value: self.value.rows(2 * index, 2).into(),
-            slope: self.slope.rows(2 * index, 2).into(),
-            error: self.error.rows(index, 1).into(),
-            spread: self.spread.phasor(index),
-        }
+        self.mapped(&padded::incidence(&Leg { from: index, ..Leg::BALANCED }))
     }
 
     /// The same phasors in terms of another variable, of which this one's `offset` is a function.
     pub fn after(&self, offset: &Self) -> Self {
-        let moved = offset.mapped(&self.slope);
-        Self {
-            value: moved.value + &self.value,
-            slope: moved.slope,
-            error: moved.error + &self.error,
-            spread: moved.spread + self.spread.clone(),
-        }
+        offset.mapped(&self.slope) + self.at_centre()
     }
-}
-
-/// The magnitude of each phasor.
-pub fn magnitudes(coordinates: &Vector) -> Vector {
-    Vector::from_fn(coordinates.len() / 2, |at, _| coordinates.fixed_rows::<2>(2 * at).norm())
 }
 
 /// The most by which `matrix` can multiply the magnitude of each phasor, on its way to each other.
 ///
 /// A 2 by 2 block is the map `z -> a z + b conj(z)` for some complex `a` and `b`, so its gain is `|a| + |b|`.
-pub fn gains(matrix: &Matrix) -> Matrix {
-    Matrix::from_fn(matrix.nrows() / 2, matrix.ncols() / 2, |row, column| {
+pub fn gains(matrix: &Matrix) -> Matrix3<f64> {
+    Matrix3::from_fn(|row, column| {
         let block = matrix.fixed_view::<2, 2>(2 * row, 2 * column);
         let direct = Complex::new(block[(0, 0)] + block[(1, 1)], block[(1, 0)] - block[(0, 1)]);
         let conjugate = Complex::new(block[(0, 0)] - block[(1, 1)], block[(1, 0)] + block[(0, 1)]);
         (direct.norm_sqr().sqrt() + conjugate.norm_sqr().sqrt()) / 2.0
     })
-}
-
-/// The greatest sum of magnitudes along a row. No eigenvalue is larger.
-pub fn row_sum_norm(matrix: &Matrix) -> f64 {
-    matrix.row_iter().map(|row| row.iter().map(|entry| entry.abs()).sum()).fold(0.0, f64::max)
 }

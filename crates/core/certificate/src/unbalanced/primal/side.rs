@@ -1,12 +1,12 @@
 //! What the primal half says about one side of a cut.
 
 use super::conditions::{Condition, condense, most_conditions};
-use super::enclosure::{Enclosure, Matrix, Region, Scope, Vector};
+use super::enclosure::{Enclosure, Region, Scope};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::wire::{Reader, Writer, nearest};
-use feederwide_model::rectangular::phasors;
-use feederwide_model::{MOST_PHASES, Phasors, Zonotope};
+use feederwide_model::padded::{Matrix, Vector, phasors};
+use feederwide_model::{Complex, MOST_PHASES, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
 /// can have: every bus on this side is near its estimate and within its limits, and the side answers with `output` at
@@ -39,13 +39,7 @@ impl Side {
 
     /// A side that has nothing in it yet.
     pub(super) fn empty(region: Region, output: Enclosure) -> Self {
-        Self {
-            cost: Paraboloid::constant(0.0, region.centre.len()),
-            region,
-            conditions: Vec::new(),
-            output,
-            fixed_load: 0.0,
-        }
+        Self { cost: Paraboloid::constant(0.0), region, conditions: Vec::new(), output, fixed_load: 0.0 }
     }
 
     /// Takes on the limits and the cost of a `part`, whose `input` is a function of this side's. The region may shrink.
@@ -74,12 +68,12 @@ impl Side {
     }
 
     /// The voltages at the cut, as the wire carries them. The box about the spread lies along these.
-    fn axes(region: &Region, output: &Vector, is_subtree: bool) -> Phasors {
-        phasors(if is_subtree { &region.centre } else { output }.map(nearest).as_slice())
+    fn axes(region: &Region, output: &Vector, is_subtree: bool) -> [Complex; MOST_PHASES] {
+        phasors(&if is_subtree { &region.centre } else { output }.map(nearest))
     }
 
     pub fn phases(&self) -> usize {
-        self.region.radii.len()
+        self.region.phases
     }
 
     /// The bound on the cost, at the centre of the region.
@@ -92,44 +86,49 @@ impl Side {
     }
 
     pub fn write(&self, out: &mut Writer, is_subtree: bool) {
-        let (Self { region, output, .. }, mut error) = (self, self.output.error.clone());
-        let widest = region.widest();
-        let moved: f64 = region.centre.iter().map(|coordinate| out.near(*coordinate)).sum();
+        let (Self { region, output, .. }, mut error) = (self, self.output.error);
+        let (widest, phases, size) = (region.widest(), region.phases, 2 * region.phases);
+        let moved: f64 = (0..size).map(|at| out.near(region.centre[at])).sum();
         assert!(moved == 0.0, "a region's centre is chosen from what the wire can carry");
-        region.radii.iter().for_each(|radius| _ = out.down(*radius));
-        for (row, slopes) in output.slope.row_iter().enumerate() {
+        (0..phases).for_each(|at| _ = out.down(region.radii[at]));
+        for row in 0..size {
             error[row / 2] +=
-                slopes.iter().enumerate().map(|(at, slope)| out.near(*slope) * widest[at / 2]).sum::<f64>();
+                (0..size).map(|at| out.near(output.slope[(row, at)]) * widest[at / 2]).sum::<f64>();
         }
-        output.value.iter().enumerate().for_each(|(row, value)| error[row / 2] += out.near(*value));
-        error.iter().for_each(|error| _ = out.up(*error));
-        self.cost.write(out, &region.radii);
+        (0..size).for_each(|row| error[row / 2] += out.near(output.value[row]));
+        (0..phases).for_each(|at| _ = out.up(error[at]));
+        self.cost.write(out, region);
         out.down(self.fixed_load);
         out.byte(self.conditions.len() as u8);
         self.conditions.iter().for_each(|condition| condition.write(out, region));
         if self.has_ranges() {
-            region.range_radii.iter().for_each(|radius| out.short_down(*radius));
-            let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree));
+            (0..phases).for_each(|at| out.short_down(region.range_radii[at]));
+            let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree)[..phases]);
             extents.into_iter().for_each(|extent| out.short_up(extent));
         }
     }
 
     pub fn read(input: &mut Reader, phases: usize, is_subtree: bool, has_ranges: bool) -> Option<Self> {
         let size = 2 * phases;
-        let mut numbers = |length, number| -> Option<Vector> { read_vector(input, length, number) };
-        let (centre, radii) = (numbers(size, Reader::finite)?, numbers(phases, Reader::size)?);
-        let mut region = Region { centre, range_radii: radii.clone(), radii };
-        let slope = Matrix::from_row_slice(size, size, numbers(size * size, Reader::finite)?.as_slice());
-        let (value, error) = (numbers(size, Reader::finite)?, numbers(phases, Reader::size)?);
-        let mut output = Enclosure { slope, value, error, spread: Zonotope::zero(size) };
+        let (centre, radii) =
+            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);
+        let mut region = Region { phases, centre, radii, range_radii: radii };
+        let mut slope = Matrix::zeros();
+        for row in 0..size {
+            let entries: Vector = read_vector(input, size, Reader::finite)?;
+            slope.set_row(row, &entries.transpose());
+        }
+        let (value, error) =
+            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);
+        let mut output = Enclosure { slope, value, error, spread: Zonotope::default() };
         let (cost, fixed_load) = (Paraboloid::read(input, phases)?, input.finite()?);
         let count = input.byte().filter(|count| usize::from(*count) <= most_conditions(has_ranges))?;
         let conditions = (0..count).map(|_| Condition::read(input, phases)).collect::<Option<_>>()?;
         if has_ranges {
             region.range_radii = read_vector(input, phases, Reader::short_size)?;
-            let extents = read_vector(input, Zonotope::BOX_NUMBERS * phases, Reader::short_size)?;
-            output.spread =
-                Zonotope::from_box(extents.as_slice(), &Self::axes(&region, &output.value, is_subtree));
+            let extents: Vec<_> =
+                (0..Zonotope::BOX_NUMBERS * phases).map(|_| input.short_size()).collect::<Option<_>>()?;
+            output.spread = Zonotope::from_box(&extents, &Self::axes(&region, &output.value, is_subtree));
         }
         Some(Self { region, conditions, output, cost, fixed_load })
     }
