@@ -122,7 +122,8 @@ impl Recorded {
                 let (_, record) = saved[&bus].iter().find(|(slot, _)| *slot == Slot::Commit).unwrap();
                 // This takes it through the controller's own types.
                 let records = Records::of_bus(bus);
-                let copy = records.for_standby(Slot::Commit, record);
+                let copy =
+                    records.restore(Slot::Commit, records.for_standby(Slot::Commit, record).unwrap().bytes);
                 let Saved::Commit(CommitRecord { chosen, applied: (_, session) }) =
                     records.open(Slot::Commit, &copy).unwrap();
                 let Plan { setpoints, positions } = chosen.unwrap().plan;

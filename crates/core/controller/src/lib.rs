@@ -46,6 +46,7 @@ pub use admission::{Compared, Standpoint};
 pub use controller::{Config, Controller};
 pub use device_facts::{DeviceFacts, Lingering};
 pub use devices::{DeviceCondition, LeftOut};
+pub use feederwide_agreement::VoteId;
 pub use feederwide_agreement::{OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{
     Address, Counters, FRAMING, Identity, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION,
@@ -60,6 +61,6 @@ pub use meter::MeterState;
 pub use outage_notice::OutageNotice;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
-pub use store::{ERASED_RECORD, RECORD_VERSION, Records, Slot, tagged};
+pub use store::{CopiedVote, ERASED_RECORD, RECORD_VERSION, Records, Slot, StandbyCopy, tagged};
 pub use tree_wide::ClockId;
 pub use voting::Hindrance;

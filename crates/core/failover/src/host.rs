@@ -5,11 +5,10 @@ use crate::peer::{Arrival, Peer};
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
-use crate::{Group, Lease, RecordKey, Refill};
+use crate::{Copied, Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys, WireVersions};
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// While a claim waits for its majority it is repeated this often, since the first copy to arrive is what counts.
@@ -54,7 +53,7 @@ pub enum Action {
         /// How it is repeated.
         train: Train,
     },
-    /// Put another host's record on this host's disk. Nothing waits for that to be durable.
+    /// Put another host's record on this host's disk. All of a shard's come as this host gains its lease.
     Store {
         /// The shard that the record is said to belong to.
         shard: HostId,
@@ -93,7 +92,6 @@ pub struct Failover {
     /// The wall clock then, in milliseconds.
     boot_epoch: Epoch,
     wake: Instant,
-    records_copied: u64,
     stores: Vec<Action>,
 }
 
@@ -122,7 +120,6 @@ impl Failover {
             booted_at: now,
             boot_epoch: clock_epoch,
             wake: now,
-            records_copied: 0,
             stores: Vec::new(),
         }
     }
@@ -152,7 +149,7 @@ impl Failover {
             seats.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
             // It may be a candidate only from now on, and have told of its new bundle already.
             if peer.takes_copies(now) {
-                self.seats.iter().for_each(|seat| seat.copy_all_to(&mut peer));
+                self.seats.iter_mut().for_each(|seat| seat.copy_all_to(other, Duration::ZERO, now));
             }
             self.peers.push(peer);
         }
@@ -273,19 +270,19 @@ impl Failover {
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
     ///
-    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that. A copy is taken only if
-    /// the host `has_room` in its shard for a record with that key and so many bytes, which is all that bounds them.
+    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that. Copies stay in memory
+    /// until a takeover, apart from those of which the host says that each `is_stored_at_once`.
     pub fn on_datagram(
         &mut self,
         datagram: &[u8],
-        has_room: impl FnMut(HostId, RecordKey, usize) -> bool,
+        is_stored_at_once: impl Fn(RecordKey) -> bool,
         now: Instant,
     ) -> Option<Forward> {
         self.notice_stall(now);
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
-        match place.and_then(|place| Some((place, self.peers[place].envelope.open(datagram)?))) {
-            Some((place, Body::Message(message))) => self.hear(place, &message, has_room, now),
+        match place.and_then(|place| Some((place, self.peers[place].open(datagram)?))) {
+            Some((place, Body::Message(message))) => self.hear(place, &message, is_stored_at_once, now),
             Some((place, Body::Forward(echo, forward))) => {
                 return self.peers[place]
                     .is_new_forward(datagram, echo, self.own.nonce, now)
@@ -299,7 +296,8 @@ impl Failover {
                     seats.for_each(|seat| seat.member.on_refill_news(peer.host, news));
                 }
             }
-            None => self.rejected += 1,
+            // A true beat cannot be read either, if a message that says something else has overtaken it.
+            None => self.rejected += u64::from(place.is_none() || !wire::is_beat(datagram)),
         }
         None
     }
@@ -338,22 +336,10 @@ impl Failover {
         self.peers.iter().any(|peer| peer.host == host)
     }
 
-    /// Copies a record that a shard's controller has asked to save.
-    ///
-    /// A record of a bus that has a neighbour on another host `is_urgent`, since a vote is about to leave this host.
-    /// It goes out with the next poll and takes all earlier ones along. Others may wait for the next heartbeat.
-    pub fn copy(&mut self, shard: HostId, key: RecordKey, record: &[u8], is_urgent: bool, now: Instant) {
-        let Some(seat) = self.seats.iter_mut().find(|seat| seat.home() == shard) else { return };
-        let record = Arc::from(record);
-        let Some(version) = seat.keep(key, self.records_copied + 1, &record) else { return };
-        self.records_copied += 1;
-        for peer in
-            self.peers.iter_mut().filter(|peer| seat.has_candidate(peer.host) && peer.takes_copies(now))
-        {
-            peer.outbox.push(shard, key, version, Arc::clone(&record));
-            if is_urgent {
-                peer.send_by(now);
-            }
+    /// Copies a record of a shard that runs here. It leaves `by` then, and takes all earlier ones along.
+    pub fn copy(&mut self, shard: HostId, key: RecordKey, copied: Copied, by: Instant) {
+        if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
+            running.stream.push(key, copied, by);
         }
     }
 
@@ -442,10 +428,19 @@ impl Failover {
             let heard = self.peers.iter().filter(|peer| peer.is_heard(now));
             self.wall_clock.compare(heard.filter_map(|peer| peer.wall));
         }
-        let lease_due = (0..self.seats.len()).filter_map(|seat| self.advance_lease(seat, now)).min();
+        let lease_due = (0..self.seats.len()).filter_map(|seat| self.advance_lease(seat, now, out)).min();
+        let copies_due =
+            self.seats.iter_mut().filter_map(|seat| seat.send_copies(&mut self.peers, now)).min();
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
-        self.wake = self.peers.iter().map(Peer::due).chain(lease_due).min().unwrap_or(Instant::NEVER);
+        self.wake = self
+            .peers
+            .iter()
+            .map(Peer::due)
+            .chain(lease_due)
+            .chain(copies_due)
+            .min()
+            .unwrap_or(Instant::NEVER);
         self.wake
     }
 
@@ -461,7 +456,7 @@ impl Failover {
         &mut self,
         place: usize,
         message: &Message,
-        mut has_room: impl FnMut(HostId, RecordKey, usize) -> bool,
+        is_stored_at_once: impl Fn(RecordKey) -> bool,
         now: Instant,
     ) {
         let peer = &mut self.peers[place];
@@ -470,11 +465,11 @@ impl Failover {
         if arrival == Arrival::First {
             peer.outbox.clear();
         }
-        for seat in &self.seats {
+        for seat in &mut self.seats {
             // Until it took its new bundle, the peer dropped the records of any bus that the old one lacked.
             let is_revised = peer.state.revisions.get(&seat.home()) != revisions.get(&seat.home());
             if arrival == Arrival::First || is_revised {
-                seat.copy_all_to(peer);
+                seat.copy_all_to(peer.host, Duration::ZERO, now);
             }
         }
         let credible = Epoch::highest_credible(self.wall_clock.corrected(now));
@@ -487,17 +482,18 @@ impl Failover {
             let shard = fragment.shard;
             let is_standing_by = |seat: &&mut Seat| {
                 let are_candidates = seat.has_candidate(self.own.host) && seat.has_candidate(peer.host);
-                seat.home() == shard && seat.running.is_none() && are_candidates
+                seat.home() == shard && are_candidates
             };
             let Some(seat) = self.seats.iter_mut().find(is_standing_by) else { continue };
-            let fits = fragment.record_bytes_max().is_some_and(|bytes| has_room(shard, fragment.key, bytes));
-            let record = if fits { seat.inbox.take(fragment, now) } else { None };
-            self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
+            seat.inbox.take(fragment, now, |key, record| {
+                let store = || Action::Store { shard, key, record: record.to_vec() };
+                self.stores.extend(is_stored_at_once(key).then(store));
+            });
         }
     }
 
     /// Claims, renews or gives up one shard's lease.
-    fn advance_lease(&mut self, index: usize, now: Instant) -> Option<Instant> {
+    fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let seat = &mut self.seats[index];
         let (home, own) =
             (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
@@ -514,6 +510,10 @@ impl Failover {
         let least_epoch = Epoch(self.boot_epoch.0.saturating_add((now - self.booted_at).as_millis() as u64));
         let due = seat.member.poll(is_up, fitness, least_epoch, now);
         let has_started = seat.follow_lease(&mut self.peers, now);
+        if let Some(running) = seat.running.as_ref().filter(|_| has_started) {
+            let records = seat.inbox.take_records(running.epoch);
+            out.extend(records.into_iter().map(|(key, record)| Action::Store { shard: home, key, record }));
+        }
         self.takeovers += u64::from(has_started && home != self.own.host);
         due
     }
@@ -549,6 +549,7 @@ impl Failover {
                 .filter(|seat| seat.running.as_ref().is_some_and(|running| running.is_marking))
                 .map(Seat::home)
                 .collect(),
+            stuck: run_by_both.clone().filter(|seat| seat.inbox.is_stuck(now)).map(Seat::home).collect(),
             unclaimable: run_by_both
                 .filter(|seat| !seat.member.hears_quorum(is_up))
                 .map(Seat::home)

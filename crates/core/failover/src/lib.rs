@@ -15,12 +15,13 @@
 //! | [`lease`] | who holds a shard's lease: all that safety rests on |
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `seat` | one host's part in one group: its lease, its copies, and when to hand the shard over |
-//! | `peer`, `wire` | the datagrams between two hosts, and whether the other host is alive |
+//! | `peer`, `wire`, `beat` | the datagrams between two hosts, and whether the other host is alive |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
 //!
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
 
+mod beat;
 mod group;
 mod host;
 pub mod lease;
@@ -34,6 +35,6 @@ mod wire;
 pub use group::{Group, Quorums, Refill};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
-pub use replication::RecordKey;
+pub use replication::{Copied, RecordKey};
 pub use status::{Role, ShardStatus, Status};
 pub use wire::{Forward, sender_of};

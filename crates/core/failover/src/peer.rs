@@ -1,9 +1,10 @@
 //! What a host knows of one other host that shares a group with it, and when to send to it.
 
+use crate::beat::Said;
 use crate::lease::Process;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
-use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode};
+use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode, is_beat};
 use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES, WireVersions};
 use feederwide_model::timings::HOST_HEARTBEAT;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train, sending_time};
@@ -29,8 +30,8 @@ const FRESH_FOR: Duration = Duration::from_secs(6);
 /// The copies of a datagram that a takeover waits for.
 const URGENT_COPIES: u16 = 4;
 
-/// The copies of a datagram with records. Any one standby may be the only one to outlive their sender.
-const RECORD_COPIES: u16 = 2;
+/// A fragment is sent on at least this many datagrams in all, since it must reach one standby.
+const FRAGMENT_COPIES: usize = 3;
 
 /// Acknowledgements are sent early when this many are owed, so that they always fit a datagram.
 const ACKS_PER_MESSAGE: usize = 24;
@@ -59,6 +60,11 @@ pub(crate) struct Peer {
     is_urgent: bool,
     pub envelope: Envelope,
     secrecy: Secrecy,
+    said: Said,
+    /// Its newest message, from which its beats are filled in.
+    newest: Option<Message>,
+    /// The copies of a datagram with fragments.
+    fragment_copies: u16,
     /// The newest stamp from its present process.
     stamp: Option<Moment>,
     heard_at: Option<Instant>,
@@ -106,6 +112,9 @@ impl Peer {
             is_urgent: false,
             envelope: Envelope::new(own, host, keys, speaks),
             secrecy: Secrecy::new(KeyExchange::new(secret, keys, own.0.into(), host.0.into())),
+            said: Said::default(),
+            newest: None,
+            fragment_copies: 1,
             stamp: None,
             heard_at: None,
             up_since: None,
@@ -141,6 +150,28 @@ impl Peer {
         self.up_since.filter(|_| self.is_heard(now))
     }
 
+    /// The body of a datagram, if that is authentic.
+    pub fn open(&mut self, datagram: &[u8]) -> Option<Body> {
+        if !is_beat(datagram) {
+            return self.envelope.open(datagram);
+        }
+        let message = self.newest.as_ref().and_then(|newest| self.envelope.open_beat(datagram, newest));
+        if message.is_none() {
+            // It may be from a former copy of that host, which must learn of its successor.
+            self.said.forget();
+        }
+        message.map(Body::Message)
+    }
+
+    /// Queues fragments that go to so many `hosts`.
+    pub fn send_fragments(&mut self, fragments: &[Fragment], hosts: usize, now: Instant) {
+        self.fragment_copies = FRAGMENT_COPIES.div_ceil(hosts.max(1)) as u16;
+        for fragment in fragments {
+            self.outbox.push(fragment.clone());
+            self.send_by(now);
+        }
+    }
+
     /// Takes an authentic message, at the process with `own_nonce`.
     pub fn receive(&mut self, message: &Message, own_nonce: u64, now: Instant) -> Arrival {
         let fresh_echo = message.echo.filter(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
@@ -156,8 +187,11 @@ impl Peer {
         if is_newest || (!is_same_process && common < self.envelope.version) {
             self.envelope.version = common;
         }
+        if !is_same_process || fresh_echo.is_none() {
+            self.said.forget();
+        }
         if is_newest {
-            self.stamp = Some(message.stamp);
+            (self.stamp, self.newest) = (Some(message.stamp), Some(message.without_copies()));
             self.wall = fresh_echo.map(|echo| Reading::new(message.news.wall, echo.at, now));
             self.round_trip = fresh_echo.map_or(Duration::ZERO, |echo| now - echo.at);
             if self.round_trip > SLOWING_ROUND_TRIP {
@@ -253,13 +287,18 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records.
     pub fn send(&mut self, stamp: Moment, news: LeaseNews, rate_bit_s: Option<u64>) -> (Vec<u8>, Train) {
-        let (message, now) = (self.compose(stamp, news), stamp.at);
+        let (mut message, now) = (self.compose(stamp, news), stamp.at);
         let copies = match (std::mem::take(&mut self.is_urgent), message.copies.is_empty()) {
             (true, _) => URGENT_COPIES,
-            (false, false) => RECORD_COPIES,
+            (false, false) => self.fragment_copies,
             (false, true) => 1,
         };
-        let datagram = self.envelope.seal(&Body::Message(message));
+        let echo = self.newest.as_ref().and_then(|newest| newest.echo);
+        let echoed = echo.filter(|echo| echo.nonce == stamp.nonce && self.is_heard(now)).map(|echo| echo.at);
+        let datagram = match self.said.shorten(&mut message, echoed) {
+            Some(beat) => self.envelope.seal_beat(beat, &message),
+            None => self.envelope.seal(&Body::Message(message)),
+        };
         let gap = sending_time(datagram.len(), rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S));
         self.free_at = now + gap * copies.into();
         self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
@@ -303,7 +342,7 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{BusId, Epoch};
+    use feederwide_model::Epoch;
 
     const RECORD: &[u8] = b"a customer's load";
 
@@ -332,7 +371,15 @@ mod tests {
         /// Sends a message, with a record if it may. Returns whether it had one, and whether that was read.
         fn send(&mut self, to: &mut Self, now: &mut Instant) -> (bool, bool) {
             *now = *now + Duration::from_millis(100);
-            self.peer.outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), RECORD.into());
+            let (shard, epoch, bytes) = (HostId(0), Epoch(1), RECORD.into());
+            self.peer.outbox.push(Fragment {
+                shard,
+                epoch,
+                beginning: 0,
+                number: 0,
+                ends_frame: true,
+                bytes,
+            });
             let state = HostState { revisions: [(HostId(0), 0)].into(), ..HostState::default() };
             let news = LeaseNews { state, ..LeaseNews::default() };
             let message = self.peer.compose(Moment { nonce: self.nonce.into(), at: *now }, news);

@@ -2,12 +2,11 @@
 
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
-use crate::replication::{Inbox, Version};
+use crate::replication::{Inbox, RECENT, Stream};
 use crate::wire::{Fitness, Message};
-use crate::{Group, Lease, RecordKey};
+use crate::{Group, Lease};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// A shard goes to a better host only once that has been so for this long, lest it keep coming and going. That also
@@ -50,8 +49,7 @@ pub(crate) struct Running {
     pub epoch: Epoch,
     pub is_settled: bool,
     pub is_marking: bool,
-    /// The newest version of every record, for a candidate that has to be sent them all.
-    records: BTreeMap<RecordKey, (Version, Arc<[u8]>)>,
+    pub stream: Stream,
 }
 
 impl Seat {
@@ -84,8 +82,7 @@ impl Seat {
         if revision == self.revision {
             return self;
         }
-        // The holder will send every record again, and none may be refused as one that has come before.
-        Self { revision, revised_at: now, inbox: Inbox::default(), ..self }
+        Self { revision, revised_at: now, ..self }
     }
 
     pub fn home(&self) -> HostId {
@@ -126,6 +123,9 @@ impl Seat {
             && message.news.unclaimable.contains(&home)
         {
             self.unable_at.insert(from.host, now);
+        }
+        if message.news.stuck.contains(&home) && arrival == Arrival::Newest {
+            self.copy_all_to(from.host, RECENT, now);
         }
         for &(_, claim) in message.news.claims.iter().filter(|(of, _)| *of == home) {
             let counts = match claim.stage {
@@ -170,8 +170,12 @@ impl Seat {
         }
         let started = held.filter(|_| self.running.is_none());
         if let Some(epoch) = started {
-            self.running =
-                Some(Running { epoch, records: BTreeMap::new(), is_settled: false, is_marking: false });
+            self.running = Some(Running {
+                epoch,
+                stream: Stream::new(self.home(), epoch),
+                is_settled: false,
+                is_marking: false,
+            });
             self.has_handed_over = false;
         }
         let stage = self.member.claim(now).map(|claim| claim.stage);
@@ -208,36 +212,48 @@ impl Seat {
             && theirs.has_working_disk
             && theirs.revision >= own.revision
             && (!own.has_working_disk || (is_preferred && has_waited))
-            && peer.outbox.is_done_with(home)
+            && running.stream.due() == Instant::NEVER
+            && peer.outbox.backlog(home) == 0
     }
 
-    /// Keeps the `count`th record that this process has copied, if the shard runs here. Returns its version.
-    pub fn keep(&mut self, key: RecordKey, count: u64, record: &Arc<[u8]>) -> Option<Version> {
-        let running = self.running.as_mut()?;
-        let version = (running.epoch, count);
-        running.records.insert(key, (version, Arc::clone(record)));
-        Some(version)
-    }
-
-    /// Queues every record for a host whose disk may hold anything.
-    pub fn copy_all_to(&self, peer: &mut Peer) {
-        let Some(running) = self.running.as_ref().filter(|_| self.has_candidate(peer.host)) else { return };
-        for (&key, (version, record)) in &running.records {
-            peer.outbox.push(self.home(), key, *version, Arc::clone(record));
+    /// Has every record sent, for a `host` that may have none, unless that was done `within` this time.
+    pub fn copy_all_to(&mut self, host: HostId, within: Duration, now: Instant) {
+        if self.has_candidate(host)
+            && let Some(running) = &mut self.running
+        {
+            running.stream.begin_anew(within, now);
         }
+    }
+
+    /// Queues the copies that are due. Returns when the next are.
+    pub fn send_copies(&mut self, peers: &mut [Peer], now: Instant) -> Option<Instant> {
+        let (group, stream) = (self.member.group(), &mut self.running.as_mut()?.stream);
+        if stream.due() <= now {
+            let is_standby = |peer: &&mut Peer| group.rank_of(peer.host).is_some() && peer.takes_copies(now);
+            let mut standbys = Vec::from_iter(peers.iter_mut().filter(is_standby));
+            if standbys.iter().any(|peer| peer.outbox.backlog(group.home) > stream.backlog_max()) {
+                stream.begin_anew(Duration::ZERO, now);
+            }
+            if stream.is_beginning() {
+                standbys.iter_mut().for_each(|peer| peer.outbox.forget(group.home));
+            }
+            let (fragments, heard) =
+                (stream.take_fragments(now), standbys.iter().filter(|peer| peer.is_heard(now)).count());
+            standbys.into_iter().for_each(|peer| peer.send_fragments(&fragments, heard, now));
+        }
+        Some(stream.due())
     }
 
     /// Passes the last copies from a holder that has fallen silent on to the other standbys.
     pub fn pool_copies(&mut self, peers: &mut [Peer], now: Instant) {
+        self.inbox.forget_old(now);
         let holder = self.member.holder(now);
         if !peers.iter().any(|peer| holder == Some(peer.host) && !peer.is_up(now)) {
             return;
         }
-        for (key, version, record) in self.inbox.take_recent(now) {
-            for peer in peers.iter_mut().filter(|peer| self.has_candidate(peer.host) && peer.is_up(now)) {
-                peer.outbox.push(self.home(), key, version, Arc::clone(&record));
-                peer.send_by(now);
-            }
-        }
+        let fragments = Vec::from_iter(self.inbox.take_recent());
+        let is_standby =
+            |peer: &&mut Peer| !fragments.is_empty() && self.has_candidate(peer.host) && peer.is_up(now);
+        peers.iter_mut().filter(is_standby).for_each(|peer| peer.send_fragments(&fragments, 1, now));
     }
 }

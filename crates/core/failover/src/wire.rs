@@ -1,15 +1,22 @@
 //! The datagram between two hosts, as set out in `docs/develop/wire-format.md`.
 
+use crate::beat::Beat;
 use crate::lease::{Claim, Grant, RefillNews, Stage};
-use crate::replication::Fragment;
+use crate::replication::{Entry, Fragment, Run};
 use feederwide_link::{
-    FRAMING, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
+    FRAMING, Key, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
 };
 use feederwide_model::{HostId, Instant, UnixTime};
 use std::collections::BTreeMap;
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
 const KIND: u8 = FRAMING << 4 | 8;
+
+/// The same for a [`Beat`].
+const BEAT: u8 = KIND + 1;
+
+/// A forger gets one try for each datagram, and cannot check its guesses by itself.
+const BEAT_TAG_BYTES: usize = 8;
 
 /// The protocol between hosts.
 pub(crate) enum Hosts {}
@@ -21,7 +28,7 @@ layout! {
 
     struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
 
-    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable };
+    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck };
 
     struct HostState { is_ready, has_working_disk, device_timing_s, revisions };
 
@@ -35,7 +42,11 @@ layout! {
 
     struct RefillNews { number, is_in_effect };
 
-    struct Fragment { shard, key, version, index, count, bytes };
+    struct Fragment { shard, epoch, beginning, number, ends_frame, bytes };
+
+    struct Entry { bus_step, slot, like, runs };
+
+    struct Run { jump, equal, added };
 }
 
 /// A random number is shorter in eight bytes than as a varint.
@@ -73,6 +84,8 @@ pub(crate) struct LeaseNews {
     pub marking: Vec<HostId>,
     /// The shards that both can run, and of whose groups the sender hears too few members to gain the lease.
     pub unclaimable: Vec<HostId>,
+    /// Those whose copies the sender cannot follow until their stream begins anew.
+    pub stuck: Vec<HostId>,
 }
 
 /// What a host says of itself.
@@ -146,12 +159,20 @@ pub(crate) struct Message {
     pub copies: Vec<u8>,
 }
 
+impl Message {
+    pub fn without_copies(&self) -> Self {
+        Self { news: self.news.clone(), acks: Vec::new(), copies: Vec::new(), ..*self }
+    }
+}
+
 /// How one host seals its datagrams to another, and opens that one's.
 #[derive(Clone, Debug)]
 pub(crate) struct Envelope {
     header_out: Vec<u8>,
     header_in: Vec<u8>,
+    own: HostId,
     keys: LinkKeys,
+    beat_keys: LinkKeys,
     pub speaks: WireVersions,
     /// The wire version that it writes. Each datagram names its own, since either host may have restarted meanwhile.
     pub version: u8,
@@ -163,14 +184,16 @@ impl Envelope {
         Self {
             header_out: header(own, other),
             header_in: header(other, own),
+            own,
             keys: keys.derive(&"hosts"),
+            beat_keys: keys.derive(&"beats"),
             speaks,
             version: speaks.oldest,
         }
     }
 
     pub fn set_keys(&mut self, keys: LinkKeys) {
-        self.keys = keys.derive(&"hosts");
+        (self.keys, self.beat_keys) = (keys.derive(&"hosts"), keys.derive(&"beats"));
     }
 
     /// The bytes of a datagram that are not its message.
@@ -183,6 +206,36 @@ impl Envelope {
         out.bytes.extend(self.header_out.iter().chain([&self.version]));
         out.put(body);
         self.keys.current.seal(out.bytes, self.header_out.len())
+    }
+
+    /// The datagram with the `beat` of `message`.
+    pub fn seal_beat(&self, Beat { stamps, acks, batch, copies }: Beat, message: &Message) -> Vec<u8> {
+        let mut datagram = encode(&(BEAT, self.own), FRAMING);
+        datagram.extend(Self::beat_tag(self.beat_keys.current, &self.header_out, message).to_le_bytes());
+        datagram.extend(stamps.as_flattened());
+        if !acks.is_empty() || batch != 0 || !copies.is_empty() {
+            datagram.extend(encode(&(acks, (batch, copies)), FRAMING));
+        }
+        datagram
+    }
+
+    /// The message, if the datagram is an authentic beat that follows the `last`.
+    pub fn open_beat(&self, datagram: &[u8], last: &Message) -> Option<Message> {
+        let rest = datagram.strip_prefix(&encode(&(BEAT, sender_of(datagram)?), FRAMING)[..])?;
+        let (&tag, rest) = rest.split_first_chunk::<BEAT_TAG_BYTES>()?;
+        let (&stamp, rest) = rest.split_first_chunk()?;
+        let (&echo, rest) = rest.split_first_chunk()?;
+        let (acks, (batch, copies)) =
+            if rest.is_empty() { Default::default() } else { decode(rest, FRAMING)? };
+        let message = Beat { stamps: [stamp, echo], acks, batch, copies }.after(last)?;
+        let mut keys = [self.beat_keys.current].into_iter().chain(self.beat_keys.also_accepted);
+        keys.any(|key| Self::beat_tag(key, &self.header_in, &message) == u64::from_le_bytes(tag))
+            .then_some(message)
+    }
+
+    fn beat_tag(key: Key, header: &[u8], message: &Message) -> u64 {
+        let Key(hash) = key.derive(&(header, message.version, encode(message, message.version)));
+        u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
     }
 
     /// The body, if the datagram is authentic and this host speaks that.
@@ -200,7 +253,12 @@ impl Envelope {
 /// The host that a datagram claims to be from, if it is for [`Failover::on_datagram`](crate::Failover::on_datagram) and
 /// not for a controller.
 pub fn sender_of(datagram: &[u8]) -> Option<HostId> {
-    Reader::<Hosts>::new(datagram.strip_prefix(&[KIND])?, FRAMING).take()
+    let ([KIND | BEAT], rest) = datagram.split_first_chunk()? else { return None };
+    Reader::<Hosts>::new(rest, FRAMING).take()
+}
+
+pub(crate) fn is_beat(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&BEAT)
 }
 
 pub(crate) fn encode(value: &impl Layout<Hosts>, version: u8) -> Vec<u8> {
@@ -225,6 +283,6 @@ mod tests {
         }
         let lengths =
             [length::<Message>(), length::<Forward>(), length::<RefillNews>(), length::<Fragment>()];
-        assert_eq!(lengths, [182, 4, 2, 9].map(Some));
+        assert_eq!(lengths, [184, 4, 2, 7].map(Some));
     }
 }

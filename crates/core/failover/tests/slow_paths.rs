@@ -1,6 +1,6 @@
 //! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
 
-use feederwide_failover::{Action, Config, Failover, Forward, Group, Refill};
+use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill};
 use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
@@ -62,7 +62,7 @@ impl Fleet {
             self.now = self.now + STEP;
             while let Some((_, to, datagram)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
                 if let Some(host) = &mut self.hosts[to.0 as usize] {
-                    host.on_datagram(&datagram, |_, _, _| true, self.now);
+                    host.on_datagram(&datagram, |_| true, self.now);
                 }
             }
             // Hosts are sometimes a step late, so that their heartbeats drift apart.
@@ -129,12 +129,18 @@ fn a_standby_that_has_missed_a_change_leaves_a_takeover_to_the_next() {
 fn a_host_that_takes_a_new_bundle_gets_the_records_again() {
     let mut fleet = Fleet::new(3, Duration::from_millis(50), Some(HostId(1)));
     fleet.run_for(Duration::from_secs(60));
-    fleet.hosts[0].as_mut().unwrap().copy(HostId(0), (BusId(4), 0), b"a commit", false, fleet.now);
+    fleet.hosts[0].as_mut().unwrap().copy(
+        HostId(0),
+        (BusId(4), 0),
+        Copied { bytes: b"a commit".into(), like: 0 },
+        fleet.now,
+    );
     fleet.run_for(Duration::from_secs(10));
     assert_eq!(std::mem::take(&mut fleet.stores).len(), 2);
     fleet.hosts[1].as_mut().unwrap().configure(&config(HostId(1), 3, 1), fleet.now);
     fleet.run_for(Duration::from_secs(10));
-    assert_eq!(fleet.stores, [1]);
+    fleet.stores.sort_unstable();
+    assert_eq!(fleet.stores, [1, 2], "there is one stream for both");
 }
 
 /// A round trip of 4 s leaves a lease of 5 s little time for heartbeats that are lost.
@@ -227,7 +233,7 @@ fn a_host_that_becomes_a_standby_gets_the_records_although_it_took_its_bundle_fi
     let mut fleet = Fleet::new(5, Duration::from_millis(50), None);
     fleet.run_for(Duration::from_secs(30));
     let now = fleet.now;
-    fleet.host(0).copy(HostId(0), (BusId(4), 0), b"a commit", false, now);
+    fleet.host(0).copy(HostId(0), (BusId(4), 0), Copied { bytes: b"a commit".into(), like: 0 }, now);
     let promoted = |host| {
         let mut config = config(HostId(host), 5, 1);
         let Group { standbys, witnesses, .. } = &mut config.groups[0];
@@ -265,7 +271,7 @@ fn a_request_to_forward_is_carried_out_once_and_never_late() {
         fleet.host(0).forward(HostId(0), forward, now).remove(0).1
     });
     let mut is_taken = |datagram: &[u8], after_s| {
-        fleet.host(1).on_datagram(datagram, |_, _, _| true, now + Duration::from_secs(after_s)).is_some()
+        fleet.host(1).on_datagram(datagram, |_| true, now + Duration::from_secs(after_s)).is_some()
     };
     assert!(is_taken(&first, 0) && !is_taken(&first, 0));
     assert!(!is_taken(&first, 7) && !is_taken(&second, 7));

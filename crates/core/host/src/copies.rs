@@ -1,12 +1,12 @@
 //! Which copies of another host's records this one takes.
 //!
-//! That host may be compromised, so each bus has room only for what its controller could save. Or it may have a newer
+//! They come as it takes the shard over, and those of devices at once. That host may be compromised, so each bus has room only for what its controller could save. Or it may have a newer
 //! bundle, with buses that this host does not know yet. Their records are kept in memory, in bounded room, because their
 //! sender may be gone by the time that the bundle arrives here.
 
 use crate::bus::Bus;
-use crate::{Host, Output, Record, Tap};
-use feederwide_controller::Slot;
+use crate::{Host, Output, Tap};
+use feederwide_controller::{ERASED_RECORD, Records, Slot};
 use feederwide_failover::RecordKey;
 use feederwide_model::{HostId, Instant, Site};
 use std::collections::BTreeMap;
@@ -21,19 +21,13 @@ pub(crate) struct Strays(BTreeMap<HostId, Room>);
 #[derive(Default)]
 struct Room {
     /// With the bytes that are set aside for each.
-    records: BTreeMap<RecordKey, (usize, Option<Record>)>,
+    records: BTreeMap<RecordKey, (usize, Option<Vec<u8>>)>,
     bytes: usize,
 }
 
 impl Strays {
     /// Whether a copy of so many `bytes` may be taken. If its bus is unknown, this sets the room aside.
-    pub fn admit(
-        &mut self,
-        buses: &[Bus],
-        shard: HostId,
-        key @ (bus, slot): RecordKey,
-        bytes: usize,
-    ) -> bool {
+    fn admit(&mut self, buses: &[Bus], shard: HostId, key @ (bus, slot): RecordKey, bytes: usize) -> bool {
         if let Ok(place) = buses.binary_search_by_key(&bus, |bus| bus.config.site.bus) {
             let config = &buses[place].config;
             return config.home == shard
@@ -67,10 +61,13 @@ impl<T: Tap> Host<T> {
         &mut self,
         shard: HostId,
         key: RecordKey,
-        record: Record,
+        record: Vec<u8>,
         now: Instant,
         out: &mut Vec<Output>,
     ) {
+        if !self.strays.admit(&self.buses, shard, key, record.len()) {
+            return;
+        }
         let Some(place) = self.place_of(key.0) else {
             if let Some((_, kept)) = self.strays.0.get_mut(&shard).and_then(|room| room.records.get_mut(&key))
             {
@@ -78,13 +75,22 @@ impl<T: Tap> Host<T> {
             }
             return;
         };
-        let (config, Some(slot)) = (&self.buses[place].config, Slot::numbered(key.1)) else { return };
-        if config.home == shard && Some(record.len()) <= room_for(&config.site, slot) {
-            match slot {
-                Slot::Devices => self.store_devices(place, &record, now, out),
-                _ => self.write(place, slot, record, None, now, out),
+        let Some(slot) = Slot::numbered(key.1) else { return };
+        let record = Records::of_bus(key.0).restore(slot, record).into();
+        if slot == Slot::Devices {
+            return self.store_devices(place, &record, now, out);
+        }
+        // That comes before the votes. This host's own may be from a session that the holder has found to be void.
+        if slot == Slot::Commit {
+            for own in
+                self.buses[place].records.slots().into_iter().filter(|slot| matches!(slot, Slot::Vote(_)))
+            {
+                self.write(place, own, ERASED_RECORD.into(), None, now, out);
             }
         }
+        // The supervisor starts at once, and goes by the commit record.
+        self.buses[place].records.adopt(slot, record.clone());
+        self.write(place, slot, record, None, now, out);
     }
 
     /// The host has other buses now. Saves the records that were waiting for them, and drops the rest.

@@ -131,8 +131,8 @@ impl<T: Tap> Host<T> {
     /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
         if sender_of(datagram).is_some() {
-            let has_room = |shard, key, bytes| self.strays.admit(&self.buses, shard, key, bytes);
-            let forward = self.failover.on_datagram(datagram, has_room, now);
+            let is_of_devices = |(_, slot)| slot == Slot::Devices.number();
+            let forward = self.failover.on_datagram(datagram, is_of_devices, now);
             self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;
             return Ok(());

@@ -23,7 +23,7 @@
 //! | `drain` | emptying it for maintenance |
 //! | `orders` | an operator's caps and hand-backs |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
-//! | `copies` | which copies of another host's records it takes |
+//! | `copying`, `copies` | which of its records it copies to standbys, and which copies of another host's it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
@@ -32,6 +32,7 @@ mod bus;
 mod component;
 mod config;
 mod copies;
+mod copying;
 mod device_records;
 mod disk;
 mod doubt;

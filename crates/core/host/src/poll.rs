@@ -1,6 +1,6 @@
 //! Polling one bus's controller or supervisor, and carrying out what it asks for.
 
-use crate::bus::{Bus, Running, Supervising};
+use crate::bus::{Running, Supervising};
 use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
@@ -160,22 +160,6 @@ impl<T: Tap> Host<T> {
             self.saving.push(place);
         }
         bus.records.push(PendingWrite { number, slot, record, ticket });
-    }
-
-    /// Has a controller's record copied to the shard's other candidates. That of the centre, or of a bus on the shard's
-    /// border, leaves with the next step, and so before the decision or vote that it may hold.
-    pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) {
-        let Bus { config, shard, running: Some(running), .. } = &self.buses[place] else { return };
-        if self.shards[*shard].guard != Guard::Standbys {
-            return;
-        }
-        let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
-        let is_urgent = is_border || running.controller.is_centre();
-        let copy = running.controller.standby_copy(slot, record);
-        self.failover.copy(config.home, (config.site.bus, slot.number()), &copy, is_urgent, now);
-        if is_urgent {
-            self.review_due = now;
-        }
     }
 
     /// Returns when it wants to be polled again.

@@ -1,6 +1,7 @@
 //! What a host's disk holds for one bus's controller. It is kept in memory too, so a start never has to read the disk.
 
 use crate::Record;
+use crate::copying::CopiedVotes;
 use feederwide_controller::{Slot, Ticket};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -11,6 +12,10 @@ pub(crate) struct Records {
     durable: BTreeMap<Slot, Record>,
     /// Oldest first.
     pending: VecDeque<PendingWrite>,
+    /// The slot of the last vote that was written, and the highest that the disk may have.
+    last_vote: u8,
+    highest_vote: u8,
+    pub copied: CopiedVotes,
 }
 
 pub(crate) struct PendingWrite {
@@ -24,7 +29,27 @@ pub(crate) struct PendingWrite {
 
 impl Records {
     pub fn new(durable: BTreeMap<Slot, Record>) -> Self {
-        Self { durable, pending: VecDeque::new() }
+        let highest_vote =
+            durable.keys().filter_map(|slot| u8::try_from(slot.number()).ok()).max().unwrap_or(0);
+        Self { durable, pending: VecDeque::new(), last_vote: 0, highest_vote, copied: CopiedVotes::default() }
+    }
+
+    /// What a slot will hold once all writes are durable.
+    pub fn newest(&self, slot: Slot) -> Option<&Record> {
+        self.pending
+            .iter()
+            .rfind(|write| write.slot == slot)
+            .map(|write| &write.record)
+            .or(self.durable.get(&slot))
+    }
+
+    pub fn last_vote(&self) -> u8 {
+        self.last_vote
+    }
+
+    /// Takes a record that another host has saved.
+    pub fn adopt(&mut self, slot: Slot, record: Record) {
+        self.durable.insert(slot, record);
     }
 
     pub fn durable(&self) -> &BTreeMap<Slot, Record> {
@@ -33,7 +58,12 @@ impl Records {
 
     /// Those that have been written to.
     pub fn slots(&self) -> BTreeSet<Slot> {
-        self.durable.keys().copied().chain(self.pending.iter().map(|write| write.slot)).collect()
+        self.durable
+            .keys()
+            .copied()
+            .chain((1..=self.highest_vote).map(Slot::Vote))
+            .chain(self.pending.iter().map(|write| write.slot))
+            .collect()
     }
 
     pub fn has_pending(&self) -> bool {
@@ -49,12 +79,19 @@ impl Records {
         if self.pending.len() >= PENDING_MAX {
             self.pending.retain(|older| older.slot != write.slot || older.ticket.is_some());
         }
+        if let Slot::Vote(number) = write.slot {
+            (self.last_vote, self.highest_vote) = (number, self.highest_vote.max(number));
+        }
         self.pending.push_back(write);
     }
 
     /// The host's writes up to this number are durable. Tells `saved` of their tickets.
     pub fn on_synced(&mut self, writes: u64, mut saved: impl FnMut(Ticket)) {
         while let Some(write) = self.pending.pop_front_if(|write| write.number <= writes) {
+            // A session's first vote outdates all others, which a controller would not read.
+            if write.slot == Slot::Vote(1) && write.ticket.is_some() {
+                self.durable.retain(|slot, _| !matches!(slot, Slot::Vote(_)));
+            }
             self.durable.insert(write.slot, write.record);
             if let Some(ticket) = write.ticket {
                 saved(ticket);
@@ -64,6 +101,7 @@ impl Records {
 
     /// The controller has stopped, and its tickets mean nothing to the next.
     pub fn drop_tickets(&mut self) {
+        self.copied = CopiedVotes::default();
         self.pending.iter_mut().for_each(|write| write.ticket = None);
     }
 }

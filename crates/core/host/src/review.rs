@@ -34,9 +34,7 @@ impl<T: Tap> Host<T> {
                 Action::Transmit { to, datagram, train } => {
                     out.push(Output::ToHost { host: to, datagram, train })
                 }
-                Action::Store { shard, key, record } => {
-                    self.store_copy(shard, key, record.into(), now.instant, out)
-                }
+                Action::Store { shard, key, record } => self.store_copy(shard, key, record, now.instant, out),
             }
         }
         if std::mem::take(&mut self.has_boots_pending) {

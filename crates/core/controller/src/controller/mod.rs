@@ -310,11 +310,6 @@ impl Controller {
         self.overloads.measure(&self.site, measurement, self.voting.proved_current(&self.site), now);
     }
 
-    /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
-    pub fn standby_copy(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
-        self.records.for_standby(slot, record)
-    }
-
     /// Whether it hears all its neighbours and has no session under way, so that a restart now would cost nothing.
     pub fn is_settled(&self, now: Instant) -> bool {
         self.voting.agreement.is_between_sessions(now) && self.links.iter().all(|link| link.is_up(now))

@@ -6,11 +6,12 @@
 
 mod layout;
 mod slot;
+mod standby;
 pub mod tagged;
 
 pub use slot::Slot;
+pub use standby::{CopiedVote, StandbyCopy};
 
-use crate::voting::Record;
 use feederwide_model::BusId;
 use tagged::Tagged;
 
@@ -36,10 +37,13 @@ impl Records {
 
     /// The record that holds `content`.
     pub fn seal(&self, slot: Slot, content: &impl Tagged) -> Vec<u8> {
+        self.restore(slot, Self::unsummed(content))
+    }
+
+    fn unsummed(content: &impl Tagged) -> Vec<u8> {
         let mut record = Vec::with_capacity(TYPICAL_VOTE_BYTES);
         record.push(RECORD_VERSION);
         ciborium::into_writer(&content.write(), &mut record).expect("a vector takes any value");
-        record.extend(self.checksum(slot.number(), &record));
         record
     }
 
@@ -47,14 +51,6 @@ impl Records {
     pub fn open<T: Tagged>(&self, slot: Slot, record: &[u8]) -> Option<T> {
         let content = self.content(RECORD_VERSION, slot.number(), record)?;
         T::read(ciborium::from_reader(content).ok()?)
-    }
-
-    /// What a standby needs of a record: a vote without its summary.
-    pub fn for_standby(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
-        let agreed = slot.is_of_agreement().then(|| self.open::<Record>(slot, record));
-        let Some(mut agreed) = agreed.flatten() else { return record.to_vec() };
-        agreed.drop_summary();
-        self.seal(slot, &agreed)
     }
 
     /// The content of an undamaged record of any `version`, from the slot with this `number`.

@@ -1,58 +1,98 @@
-//! Puts the fragments of one shard's records together, in whatever order they arrive.
+//! A standby's end of a shard's stream of copies, which puts the fragments in order.
 
-use super::{Fragment, RecordKey, Version};
+use super::image::Image;
+use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, Instant};
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// By this age a copy has reached the other standbys too, if its sender had time to repeat it.
-const RECENT: Duration = Duration::from_secs(10);
+/// By this age a fragment has reached every standby, if its sender had time to repeat it.
+pub(crate) const RECENT: Duration = Duration::from_secs(10);
 
-/// Versions are not saved. After a restart, a late copy can replace a newer record until the holder has sent all
-/// of them again, which to a controller is no worse than an old disk.
+/// The most fragments that wait for an earlier one, and likewise that are kept for the other standbys.
+const FRAGMENTS_MAX: usize = 8192;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Inbox {
-    /// The newest version of each record that has been put together.
-    complete: BTreeMap<RecordKey, Version>,
-    /// The fragments so far of a still newer one, by index.
-    partial: BTreeMap<RecordKey, (Version, BTreeMap<u16, Vec<u8>>)>,
-    /// The complete ones that the other standbys may lack, with when they came.
-    recent: BTreeMap<RecordKey, (Instant, Arc<[u8]>)>,
+    /// The epoch and the beginning of the stream that it follows.
+    stream: (Epoch, u32),
+    image: Image,
+    /// What earlier streams left, of the records that this one has not brought yet.
+    earlier: BTreeMap<RecordKey, Vec<u8>>,
+    /// The number of the first fragment that is missing.
+    next: u32,
+    /// The fragments of the frame that is not whole yet, and any later ones, each with when it came.
+    waiting: BTreeMap<u32, (Instant, Fragment)>,
+    /// Oldest first.
+    recent: VecDeque<(Instant, Fragment)>,
 }
 
 impl Inbox {
-    /// Returns the record, if this fragment completes a newer version than any before.
-    pub fn take(&mut self, fragment: Fragment, now: Instant) -> Option<(RecordKey, Vec<u8>)> {
-        let Fragment { key, version, index, count, bytes, .. } = fragment;
-        let is_outdated = self.complete.get(&key).is_some_and(|&complete| version <= complete)
-            || self.partial.get(&key).is_some_and(|&(partial, _)| version < partial);
-        if is_outdated {
-            return None;
+    /// Tells of each record in the frames that this fragment completes.
+    pub fn take(&mut self, fragment: Fragment, now: Instant, mut tell: impl FnMut(RecordKey, &[u8])) {
+        let stream = (fragment.epoch, fragment.beginning);
+        if stream > self.stream {
+            self.follow(stream);
         }
-        let same_version = self.partial.remove(&key).filter(|&(partial, _)| partial == version);
-        let mut parts = same_version.map(|(_, parts)| parts).unwrap_or_default();
-        parts.insert(index, bytes);
-        if parts.len() < count.into() {
-            self.partial.insert(key, (version, parts));
-            return None;
+        let is_new = fragment.number >= self.next && !self.waiting.contains_key(&fragment.number);
+        let fits = self.waiting.len() < FRAGMENTS_MAX && fragment.bytes.len() <= FRAGMENT_BYTES;
+        if stream < self.stream || !is_new || !fits {
+            return;
         }
-        self.complete.insert(key, version);
-        let record: Vec<u8> = parts.into_values().flatten().collect();
-        self.recent.insert(key, (now, record.as_slice().into()));
-        Some((key, record))
+        self.recent.push_back((now, fragment.clone()));
+        self.forget_old(now);
+        self.waiting.insert(fragment.number, (now, fragment));
+        while let Some((_, Fragment { ends_frame, .. })) = self.waiting.get(&self.next)
+            && let Some(next) = self.next.checked_add(1)
+        {
+            self.next = next;
+            if *ends_frame {
+                let later = self.waiting.split_off(&next);
+                let parts = std::mem::replace(&mut self.waiting, later).into_values();
+                let frame = Vec::from_iter(parts.flat_map(|(_, part)| part.bytes));
+                self.image.read_frame(&frame, |key, record| {
+                    self.earlier.remove(&key);
+                    tell(key, record);
+                });
+            }
+        }
     }
 
-    /// A lease with this epoch has begun. A higher one in a version is false, and would keep all true copies out.
+    /// Keeps the records of one stream more, since the next may end before it has brought them all.
+    fn follow(&mut self, stream: (Epoch, u32)) {
+        let Self { image, mut earlier, .. } = std::mem::take(self);
+        if earlier.values().map(Vec::len).sum::<usize>() > FRAGMENTS_MAX * FRAGMENT_BYTES {
+            earlier.clear();
+        }
+        earlier.extend(image.into_records());
+        *self = Self { stream, earlier, next: stream.1, ..Self::default() };
+    }
+
+    /// Whether a fragment is missing that will not come, as when this host acknowledged it under an older bundle.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.waiting.range(self.next..).next().is_some_and(|(_, &(came, _))| came + RECENT <= now)
+    }
+
+    /// A lease with this epoch has begun. A higher one in a fragment is false, and would keep all true copies out.
     pub fn forget_above(&mut self, epoch: Epoch) {
-        self.complete.retain(|_, version| version.0 <= epoch);
-        self.partial.retain(|_, (version, _)| version.0 <= epoch);
-        self.recent.retain(|key, _| self.complete.contains_key(key));
+        if self.stream.0 > epoch {
+            self.follow(Default::default());
+        }
     }
 
-    /// Takes out the records that have come lately.
-    pub fn take_recent(&mut self, now: Instant) -> Vec<(RecordKey, Version, Arc<[u8]>)> {
-        let recent = std::mem::take(&mut self.recent).into_iter().filter(|(_, (at, _))| now < *at + RECENT);
-        recent.map(|(key, (_, record))| (key, self.complete[&key], record)).collect()
+    /// Takes out all the records, for this host's own lease with this epoch.
+    pub fn take_records(&mut self, epoch: Epoch) -> BTreeMap<RecordKey, Vec<u8>> {
+        self.follow((epoch, 0));
+        std::mem::take(&mut self.earlier)
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        let surplus = self.recent.len().saturating_sub(FRAGMENTS_MAX);
+        self.recent.drain(..self.recent.partition_point(|&(came, _)| came + RECENT <= now).max(surplus));
+    }
+
+    /// Takes out the fragments that have come lately.
+    pub fn take_recent(&mut self) -> impl Iterator<Item = Fragment> + use<> {
+        std::mem::take(&mut self.recent).into_iter().map(|(_, fragment)| fragment)
     }
 }

@@ -1,50 +1,52 @@
-//! Copies of the holder's saved records, for the other candidates of its shard.
+//! Copies of the holder's records, for the other candidates of its shard.
 //!
 //! No promise rests on a copy, because a controller may start from any old or incomplete disk. But a standby that
 //! lacks the vote which a commit names cannot apply that session, so copies must be fresh.
 //!
+//! The holder writes one *stream* for all the standbys. Each *frame* in it holds the records that have changed, as
+//! compressed differences from the earlier ones, and is cut into numbered *fragments*. The stream begins anew, with every
+//! record, whenever a standby has restarted or been out of touch. A standby keeps the records in memory, as bytes.
+//!
 //! Waiting for a copy to be acknowledged before a vote is passed on would triple the time of every hop. Instead, the
 //! copy is *sent* before the vote leaves the host. A datagram that has been sent arrives whether or not its sender
 //! dies, so only loss can leave a standby without a vote that the rest of the tree relies on. The standbys therefore
-//! pool their last copies when the holder falls silent, which is about three seconds before one of them can take over.
-//! A vote is then missing only if its copy was lost on the way to every one of them.
+//! pool their last fragments when the holder falls silent, which is about three seconds before one of them can take over.
+//! A vote is then missing only if one of the last fragments was lost on the way to every one of them.
 
+mod difference;
+mod image;
 mod inbox;
 mod outbox;
 mod secrecy;
+mod stream;
 
-pub(crate) use inbox::Inbox;
+pub(crate) use difference::Run;
+pub use image::Copied;
+pub(crate) use image::Entry;
+pub(crate) use inbox::{Inbox, RECENT};
 pub(crate) use outbox::Outbox;
 pub(crate) use secrecy::Secrecy;
+pub(crate) use stream::Stream;
 
 use feederwide_model::{BusId, Epoch, HostId};
 
-/// A longer record is cut into fragments, so that each fits a datagram beside the leases.
+/// A longer frame is cut into fragments, so that each fits a datagram beside the leases.
 const FRAGMENT_BYTES: usize = 768;
 
 /// Names one saved record: its bus, and the controller's slot.
 pub type RecordKey = (BusId, u32);
 
-/// Orders the contents that one record has had: by the epoch of the holder, and then by that holder's count.
-pub(crate) type Version = (Epoch, u64);
-
-/// A record, or a part of one.
+/// A frame, or a part of one.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fragment {
     pub shard: HostId,
-    pub key: RecordKey,
-    pub version: Version,
-    pub index: u16,
-    pub count: u16,
+    /// That of the holder's lease.
+    pub epoch: Epoch,
+    /// The number of the fragment with which the stream last began anew.
+    pub beginning: u32,
+    pub number: u32,
+    pub ends_frame: bool,
     pub bytes: Vec<u8>,
-}
-
-impl Fragment {
-    /// The most bytes that its record can have, unless no honest host could have sent it.
-    pub fn record_bytes_max(&self) -> Option<usize> {
-        let is_sound = self.index < self.count && self.bytes.len() <= FRAGMENT_BYTES;
-        is_sound.then_some(usize::from(self.count) * FRAGMENT_BYTES)
-    }
 }
 
 #[cfg(test)]
@@ -53,36 +55,76 @@ mod tests {
     use feederwide_link::WIRE_VERSION;
     use feederwide_model::Instant;
     use proptest::prelude::*;
+    use rand::{Rng, SeedableRng};
     use std::collections::BTreeMap;
     use std::time::Duration;
+
+    const NOW: Instant = Instant::from_micros(0);
+
+    fn noise(seed: u64, length: usize) -> Vec<u8> {
+        rand_chacha::ChaCha8Rng::seed_from_u64(seed).random_iter().take(length).collect()
+    }
+
+    fn fragments_of(stream: &mut Stream, key: RecordKey, bytes: Vec<u8>) -> Vec<Fragment> {
+        stream.push(key, Copied { bytes, like: 0 }, NOW);
+        stream.take_fragments(NOW)
+    }
 
     /// The slowest round trip that is specified takes 4 s, and an acknowledgement can wait for a heartbeat.
     #[test]
     fn an_acknowledgement_counts_although_its_batch_has_been_sent_again() {
         let at = |millis| Instant::default() + Duration::from_millis(millis);
         let mut outbox = Outbox::default();
-        outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), [7].into());
+        outbox.push(fragments_of(&mut Stream::new(HostId(0), Epoch(1)), (BusId(1), 0), vec![7]).remove(0));
         let [first, again, nothing] =
             [0, 3000, 4500].map(|millis| outbox.next_batch(1000, WIRE_VERSION, at(millis)));
         assert_eq!([&first, &again, &nothing].map(|(_, fragments)| fragments.len()), [1, 1, 0]);
         outbox.acknowledge(first.0);
-        assert!(outbox.is_done_with(HostId(0)));
+        assert_eq!(outbox.backlog(HostId(0)), 0);
+    }
+
+    #[test]
+    fn votes_that_differ_only_in_their_numbers_take_under_a_byte_each() {
+        let mut stream = Stream::new(HostId(0), Epoch(1));
+        let [_, second] = [1, 2].map(|slot| {
+            for bus in 0..200 {
+                let mut bytes = noise(bus, 100);
+                bytes[40] = bytes[40].wrapping_add(slot as u8);
+                stream.push((BusId(bus), slot), Copied { bytes, like: 1 }, NOW);
+            }
+            stream.take_fragments(NOW).iter().map(|fragment| fragment.bytes.len()).sum::<usize>()
+        });
+        assert!(second < 200, "{second}");
+    }
+
+    #[test]
+    fn a_standby_that_lacks_a_fragment_for_good_says_so_and_keeps_what_it_has() {
+        let (mut stream, mut inbox) = (Stream::new(HostId(0), Epoch(1)), Inbox::default());
+        let [first, _, third] = [1, 2, 3].map(|slot| fragments_of(&mut stream, (BusId(1), slot), vec![7]));
+        first.into_iter().chain(third).for_each(|fragment| inbox.take(fragment, NOW, |_, _| {}));
+        assert!(!inbox.is_stuck(NOW) && inbox.is_stuck(NOW + RECENT));
+        assert_eq!(inbox.clone().take_records(Epoch(2)).len(), 1);
+        stream.begin_anew(Duration::ZERO, NOW);
+        stream.take_fragments(NOW).into_iter().for_each(|fragment| inbox.take(fragment, NOW, |_, _| {}));
+        assert_eq!(inbox.take_records(Epoch(2)).len(), 3);
     }
 
     proptest! {
-        /// Each step saves a record and sends one batch, which is lost, held back, or delivered.
+        /// Each step saves or drops a record and sends one batch, which is lost, held back, or delivered.
         #[test]
-        fn every_newest_record_arrives_whole(steps in prop::collection::vec((0..4u32, 0..2500usize, 0..3u8), 1..40)) {
-            let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
-            let (mut saved, mut copied, mut held_back) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        fn every_newest_record_arrives_whole(steps in prop::collection::vec((0..4u32, 0..5usize, 0..4u8), 1..40)) {
+            let (mut stream, mut outbox, mut inbox) = (Stream::new(HostId(0), Epoch(1)), Outbox::default(), Inbox::default());
+            let (mut saved, mut held_back, mut now) = (BTreeMap::new(), Vec::new(), NOW);
             let mut deliver = |outbox: &mut Outbox, (batch, fragments): (u32, Vec<Fragment>)| {
-                copied.extend(fragments.into_iter().filter_map(|fragment| inbox.take(fragment, Instant::default())));
+                fragments.into_iter().for_each(|fragment| inbox.take(fragment, NOW, |_, _| {}));
                 outbox.acknowledge(batch);
             };
-            let mut now = Instant::default();
-            for (count, (slot, length, fate)) in steps.into_iter().enumerate() {
-                let (key, record) = ((BusId(1), slot), vec![count as u8; length]);
-                outbox.push(HostId(0), key, (Epoch(1), count as u64), record.as_slice().into());
+            for (count, (slot, length, fate)) in (0..).zip(steps) {
+                let (key, record) = ((BusId(1), slot), noise(count / 3, length * 400));
+                if fate == 3 {
+                    stream.begin_anew(Duration::ZERO, NOW);
+                }
+                fragments_of(&mut stream, key, record.clone()).into_iter().for_each(|fragment| outbox.push(fragment));
                 saved.insert(key, record);
                 let batch = outbox.next_batch(1000, WIRE_VERSION, now);
                 match fate {
@@ -91,13 +133,14 @@ mod tests {
                     _ => deliver(&mut outbox, batch),
                 }
             }
-            while !outbox.is_done_with(HostId(0)) {
+            while outbox.backlog(HostId(0)) > 0 {
                 now = now + Duration::from_secs(1);
                 let batch = outbox.next_batch(1000, WIRE_VERSION, now);
                 deliver(&mut outbox, batch);
             }
             held_back.into_iter().for_each(|batch| deliver(&mut outbox, batch));
-            prop_assert_eq!(copied, saved);
+            let copied = inbox.take_records(Epoch(2));
+            prop_assert!(saved.iter().all(|(key, record)| record.is_empty() || copied.get(key) == Some(record)));
         }
     }
 }

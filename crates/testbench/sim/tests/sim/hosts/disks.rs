@@ -62,14 +62,19 @@ fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
     let mut has_lied = false;
     for _ in 0..3000 {
         for datagram in fleet.rig.in_flight(0) {
-            liar.on_datagram(&datagram, |_, _, _| false, fleet.now());
+            liar.on_datagram(&datagram, |_| false, fleet.now());
         }
         fleet.step();
         let mut actions = Vec::new();
         liar.poll(fleet.now(), &mut actions);
         if liar.lease(home, fleet.now()).is_some() && !std::mem::replace(&mut has_lied, true) {
             for (slot, bytes) in lies.into_iter().rev() {
-                liar.copy(home, (BusId(0), slot), &vec![0xAB; bytes], true, fleet.now());
+                liar.copy(
+                    home,
+                    (BusId(0), slot),
+                    feederwide_failover::Copied { bytes: vec![0xAB; bytes], like: slot },
+                    fleet.now(),
+                );
             }
         }
         for action in actions {
@@ -77,6 +82,8 @@ fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
             fleet.rig.inject(to.0 as usize, home, datagram);
         }
     }
+    // Copies reach the disk with the takeover.
+    fleet.run_for(10);
     let disk = fleet.rig.disk(first_standby(&fleet, 0));
     let saved = disk[&BusId(0)].iter().filter(|(_, record)| record.starts_with(&[0xAB; 9]));
     assert_eq!(Vec::from_iter(saved.map(|(&slot, _)| slot)), [Slot::Vote(7)]);

@@ -1,0 +1,65 @@
+//! What a standby needs of a record.
+
+use super::{CHECKSUM_BYTES, ERASED_RECORD, RECORD_VERSION, Records, Slot};
+use crate::voting::Record;
+use feederwide_agreement::VoteId;
+use feederwide_model::{BusId, SessionId};
+
+/// A record without its checksum, and without the summary of any vote in it.
+#[derive(Clone, Debug)]
+pub struct StandbyCopy {
+    /// What [`Records::restore`] makes a record of.
+    pub bytes: Vec<u8>,
+    /// The vote that it is, or that was chosen.
+    pub vote: Option<CopiedVote>,
+}
+
+/// How a vote stands to its neighbours'.
+#[derive(Clone, Debug)]
+pub struct CopiedVote {
+    /// The session voted in.
+    pub session: SessionId,
+    /// Its number.
+    pub id: VoteId,
+    /// The number of its slot.
+    pub slot: u32,
+    /// The outer neighbours' votes that it stands on.
+    pub used: Vec<(BusId, VoteId)>,
+    /// The neighbour that it is for.
+    pub inward: Option<BusId>,
+}
+
+impl Records {
+    /// The copy of a record, unless that is damaged.
+    pub fn for_standby(&self, slot: Slot, record: &[u8]) -> Option<StandbyCopy> {
+        if record == ERASED_RECORD {
+            return Some(StandbyCopy { bytes: record.to_vec(), vote: None });
+        }
+        if !slot.is_of_agreement() {
+            self.content(RECORD_VERSION, slot.number(), record)?;
+            return Some(StandbyCopy { bytes: record[..record.len() - CHECKSUM_BYTES].to_vec(), vote: None });
+        }
+        let mut agreed = self.open::<Record>(slot, record)?;
+        agreed.drop_summary();
+        let vote = match &agreed {
+            Record::Commit(record) => record.chosen.as_ref(),
+            Record::Vote(vote) => Some(vote),
+        };
+        let vote = vote.map(|vote| CopiedVote {
+            session: vote.session,
+            id: vote.id,
+            slot: vote.slot.into(),
+            used: vote.used.iter().map(|(bus, used)| (*bus, used.id)).collect(),
+            inward: vote.inward,
+        });
+        Some(StandbyCopy { bytes: Self::unsummed(&agreed), vote })
+    }
+
+    /// The record that a controller can boot from, given the bytes of its copy.
+    pub fn restore(&self, slot: Slot, mut bytes: Vec<u8>) -> Vec<u8> {
+        if bytes != ERASED_RECORD {
+            bytes.extend(self.checksum(slot.number(), &bytes));
+        }
+        bytes
+    }
+}

@@ -1,0 +1,124 @@
+//! The newest copy of each of a shard's records, as the holder and a standby both have it after the same frame.
+
+use super::RecordKey;
+use super::difference::{self, Run};
+use crate::wire::{decode, encode};
+use feederwide_link::FRAMING;
+use feederwide_model::BusId;
+use miniz_oxide::{deflate, inflate};
+use std::collections::BTreeMap;
+
+/// A frame ends once its records have this many bytes, so that the first part of a long copy is of use by itself.
+const FRAME_BYTES: usize = 1 << 17;
+
+/// A longer record is no true one.
+const RECORD_BYTES_MAX: usize = 1 << 20;
+
+/// The holder may be compromised, so this bounds what a standby keeps for it.
+const IMAGE_BYTES_MAX: usize = 64 << 20;
+
+/// What a record takes in memory beyond its bytes.
+const KEY_BYTES: usize = 64;
+
+/// Longer records are iterates. Looking for their numbers elsewhere would take time and find nothing.
+const SEARCHED_BYTES_MAX: usize = 1024;
+
+/// Setting up the compressor takes longer than sending a shorter frame as it is.
+const DEFLATED_BYTES_MIN: usize = 96;
+
+/// A record's new content, or none if it is no longer needed.
+#[derive(Clone, Debug, Default)]
+pub struct Copied {
+    /// The content.
+    pub bytes: Vec<u8>,
+    /// The slot of the same bus whose record is most like it. That may be its own.
+    pub like: u32,
+}
+
+/// One record in a frame.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Entry {
+    /// From the bus of the entry before.
+    pub bus_step: i64,
+    pub slot: u32,
+    pub like: u32,
+    /// From the record in the slot `like`, followed by the one that it replaces.
+    pub runs: Vec<Run>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Image {
+    records: BTreeMap<RecordKey, Box<[u8]>>,
+    bytes: usize,
+}
+
+impl Image {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn into_records(self) -> impl Iterator<Item = (RecordKey, Vec<u8>)> {
+        self.records.into_iter().map(|(key, bytes)| (key, bytes.into()))
+    }
+
+    /// Takes the next of the `changes`, and returns the frame that does the same to another image.
+    pub fn write_frame(
+        &mut self,
+        changes: &mut impl Iterator<Item = (RecordKey, Copied)>,
+    ) -> Option<Vec<u8>> {
+        let (mut entries, mut bytes, mut last) = (Vec::new(), 0, BusId(0));
+        while bytes < FRAME_BYTES
+            && let Some((key @ (bus, slot), Copied { bytes: record, like })) =
+                changes.find(|(_, copied)| copied.bytes.len() <= RECORD_BYTES_MAX)
+        {
+            let is_aligned = self.get((bus, like)).len() == record.len() || record.len() > SEARCHED_BYTES_MAX;
+            let runs = difference::between(&self.base(key, like), &record, is_aligned);
+            entries.push(Entry { bus_step: bus.0.wrapping_sub(last.0).cast_signed(), slot, like, runs });
+            (bytes, last) = (bytes + record.len() + KEY_BYTES, bus);
+            self.put(key, record);
+        }
+        let plain = (!entries.is_empty()).then(|| encode(&entries, FRAMING))?;
+        let is_deflated = plain.len() >= DEFLATED_BYTES_MIN;
+        let mut frame = if is_deflated { deflate::compress_to_vec(&plain, 4) } else { plain };
+        frame.push(is_deflated.into());
+        Some(frame)
+    }
+
+    /// Takes a frame, and tells of each record in it. Returns nothing if no honest holder could have sent it.
+    pub fn read_frame(&mut self, frame: &[u8], mut tell: impl FnMut(RecordKey, &[u8])) -> Option<()> {
+        let entries: Vec<Entry> = match frame.split_last()? {
+            (0, plain) => decode(plain, FRAMING)?,
+            (_, deflated) => {
+                decode(&inflate::decompress_to_vec_with_limit(deflated, 2 * RECORD_BYTES_MAX).ok()?, FRAMING)?
+            }
+        };
+        let (mut bus, mut bytes) = (BusId(0), 0);
+        for Entry { bus_step, slot, like, runs } in entries {
+            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX).then_some(())?;
+            bus.0 = bus.0.wrapping_add_signed(bus_step);
+            let record = difference::apply(&self.base((bus, slot), like), &runs, RECORD_BYTES_MAX)?;
+            bytes += record.len() + KEY_BYTES;
+            tell((bus, slot), &record);
+            self.put((bus, slot), record);
+        }
+        Some(())
+    }
+
+    fn get(&self, key: RecordKey) -> &[u8] {
+        self.records.get(&key).map_or(&[], |bytes| bytes)
+    }
+
+    fn base(&self, key @ (bus, slot): RecordKey, like: u32) -> Vec<u8> {
+        [self.get((bus, like)), if like == slot { &[] } else { self.get(key) }].concat()
+    }
+
+    fn put(&mut self, key: RecordKey, record: Vec<u8>) {
+        let replaced = if record.is_empty() {
+            self.records.remove(&key)
+        } else {
+            self.bytes += record.len() + KEY_BYTES;
+            self.records.insert(key, record.into())
+        };
+        self.bytes -= replaced.map_or(0, |bytes| bytes.len() + KEY_BYTES);
+    }
+}
