@@ -4,9 +4,10 @@
 //! pointed at the same folder is refused.
 //!
 //! Records are small and a commit holds those of many buses. Updating each in place would write a page for each,
-//! so they are added to the end of the table, where they share one. A slot's last row counts, and the others are
+//! so they are [packed](super::pack) and added to the end of the table. A slot's last record counts, and the others are
 //! swept out whenever the table has doubled.
 
+use super::pack::{Row, pack, unpack};
 use super::upgrade::{self, OLDEST_STORE_VERSION, Owner};
 use anyhow::{Context, Result};
 use feederwide_controller::{RECORD_VERSION, Slot};
@@ -87,8 +88,9 @@ impl From<io::Error> for StoreError {
 
 pub(super) struct Database {
     connection: Connection,
+    /// How many records the table holds.
     rows: usize,
-    /// The rows that counted at the last sweep.
+    /// How many were left by the last sweep.
     live_rows: usize,
 }
 
@@ -186,15 +188,12 @@ impl Database {
 
     /// The newest content of each bus's slots, by their numbers.
     fn read_rows(&mut self) -> rusqlite::Result<BTreeMap<(BusId, u32), Vec<u8>>> {
-        self.rows = 0;
-        let mut newest = BTreeMap::new();
-        let mut query = self.connection.prepare("SELECT bus, slot, content FROM records ORDER BY rowid")?;
-        let mut rows = query.query([])?;
-        while let Some(row) = rows.next()? {
-            newest.insert((BusId(row.get::<_, i64>(0)?.cast_unsigned()), row.get(1)?), row.get(2)?);
-            self.rows += 1;
-        }
-        self.live_rows = newest.len();
+        let (mut newest, mut count) = (BTreeMap::new(), 0);
+        each_row(&self.connection, |_, records| {
+            count += records.len();
+            newest.extend(records.into_iter().map(|(bus, slot, content)| ((bus, slot), content)));
+        })?;
+        (self.rows, self.live_rows) = (count, newest.len());
         Ok(newest)
     }
 
@@ -219,15 +218,60 @@ impl Database {
     /// Deletes the rows that no longer count, if there are enough of them.
     pub fn sweep_if_due(&mut self) -> rusqlite::Result<()> {
         if self.rows >= SWEEP_ROWS_MIN.max(2 * self.live_rows) {
-            let sweep =
-                "DELETE FROM records WHERE rowid NOT IN (SELECT max(rowid) FROM records GROUP BY bus, slot)";
             // If the disk refuses, the next try waits until the table has doubled again.
             self.live_rows = self.rows;
-            self.rows -= self.connection.execute(sweep, [])?;
+            let transaction = self.connection.transaction()?;
+            let left = sweep(&transaction)?;
+            transaction.commit()?;
+            self.rows = left;
             self.live_rows = self.rows;
         }
         Ok(())
     }
+}
+
+/// Gives `take` each row's number and records, oldest first. Without those of a damaged pack, the disk is merely older.
+fn each_row(connection: &Connection, mut take: impl FnMut(i64, Vec<Row>)) -> rusqlite::Result<()> {
+    let mut query = connection.prepare("SELECT bus, slot, content, rowid FROM records ORDER BY rowid")?;
+    let mut rows = query.query([])?;
+    while let Some(row) = rows.next()? {
+        take(row.get(3)?, records_in(row)?);
+    }
+    Ok(())
+}
+
+fn records_in(row: &rusqlite::Row) -> rusqlite::Result<Vec<Row>> {
+    let records = unpack((BusId(row.get::<_, i64>(0)?.cast_unsigned()), row.get(1)?, row.get(2)?));
+    if records.is_none() {
+        tracing::warn!("saved records are damaged; catching up");
+    }
+    Ok(records.unwrap_or_default())
+}
+
+/// Deletes each row in which under half the records count, and adds those anew. Returns how many records are left.
+fn sweep(connection: &Connection) -> rusqlite::Result<usize> {
+    let (mut row_of, mut counts) = (BTreeMap::new(), BTreeMap::new());
+    each_row(connection, |row, records| {
+        counts.insert(row, (records.len(), 0));
+        row_of.extend(records.into_iter().map(|(bus, slot, _)| ((bus, slot), row)));
+    })?;
+    row_of.values().for_each(|row| counts.entry(*row).or_default().1 += 1);
+    let mut left = 0;
+    for (row, (all, live)) in counts {
+        if 2 * live > all {
+            left += all;
+            continue;
+        }
+        if live > 0 {
+            let query = "SELECT bus, slot, content FROM records WHERE rowid = ?";
+            let records = connection.query_row(query, [row], records_in)?;
+            let kept = records.iter().filter(|&&(bus, slot, _)| row_of.get(&(bus, slot)) == Some(&row));
+            insert(connection, kept.map(|(bus, slot, content)| (*bus, *slot, &content[..])).collect())?;
+            left += live;
+        }
+        connection.prepare_cached("DELETE FROM records WHERE rowid = ?")?.execute([row])?;
+    }
+    Ok(left)
 }
 
 fn new_tables(fleet: u32) -> String {
@@ -240,9 +284,16 @@ fn new_tables(fleet: u32) -> String {
 }
 
 fn append(connection: &Connection, changes: &Changes) -> rusqlite::Result<()> {
+    insert(
+        connection,
+        changes.iter().map(|((bus, slot), content)| (*bus, slot.number(), &content[..])).collect(),
+    )
+}
+
+fn insert(connection: &Connection, records: Vec<Row<&[u8]>>) -> rusqlite::Result<()> {
     let mut insert = connection.prepare_cached("INSERT INTO records VALUES (?, ?, ?)")?;
-    for ((bus, slot), content) in changes {
-        insert.execute((bus.0.cast_signed(), slot.number(), content))?;
+    for (bus, slot, content) in pack(records) {
+        insert.execute((bus.0.cast_signed(), slot, content))?;
     }
     Ok(())
 }
@@ -335,6 +386,20 @@ mod tests {
         let mut expected = Saved::from([(BusId(0), vec![(Slot::Commit, b"untouched".to_vec())])]);
         expected.extend((1..=600).map(|bus| (BusId(bus), vec![(Slot::Iterate, b"new".to_vec())])));
         assert_eq!(database.read_all().unwrap(), expected);
+    }
+
+    #[test]
+    fn so_does_a_sweep_of_packs_that_are_partly_outdated() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut database, _) = Database::open(dir.path(), Default::default()).unwrap();
+        let mut expected = Saved::new();
+        for (batch, buses) in (0..).zip([0..600, 100..600, 500..600, 0..50, 120..500]) {
+            let records = buses.map(|bus| ((BusId(bus), Slot::Iterate), vec![batch; 90]));
+            database.commit(&records.clone().collect()).unwrap();
+            expected.extend(records.map(|((bus, slot), content)| (bus, vec![(slot, content)])));
+        }
+        database.sweep_if_due().unwrap();
+        assert_eq!((database.read_all().unwrap(), database.rows), (expected, 600));
     }
 
     #[test]

@@ -1,9 +1,10 @@
 //! Durable state, committed in groups on a thread of its own.
 //!
-//! A sync lies on the path of every vote, so nothing waits for a timer: the thread commits whatever has queued
-//! up during the last sync, at once and in one transaction.
+//! A sync lies on the path of every vote, so a vote waits for no timer: the thread commits whatever has queued
+//! up during the last sync, at once and in one transaction. Other records wait a little for company, which spares the flash.
 
 mod database;
+mod pack;
 #[cfg(test)]
 mod power_loss;
 mod upgrade;
@@ -27,6 +28,18 @@ use tokio::sync::watch;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 const THREAD_LIVES: &str = "the store's thread runs as long as the store";
 
+/// How soon after the last sync a record may bring about another.
+fn least_gap(slot: Slot) -> Duration {
+    match slot {
+        // A neighbour or a client waits for these.
+        Slot::Vote(_) | Slot::Forecasts => Duration::ZERO,
+        // It can be computed again.
+        Slot::Iterate => Duration::from_millis(500),
+        // Devices answer one by one in a changeover.
+        _ => Duration::from_millis(40),
+    }
+}
+
 /// How the store has fared in this incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreCounters {
@@ -45,6 +58,8 @@ pub struct StoreCounters {
 struct Batch {
     changes: Changes,
     written: u64,
+    /// The shortest [`least_gap`] of the changes.
+    gap: Option<Duration>,
 }
 
 impl Batch {
@@ -52,6 +67,7 @@ impl Batch {
     fn take_from(&mut self, newer: &mut Self) {
         self.changes.extend(std::mem::take(&mut newer.changes));
         self.written = newer.written;
+        self.gap = self.gap.into_iter().chain(newer.gap.take()).min();
     }
 }
 
@@ -89,6 +105,7 @@ impl Store {
     pub fn write(&mut self, bus: BusId, slot: Slot, record: Vec<u8>) {
         self.open.changes.insert((bus, slot), record);
         self.open.written += 1;
+        self.open.gap = self.open.gap.into_iter().chain([least_gap(slot)]).min();
     }
 
     /// How many records have been written so far.
@@ -131,13 +148,19 @@ fn commit_groups(
     woken: &Receiver<()>,
     report: &watch::Sender<Progress>,
 ) {
-    let mut progress = Progress::default();
+    let (mut progress, mut began) = (Progress::default(), Instant::now());
     let gather = |group: &mut Batch| group.take_from(&mut waiting.lock().expect("merging does not panic"));
     while woken.recv().is_ok() {
         let mut group = Batch::default();
         gather(&mut group);
+        while let Some(left) = group.gap.and_then(|gap| gap.checked_sub(began.elapsed()))
+            && woken.recv_timeout(left).is_ok()
+        {
+            gather(&mut group);
+        }
         while progress.synced < group.written {
             gather(&mut group);
+            began = Instant::now();
             if attempt(&mut database, &group.changes, &mut progress.counters) {
                 progress.synced = group.written;
             } else {
