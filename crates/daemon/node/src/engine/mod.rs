@@ -4,6 +4,7 @@ mod devices;
 mod drain;
 mod event_log;
 mod handle;
+mod load;
 mod orders;
 mod status;
 
@@ -22,8 +23,13 @@ use feederwide_controller::{ForecastError, ForecastRecord};
 use feederwide_host::{Host, Output};
 use feederwide_model::{BusId, HostId, Instant};
 use handle::Request;
+use load::Load;
 use std::io;
+use std::time::Duration;
 use tokio::sync::mpsc;
+
+/// After this long at its controllers, the loop sees to its socket, so that no amount of work costs it a lease.
+const LONGEST_TURN: Duration = Duration::from_millis(100);
 
 /// The buses that did not take a forecast, and why.
 type Refusals = Vec<(BusId, ForecastError)>;
@@ -40,6 +46,7 @@ pub(crate) struct Engine {
     store: Store,
     devices: Devices,
     event_log: EventLog,
+    load: Load,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
     /// Why no forecast can come from the broker.
@@ -77,6 +84,7 @@ impl Engine {
             store,
             devices,
             event_log: EventLog::default(),
+            load: Load::default(),
             observer,
             requests,
         };
@@ -98,8 +106,15 @@ impl Engine {
         let mut timer = Timer::new()?;
         loop {
             self.wire.dispatch(clock::now(), |datagram| self.host.on_datagram(clock::now(), datagram));
-            self.turn();
-            let next = self.wire.next_due().into_iter().chain(self.host.next_timer()).min();
+            let is_done = self.turn_until(clock::now() + LONGEST_TURN);
+            self.load.note_turn(is_done, clock::now());
+            let mut next = self.wire.next_due().into_iter().chain(self.host.next_timer()).min();
+            if !is_done {
+                // The runtime learns only now what has arrived.
+                tokio::task::yield_now().await;
+                self.wire.receive(|datagram| self.host.on_datagram(clock::now(), datagram));
+                next = Some(clock::now());
+            }
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
@@ -117,18 +132,25 @@ impl Engine {
 
     /// Does all that is due. Nothing that a controller asks for here leaves the process before its reports do.
     fn turn(&mut self) {
+        self.turn_until(Instant::NEVER);
+    }
+
+    /// The same, but for what is left at the `end`. Returns whether that is nothing. Leases come first in each turn.
+    fn turn_until(&mut self, end: Instant) -> bool {
         self.host.wake(clock::now());
-        loop {
-            let has_stepped = self.host.step(clock::read(), &mut self.outputs);
+        let is_done = loop {
+            let now = clock::read();
+            let has_stepped = self.host.step(now, &mut self.outputs);
             self.carry_out_all();
-            if !has_stepped {
-                break;
+            if !has_stepped || now.instant >= end {
+                break !has_stepped;
             }
-        }
+        };
         if let Some(observer) = &mut self.observer {
             observer.flush();
         }
         self.store.submit();
+        is_done
     }
 
     fn carry_out_all(&mut self) {

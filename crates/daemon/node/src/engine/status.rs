@@ -67,7 +67,10 @@ impl Engine {
             broker_problem: self.broker_problem.clone(),
             clock_error_s: clock_errors_s.max_by(|a, b| a.abs().total_cmp(&b.abs())),
             events: self.event_log.counts.clone(),
-            reason: buses.into_iter().find_map(|bus| bus.controller.reason),
+            reason: buses
+                .into_iter()
+                .find_map(|bus| bus.controller.reason)
+                .map(|reason| self.load.explain(reason, clock::now())),
             failover: host.failover,
             datagrams: self.wire.counters,
             has_working_disk: host.has_working_disk,

@@ -26,8 +26,9 @@ use tokio::io::unix::AsyncFd;
 /// What the kernel may hold for the socket, if it allows that much. It is also the bound under a flood.
 const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 
-/// The datagrams read in one go, so that a flood cannot hold up the timers.
-const RECEIVE_BATCH: usize = 256;
+/// The datagrams read in one go: about as many as the socket holds, so that no lease waits behind iterates, and no more,
+/// so that a flood cannot hold up the timers.
+const RECEIVE_BATCH: usize = 4096;
 
 /// A node's traffic in this incarnation. What its links made of the datagrams is in each bus's status.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
