@@ -96,4 +96,8 @@ fn a_drained_host_can_be_stopped_with_no_device_falling_back() {
     bench.succeed(&format!("{drain} --undo"));
     chain.watch_until("it has its bus back", || hosts[1].status()["devices"]["following"] == 1);
     assert!(inverters.look().iter().all(|seen| seen.reverts == 0), "{:?}", inverters.look());
+
+    // No successor marks a device that is handed back, and no holder waits for that.
+    bench.succeed("order hand-back bundles --device 0");
+    bench.succeed(&drain);
 }

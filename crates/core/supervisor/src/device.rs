@@ -274,7 +274,9 @@ impl DeviceVisits {
     }
 
     pub fn is_marking(&self) -> bool {
-        self.mark != Some(self.holder) && self.reporter.status.problem.is_none()
+        self.mark != Some(self.holder)
+            && self.reporter.status.problem.is_none()
+            && !self.restrained.hands_back()
     }
 
     pub fn is_marked_over(&self) -> bool {

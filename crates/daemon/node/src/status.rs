@@ -322,7 +322,9 @@ impl Powers {
             planned_kw: setpoints.map(|told| told.p_kw).reduce(f64::add),
             measured_kw: devices().flat_map(|device| device.p_kw).reduce(f64::add),
             curtailed_kw: buses().flat_map(|bus| bus.curtailed_kw).reduce(f64::add),
-            shedding_devices: devices().flat_map(|device| device.shed_kw).count(),
+            shedding_devices: devices()
+                .filter(|device| device.shed_kw.is_some() && device.order.is_none())
+                .count(),
             lowest_v_pu: voltages().reduce(f64::min),
             highest_v_pu: voltages().reduce(f64::max),
             highest_loading_share: meters().flat_map(|meter| meter.loading_share).reduce(f64::max),

@@ -38,6 +38,8 @@ pub(crate) struct History {
     /// One question at a time, so that clients cannot crowd out the samples.
     turn: Arc<Semaphore>,
     lost: Arc<AtomicU64>,
+    /// Whether the settings have a table for it.
+    is_asked_for: bool,
 }
 
 impl History {
@@ -48,7 +50,12 @@ impl History {
         };
         let every = Duration::from_secs(config.every_s.get().into());
         let (jobs, queue) = sync_channel(QUEUED_JOBS_MAX);
-        let history = Self { jobs, turn: Arc::new(Semaphore::new(1)), lost: Arc::default() };
+        let history = Self {
+            jobs,
+            turn: Arc::new(Semaphore::new(1)),
+            lost: Arc::default(),
+            is_asked_for: bundle.config.history.is_some(),
+        };
         let (lost, mut database, mut is_failing) =
             (Arc::clone(&history.lost), Database::new(path, config), false);
         let work = move |job| match job {
@@ -97,8 +104,9 @@ impl History {
         timeout(ANSWER_TIME, ask).await.ok().flatten().unwrap_or(Err(Unanswered::Busy))
     }
 
-    /// How many samples the disk has refused, or been too slow for.
-    pub fn lost_samples(&self) -> u64 {
-        self.lost.load(Relaxed)
+    /// How many samples the disk has refused, or been too slow for. Each series costs data at every scrape, so the default
+    /// history has none until it has lost a sample.
+    pub fn lost_samples(&self) -> Option<u64> {
+        Some(self.lost.load(Relaxed)).filter(|&lost| lost > 0 || self.is_asked_for)
     }
 }

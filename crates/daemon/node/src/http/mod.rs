@@ -133,7 +133,7 @@ async fn all_metrics(
     State(api): State<Arc<Api>>,
     Extension(role): Extension<Role>,
 ) -> Result<Response, Problem> {
-    let lost_samples = api.history.as_ref().map(History::lost_samples);
+    let lost_samples = api.history.as_ref().and_then(History::lost_samples);
     let make = move |engine: &Engine| {
         metrics::render(&engine.status(), &engine.bus_statuses(None), lost_samples, role.sees_details())
     };
