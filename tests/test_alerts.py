@@ -14,7 +14,7 @@ ALERTS = set(re.findall(r"- alert: (\w+)", RULES))
 def test_promtool_passes_them():
     promtool = shutil.which("promtool", path=f"{ROOT}/target/tools/bin:{os.environ['PATH']}")
     assert promtool, "this test needs promtool, which scripts/setup gets"
-    subprocess.run([promtool, "test", "rules", "alerts.test.yml"], cwd=ROOT / "packaging", check=True)
+    subprocess.run([promtool, "test", "rules", "alerts.test.yml", "service-alerts.test.yml"], cwd=ROOT / "packaging", check=True)
 
 
 def test_each_fires_in_some_test():

@@ -134,10 +134,14 @@ fn a_long_forecast_is_packed_on_its_way() {
 }
 
 #[test]
-fn the_service_takes_an_order_to_a_host_that_returns() {
+fn the_service_has_the_metrics_of_its_alerts_and_takes_an_order_to_a_host_that_returns() {
     let bench = Bench::new(1);
     let host = bench.one_host();
-    let _service = Service::start(&bench, &host, "--period-s 300");
+    let service = Service::start(&bench, &host, "--period-s 300");
+    let alerts = include_str!("../../../../packaging/service-alerts.yml").split_whitespace();
+    alerts
+        .filter(|word| word.starts_with("feederwide_"))
+        .for_each(|name| assert_says(&service.get("/metrics"), &format!("\n{name} ")));
     bench.exits("order cap bundles --kw 0 --wait-s 1", 1);
     host.start();
     wait_until("it has the order", || host.get("/v1/orders")["devices"][0].is_object());
