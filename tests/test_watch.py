@@ -7,6 +7,7 @@ import signal
 import time
 import urllib.error
 import urllib.request
+import zlib
 from functools import partial
 
 import pandas as pd
@@ -106,6 +107,42 @@ def test_a_takeover_and_the_return_of_the_host_are_shown(fleet, page, command):
     fleet.start("node", fleet.bundles[2])
     expect(page.locator("#problems-note")).to_have_text("nothing", **PATIENTLY)
     expect(tile(page, "replaced by a standby")).to_have_text("0")
+
+
+def test_the_fleet_s_table_and_the_search(fleet, page):
+    def find(text):
+        page.locator("#sought").fill(text)
+        page.locator("#sought").press("Enter")
+        return page.locator("#chosen")
+
+    fleet.post(1, range(5))
+    expect(page.locator("#trees tbody tr")).to_contain_text(re.compile(r"applied100%session 1, at [\d:]{16}"), **PATIENTLY)
+    expect(tile(page, "reachable devices served")).to_have_text("100%")
+    device = pd.read_csv(fleet.case / "devices.csv", dtype=str).iloc[-1]
+    expect(find("17")).to_contain_text("Bus 17,")
+    expect(find(f" Device {device.device}")).to_contain_text(f"Bus {device.bus},")
+    for nothing in ("bus 12345", "9" * 30, "<b>"):
+        find(nothing)
+        expect(page.locator("#found")).to_have_text("No such bus, device or host.")
+
+    fleet.nodes[2].kill()
+    expect(find(fleet.addresses[2].split(":")[0])).to_contain_text("does not answer", **PATIENTLY)
+    roster = json.loads((fleet.bundles[2].parent / "roster.json").read_text())
+    listed = page.locator("#chosen").inner_text().split("Its buses: ")[1].rstrip(".").split()
+    assert sorted(map(int, listed)) == roster["hosts"][2]["own_buses"]
+
+
+def test_a_node_tells_only_a_reader_of_its_changes_and_nothing_twice(fleet):
+    url = f"http://{fleet.addresses[0]}/v1/summaries"
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(url)
+    token = (fleet.bundles[0] / "token").read_text().strip()
+    text, inflater = b"", zlib.decompressobj(wbits=31)
+    with urllib.request.urlopen(urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})) as stream:
+        while text.count(b"\n") < 20 and not text.endswith(b"\n{}\n"):
+            text += inflater.decompress(stream.read1())
+    first, *_, last = map(json.loads, text.splitlines())
+    assert first["lines"] and last == {}
 
 
 def test_a_frozen_host_is_not_shown_as_it_last_was(fleet, page):
@@ -222,6 +259,11 @@ def test_the_page_opens_on_a_small_tree_whose_session_has_failed(command, start,
     expect(page.locator("#tree option:checked")).to_contain_text(f"Source {small},")
     expect(problem(page, f"tree {small}")).to_contain_text("session 1 has failed")
     expect(tile(page, "trees are on")).to_have_text(f"{sources.nunique() - 1} of {sources.nunique()}")
+    expect(page.locator("#trees tbody tr").first).to_contain_text(re.compile(rf"Source {small}.*failed0%"))
+    expect(page.locator("#failure")).to_contain_text(re.compile(r"last failure was session 1.*bus \d+"))
+    assert page.evaluate("marks(live.view, live.view.trees[live.view.worst_tree].last_failure).at(-1).label") == "at fault in session 1"
+    path, anchor = page.locator("#failure a").get_attribute("href").split("#")
+    assert f"id='{anchor}'" in urllib.request.urlopen(url + path).read().decode()
     page.locator("#tree").select_option(index=0)
     expect_session(page, 1, "applied")
     expect(problem(page, f"tree {small}")).to_be_visible()

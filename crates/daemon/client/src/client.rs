@@ -233,7 +233,11 @@ impl Client {
     }
 
     async fn get(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>> {
-        body_of(self.request(Method::GET, path).send().await?.error_for_status()?, bytes_max).await
+        let request = self.request(Method::GET, path).header(reqwest::header::ACCEPT_ENCODING, "gzip");
+        let answer = request.send().await?.error_for_status()?;
+        let is_compressed = answer.headers().contains_key(reqwest::header::CONTENT_ENCODING);
+        let body = body_of(answer, bytes_max).await?;
+        if is_compressed { crate::summaries::inflate(&body, bytes_max) } else { Ok(body) }
     }
 
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
@@ -291,7 +295,7 @@ impl Client {
     }
 
     /// The node is asked to close first, so that the closed connection ties up no port at this end.
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let Transport { scheme, http, .. } = &self.transport;
         let request =
             http.request(method, format!("{scheme}://{}{path}", self.address)).header(CONNECTION, "close");

@@ -4,6 +4,8 @@
 
 mod client;
 mod snapshot;
+mod summaries;
 
 pub use client::{Client, NoHistory, Transport, ask_all};
 pub use snapshot::Snapshot;
+pub use summaries::Summaries;

@@ -26,6 +26,7 @@ pub mod orders;
 pub mod packing;
 mod status;
 mod store;
+mod summary;
 mod wire;
 
 pub use bundle::*;
@@ -34,9 +35,10 @@ pub use daemon::{die_with_parent, run, validate};
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, Heading, Row, RowsWanted, Submission};
 pub use history::ACCOUNT_COLUMNS;
-pub use http::{Role, Trust, listen};
+pub use http::{Role, SUMMARY_HEARTBEAT, Trust, listen};
 pub use status::{BusStatus, DrainState, NodeStatus, Powers};
 pub use store::{
     OLDEST_STORE_VERSION, STORE_VERSION, StoreCounters, StoreError, StoreOwner, read_store, upgraded_records,
 };
+pub use summary::{NodeSummary, Note, Standing, Standings, Subject, Summary, SummaryChange};
 pub use wire::{WireCounters, unresolved_peers};

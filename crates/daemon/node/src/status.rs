@@ -292,7 +292,7 @@ fn deviation_from_found(status: &DeviceStatus, lacks_setpoints: bool) -> Option<
 }
 
 /// The sums and the extremes over some buses. Each is absent if none of them has such a figure.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Powers {
     /// What the setpoints in force plan for the devices to inject.
     pub planned_kw: Option<f64>,

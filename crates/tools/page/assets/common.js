@@ -65,20 +65,23 @@ function showRows(id, columns, rows, choose) {
   $(id).replaceChildren(make("thead", {}, head), make("tbody", {}, ...rows.map(line)));
 }
 
-/** Shows the title and the size of the network, followed by the facts in `more`. */
-function showHeading(more) {
+function sizeOfNetwork() {
   const devices = DATA.buses.reduce((total, bus) => total + bus.devices, 0);
-  const [, depth] = extent(DATA.buses.map((bus) => bus.depth));
+  return { buses: DATA.buses.length, devices, depth: extent(DATA.buses.map((bus) => bus.depth))[1] };
+}
+
+/** Shows the title and the size of the network, followed by the facts in `more`. */
+function showHeading(more, { buses, devices, depth } = sizeOfNetwork()) {
   document.title = `Feederwide: ${DATA.title}`;
   $("title").textContent = DATA.title;
-  $("subtitle").textContent = [count(DATA.buses.length, "bus", "buses"), `${count(depth, "hop")} deep`, count(devices, "device"), ...more].join(" · ");
+  $("subtitle").textContent = [count(buses, "bus", "buses"), `${count(depth, "hop")} deep`, count(devices, "device"), ...more].join(" · ");
 }
 
 /** Fills the list from which a tree is chosen, and returns the largest tree, which comes first. */
 function offerTrees(choose) {
   const size = ({ buses: [first, end] }) => end - first;
   const trees = [...DATA.trees].sort((a, b) => size(b) - size(a));
-  const label = (tree) => `Source ${DATA.buses[tree.buses[0]].id}, ${count(size(tree), "bus", "buses")}`;
+  const label = (tree) => `Source ${tree.source ?? DATA.buses[tree.buses[0]].id}, ${count(size(tree), "bus", "buses")}`;
   $("tree").append(...trees.map((tree) => make("option", { value: DATA.trees.indexOf(tree) }, label(tree))));
   $("tree").hidden = trees.length === 1;
   $("tree").onchange = () => choose(DATA.trees[$("tree").value]);

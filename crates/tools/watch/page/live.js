@@ -8,11 +8,13 @@ const TIMELINE_S = 600;
 const NAMED_MARKS_MAX = 6;
 const CHOSEN = "#8a4fc7";
 const SHARD_ROWS_MAX = 100;
+const LISTED_BUSES_MAX = 300;
 
 /** Each state of a bus, with its words and its colour. Later ones are painted on top. */
 const STATES = {
   applied: ["applied", "#12a383"],
   released: ["changing over", "#86bf4c"],
+  buffering: ["waiting for a silent device to let go", "#b5a642"],
   voted: ["voted", "#1f5fa8"],
   solving: ["solving", "#9cc3e6"],
   behind: ["not yet in this session", UNKNOWN],
@@ -50,12 +52,6 @@ function ifChanged(part, content, draw) {
   live.drawn.set(part, text);
 }
 
-function countStates(states, { buses: [first, end] }) {
-  const counts = {};
-  for (let bus = first; bus < end; bus++) counts[states[bus]] = (counts[states[bus]] ?? 0) + 1;
-  return counts;
-}
-
 /** Ends what the timelines know with the last view, if that is too old. */
 function noteGap() {
   if (live.received === null || Date.now() - live.received <= LONGEST_PAUSE_MS) return;
@@ -73,8 +69,8 @@ function take(view) {
   noteGap();
   Object.assign(live, { view, received: Date.now() });
   if (!live.isTreePicked && view.worst_tree !== null) setTree(view.worst_tree);
-  DATA.trees.forEach((tree, nth) => {
-    const [timeline, counts] = [live.timelines[nth], countStates(view.states, tree)];
+  view.trees.forEach(({ counts }, nth) => {
+    const timeline = live.timelines[nth];
     if (JSON.stringify(timeline.at(-1)?.counts) !== JSON.stringify(counts)) timeline.push({ time: live.received, counts });
     while (timeline[1]?.time < live.received - 1000 * TIMELINE_S) timeline.shift();
   });
@@ -85,17 +81,22 @@ function show() {
   const { view, tree } = live;
   if (!view) return;
   const nth = DATA.trees.indexOf(tree);
-  const counts = countStates(view.states, tree);
+  ifChanged("trees", { trees: view.trees.map((one) => ({ ...one, counts: null, reason: null })), order: view.tree_order, shown: nth }, showTrees);
+  ifChanged("failure", view.trees[nth].last_failure, showFailure);
   ifChanged("tiles", tiles(view), showTiles);
-  ifChanged("session", { ...view.trees[nth], ...($("lost").hidden ? {} : { outcome: "no_answer" }), counts }, showSession);
+  ifChanged("session", { ...view.trees[nth], ...($("lost").hidden ? {} : { outcome: "no_answer" }) }, showSession);
   ifChanged("problems", { problems: view.problems, isKnown: view.hosts.some((host) => host.answers) }, showProblems);
   ifChanged("shards", view.hosts, showShards);
-  ifChanged("map", { nth, states: view.states, marks: marks(view.problems) }, ({ marks }) => showMap(marks));
+  // A view has the buses of one tree, which just after a choice is still the former.
+  if (view.first_bus === tree.buses[0]) {
+    ifChanged("map", { nth, states: view.states, marks: marks(view, view.trees[nth].last_failure) }, ({ marks }) => showMap(marks));
+    ifChanged("chosen", describeChosen(), (text) => Object.assign($("chosen"), { textContent: text, hidden: !text }));
+  }
   showTimeline(live.timelines[nth]);
   $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
 }
 
-function tiles({ hosts: numbered, states, trees, problems, powers }) {
+function tiles({ hosts: numbered, trees, problems, powers }) {
   const hosts = numbered.map((host, home) => ({ ...host, home })).filter((host) => host.buses);
   const tolerated = hosts.map((host) => host.failures_tolerated ?? NaN);
   const standingIn = hosts.filter(({ holder, home }) => holder !== null && holder !== home).length;
@@ -104,11 +105,14 @@ function tiles({ hosts: numbered, states, trees, problems, powers }) {
     [figure(extent(tolerated)[0]), "more host failures can be borne"],
   ];
   // A bus that does not answer may have any problem.
-  const unknown = states.filter((state) => state === "unknown").length;
+  const total = (of) => trees.reduce((sum, tree) => sum + (of(tree) ?? 0), 0);
+  const unknown = total(({ counts }) => counts.unknown);
   const found = ({ count }, meaning) =>
-    unknown === states.length ? ["?", `${meaning}: no bus answers`] : [figure(count), unknown ? `${meaning}, among the buses that answer` : meaning];
+    unknown === DATA.trees.at(-1).buses[1] ? ["?", `${meaning}: no bus answers`] : [figure(count), unknown ? `${meaning}, among the buses that answer` : meaning];
   const applied = trees.filter(({ outcome }) => outcome === "applied").length;
+  const served = { devices: total((tree) => tree.served?.devices), reachable: total((tree) => tree.served?.reachable) };
   return [
+    ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served`]] : []),
     ...(trees.length > 1 ? [[`${figure(applied)} of ${figure(trees.length)}`, "trees are on a current session"]] : []),
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
     ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
@@ -152,7 +156,7 @@ function showProblems({ problems, isKnown }) {
   const total = Object.values(problems).reduce((sum, { count }) => sum + count, 0);
   $("problems-note").textContent = total === 0 ? (isKnown ? "nothing" : "not known yet") : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
   $("problems").hidden = total === 0;
-  showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
+  showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose({ bus, label: shortName(what), host: what.startsWith("host ") ? parseInt(what.slice(5)) : undefined }));
 }
 
 const SHARD_COLUMNS = {
@@ -168,38 +172,55 @@ function holderOf({ home, holder }) {
   return (holder === home ? "itself" : `host ${holder}`) + (live.view.hosts[holder].answers ? "" : ", says its group");
 }
 
-function warnIf(isBad, text) {
-  return isBad ? make("b", { style: `color: ${COLOURS.failed}` }, text) : text;
-}
-
 /** Those that their own hosts are not running come first, and then the ones that bear the fewest failures. */
 function showShards(hosts) {
   const rank = ({ home, holder, failures_tolerated: number }) => (holder === null ? -2 : holder === home ? number ?? 0 : -1);
   const shards = hosts.map((host, home) => ({ ...host, home })).filter((host) => host.buses).sort((a, b) => rank(a) - rank(b));
   $("shards-note").textContent = shards.length > SHARD_ROWS_MAX ? `the ${SHARD_ROWS_MAX} most at risk` : "";
-  showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose(bus, `host ${home}`));
+  showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose({ bus, label: `host ${home}`, host: home }));
+}
+
+const shortName = (what) => what.split(" ").slice(0, 2).join(" ");
+
+/** Those of the tree in view. */
+function busesHomedOn(isWanted) {
+  return busesOf(live.tree).filter((_, nth) => isWanted(live.view.home_of[nth]));
 }
 
 /** Problems of one kind have their names on the map only if they are few, since more would hide it. Hosts are on top. */
-function marks(problems) {
-  const name = (what) => what.split(" ").slice(0, 2).join(" ");
-  const ofKind = ({ listed }) => listed.map(({ bus, what }) => ({ bus, label: listed.length <= NAMED_MARKS_MAX && name(what), colour: COLOURS.failed }));
-  const all = [...Object.values(problems).reverse().flatMap(ofKind), ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
+function marks({ problems, hosts }, failure) {
+  const dots = (isMarked, colour) => busesHomedOn(isMarked).map((bus) => ({ bus, colour }));
+  const ofHosts = [...dots((host) => hosts[host].answers === false, INK), ...dots((host) => host === live.chosen?.host, CHOSEN)];
+  const atFault = Number.isInteger(failure?.bus) ? [{ bus: failure.bus, label: `at fault in session ${failure.session}`, colour: COLOURS.failed }] : [];
+  const ofKind = ({ listed }) => listed.map(({ bus, what }) => ({ bus, label: listed.length <= NAMED_MARKS_MAX && shortName(what), colour: COLOURS.failed }));
+  const all = [...ofHosts, ...Object.values(problems).reverse().flatMap(ofKind), ...atFault, ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
   return [...new Map(all.map((mark) => [mark.bus, mark])).values()];
 }
 
 function showMap(marks) {
   const colours = Object.keys(STATES).map(colourOfState);
-  const scene = mapScene(live.tree, { colours, colourOf: (bus) => colourOfState(live.view.states[bus]), marks, describe });
+  const { states, first_bus: first } = live.view;
+  const scene = mapScene(live.tree, { colours, colourOf: (bus) => colourOfState(states[bus - first]), marks, describe });
   showMapPlot(scene, { keepsZoom: live.mappedTree === live.tree });
   live.mappedTree = live.tree;
 }
 
 function describe(bus) {
   const { states, host_of: hostOf, hosts, problems, figures } = live.view;
+  const nth = bus - live.view.first_bus;
+  if (!states[nth]) return busName(bus);
   const own = Object.values(problems).flatMap(({ listed }) => listed.filter((problem) => problem.bus === bus));
-  const host = `On host ${hostOf[bus]} (${hosts[hostOf[bus]].address}): ${STATES[states[bus]][0]}`;
-  return [busName(bus), host, figures[bus], ...own.map(({ what, why }) => `${what}: ${why}`)].filter(Boolean).join("\n");
+  const host = `On host ${hostOf[nth]} (${hosts[hostOf[nth]].address}): ${STATES[states[nth]][0]}`;
+  return [busName(bus), host, figures[nth], ...own.map(({ what, why }) => `${what}: ${why}`)].filter(Boolean).join("\n");
+}
+
+function describeChosen() {
+  const { bus, host, label } = live.chosen ?? {};
+  if (host === undefined) return isIn(live.tree, bus) ? `Chosen: ${label}. ${describe(bus).replaceAll("\n", ". ")}.` : "";
+  const shard = { ...live.view.hosts[host], home: host };
+  const ids = busesHomedOn((home) => home === host).slice(0, LISTED_BUSES_MAX).map((own) => DATA.buses[own].id);
+  const more = shard.buses > ids.length ? ` and ${figure(shard.buses - ids.length)} more` : "";
+  return `Chosen: host ${host} (${shard.address}), which ${shard.answers ? "answers" : "does not answer"}. Run by: ${holderOf(shard)}. Its buses: ${ids.join(" ")}${more}.`;
 }
 
 /** A stack of the buses in each state, against time. */
@@ -218,18 +239,26 @@ function showTimeline(timeline) {
   ifChanged("timeline-key", seen.map((state) => STATES[state]), (entries) => showKey("timeline-key", entries));
 }
 
-/** Points out a bus, in whichever tree it is. */
-function choose(bus, label) {
-  setTree(DATA.trees.findIndex(({ buses: [, end] }) => bus < end));
-  Object.assign(live, { chosen: { bus, label }, isTreePicked: true });
+function pick(nth) {
+  setTree(nth);
+  live.isTreePicked = true;
   show();
+}
+
+/** Points out a bus, in whichever tree it is, and all those of any `host`. */
+function choose({ bus, label, host }) {
+  live.chosen = { bus, label, host };
+  pick(DATA.trees.findIndex(({ buses: [, end] }) => bus < end));
 }
 
 /** An old picture must never pass for the present, so the page says when it has lost the server. */
 async function refresh() {
   let view = null;
   try {
-    view = await (await fetch("view.json", { signal: AbortSignal.timeout(ANSWER_TIME_MS) })).json();
+    const { tree } = live;
+    const load = async (file, timeMs) => (await fetch(`${file}?tree=${DATA.trees.indexOf(tree)}`, { signal: AbortSignal.timeout(timeMs) })).json();
+    if (!DATA.buses[tree.buses[0]]) (await load("tree.json", 10 * ANSWER_TIME_MS)).forEach((bus, nth) => (DATA.buses[tree.buses[0] + nth] = bus));
+    view = await load("view.json", ANSWER_TIME_MS);
   } catch {
     const since = live.received ? ` This is how the fleet was at ${new Date(live.received).toLocaleTimeString()}.` : "";
     $("lost").textContent = `The program that serves this page does not answer.${since}`;
@@ -241,9 +270,7 @@ async function refresh() {
   else show();
 }
 
-showHeading(["live"]);
-live.tree = offerTrees((tree) => {
-  Object.assign(live, { tree, isTreePicked: true });
-  show();
-});
+const depth = extent(DATA.trees.map((tree) => tree.depth))[1];
+showHeading(["live"], { buses: DATA.trees.at(-1).buses[1], depth, devices: DATA.devices });
+live.tree = offerTrees((tree) => pick(DATA.trees.indexOf(tree)));
 refresh();

@@ -10,10 +10,10 @@ mod outcome;
 mod poll;
 mod problems;
 mod server;
+mod trees;
 mod view;
 
 use anyhow::{Context, Result};
-use axum::body::Bytes;
 use feederwide_client::{Client, Snapshot};
 use feederwide_grid::Case;
 use feederwide_model::UnixTime;
@@ -27,7 +27,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use view::{Fleet, View};
 
-/// How often the summary is made anew.
+/// How often the summary is made anew, unless that would take over a fifth of a core.
 const REFRESH: Duration = Duration::from_millis(500);
 
 /// Unless the options say otherwise, a large fleet is asked less often, so that this many hosts are asked a second.
@@ -39,7 +39,7 @@ pub struct Options {
     pub title: String,
     /// Where to serve the page. Port 0 takes any free port.
     pub listen: SocketAddr,
-    /// The pause between a host's answer and the next question to it. By default 1 s, or more in a large fleet.
+    /// How often each host looks for changes to tell. By default 1 s, or more in a large fleet.
     pub every: Option<Duration>,
     /// The time from one forecast to the next, by which one is found to be overdue.
     pub period: Duration,
@@ -64,8 +64,8 @@ impl Watch {
         let addresses: Vec<_> = division.hosts().iter().map(|host| host.address.clone()).collect();
         let count = addresses.len() as f64;
         let every = every.unwrap_or(Duration::from_secs_f64((count / HOSTS_A_SECOND).max(1.0)));
-        let watch =
-            Self::serve_with(division.case(), addresses, division.host_of(), Some(period), &title, listen)?;
+        let cuts = division.possible_cuts().into_iter().map(Arc::from).collect();
+        let watch = Self::serve_with(division.case(), addresses, cuts, Some(period), &title, listen)?;
         for (host, (client, latest)) in zip(clients, &watch.readings).enumerate() {
             if division.hosts()[host].is_retired() {
                 continue;
@@ -85,19 +85,18 @@ impl Watch {
         title: &str,
         listen: SocketAddr,
     ) -> Result<Self> {
-        Self::serve_with(case, addresses, home_of, None, title, listen)
+        Self::serve_with(case, addresses, vec![home_of.into()], None, title, listen)
     }
 
     fn serve_with(
         case: &Case,
         addresses: Vec<String>,
-        home_of: &[usize],
+        cuts: Vec<Arc<[usize]>>,
         period: Option<Duration>,
         title: &str,
         listen: SocketAddr,
     ) -> Result<Self> {
-        let fleet =
-            Fleet { network: case.network().clone(), hosts: addresses, home_of: home_of.to_vec(), period };
+        let fleet = Arc::new(Fleet { network: case.network().clone(), hosts: addresses, cuts, period });
         let listener = TcpListener::bind(listen).with_context(|| format!("listening on {listen}"))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -105,16 +104,16 @@ impl Watch {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let _entered = runtime.enter();
         let readings: Vec<_> = fleet.hosts.iter().map(|_| Latest::new(Arc::new(Reading::Awaited))).collect();
-        let instance = feederwide_node::unix_micros();
-        let views = keep_summarising(fleet, readings.clone(), instance);
-        let routes = server::routes(server::page(case, title, instance), views, address);
+        let views = keep_summarising(Arc::clone(&fleet), readings.clone());
+        let routes = server::routes(case, title, fleet, views, address);
         runtime.spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).into_future());
         Ok(Self { address, readings, runtime })
     }
 
     /// Takes what a host says now, or why it says nothing.
     pub fn show(&self, host: usize, answer: Result<Snapshot>) {
-        poll::note(&self.readings[host], answer, Instant::now());
+        let now = Instant::now();
+        poll::note(&self.readings[host], answer.map(|snapshot| Reading::of(snapshot, now)), now);
     }
 
     /// The address of the page.
@@ -123,19 +122,19 @@ impl Watch {
     }
 }
 
-/// Returns a channel that always holds the newest [`View`], as JSON.
-fn keep_summarising(fleet: Fleet, readings: Vec<Latest>, instance: u64) -> watch::Receiver<Bytes> {
-    let summarise = move || {
+/// Returns a channel that always holds the newest [`View`].
+fn keep_summarising(fleet: Arc<Fleet>, readings: Vec<Latest>) -> watch::Receiver<Arc<View>> {
+    let summarise = move |before: Option<&View>| {
         let readings: Vec<_> = readings.iter().map(|reading| Arc::clone(&reading.borrow())).collect();
         let wall = UnixTime::from_micros(feederwide_node::unix_micros().cast_signed());
-        let view = View::of(&fleet, &readings, Instant::now(), wall, instance);
-        Bytes::from(serde_json::to_vec(&view).expect("plain data always serialises"))
+        Arc::new(View::of(&fleet, &readings, before, Instant::now(), wall))
     };
-    let (sender, views) = watch::channel(summarise());
+    let (sender, views) = watch::channel(summarise(None));
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(REFRESH).await;
-            sender.send_replace(summarise());
+            let (began, before) = (Instant::now(), Arc::clone(&sender.borrow()));
+            sender.send_replace(summarise(Some(&before)));
+            tokio::time::sleep(REFRESH.max(4 * began.elapsed())).await;
         }
     });
     views

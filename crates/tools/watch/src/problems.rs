@@ -2,16 +2,14 @@
 //! because one host is down are not.
 
 use crate::poll::Reading;
-use crate::view::{Answers, HostView, TreeView};
-use feederwide_client::Snapshot;
-use feederwide_controller::{LONGEST_LEAD, MeterState, Phase};
+use crate::trees::TreeView;
+use crate::view::{Answers, HostView};
+use feederwide_controller::LONGEST_LEAD;
 use feederwide_failover::Role;
-use feederwide_model::Session;
-use feederwide_node::BusStatus;
-use feederwide_node::devices::{Delivery, DeviceState};
+use feederwide_model::{BusId, Session};
+use feederwide_node::{Note, Subject, Summary};
 use serde::Serialize;
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::time::Instant;
 
@@ -57,33 +55,30 @@ impl List {
 }
 
 impl Problems {
-    pub fn find(answers: &Answers, trees: &[TreeView], hosts: &[HostView], now: Instant) -> Self {
-        let mut problems = Self::default();
-        problems.add_sessions(answers, trees);
+    /// `order` has the indices of the trees, the worst first.
+    pub fn find(
+        answers: &Answers,
+        trees: &[TreeView],
+        order: &[usize],
+        hosts: &[HostView],
+        now: Instant,
+    ) -> Self {
+        let (mut problems, network) = (Self::default(), &answers.fleet.network);
+        for &nth in order {
+            let (source, view) = (network.trees()[nth].buses.start, &trees[nth]);
+            let at_fault =
+                view.last_failure.as_ref().filter(|it| it.session == view.session).and_then(|it| it.bus);
+            let bus = at_fault.filter(|&bus| network.tree_of(bus) == nth).unwrap_or(source);
+            problems.sessions.add(bus, format_args!("tree {}", network.sites()[source].bus), of_tree(view));
+        }
         problems.add_hosts(answers, hosts, now);
-        for (bus, report) in answers.buses.iter().enumerate() {
-            problems.add_link(answers, bus);
-            if let Some((_, status)) = report {
-                problems.add_devices(bus, status);
-                problems.buses.add(bus, format_args!("bus {}", status.bus), of_bus(status));
-            }
-        }
+        problems.add_notes(answers);
         problems
-    }
-
-    fn add_sessions(&mut self, answers: &Answers, trees: &[TreeView]) {
-        let network = &answers.fleet.network;
-        let mut order = Vec::from_iter(network.trees().iter().zip(trees));
-        order.sort_by_key(|(tree, view)| Reverse((view.outcome, tree.buses.len())));
-        for (tree, view) in order {
-            let source = tree.buses.start;
-            self.sessions.add(source, format_args!("tree {}", network.sites()[source].bus), of_tree(view));
-        }
     }
 
     fn add_hosts(&mut self, answers: &Answers, hosts: &[HostView], now: Instant) {
         let mut unheard_by = BTreeMap::<usize, usize>::new();
-        let failovers = answers.snapshots().flat_map(|(_, snapshot)| &snapshot.node.failover);
+        let failovers = answers.summaries().flat_map(|(_, summary)| &summary.node.failover);
         for down in failovers.flat_map(|failover| &failover.hosts_down) {
             *unheard_by.entry(down.0 as usize).or_default() += 1;
         }
@@ -93,7 +88,7 @@ impl Problems {
         for (host, view) in order {
             let mut reasons = match &*answers.readings[host] {
                 Reading::Awaited => continue,
-                Reading::Answer { snapshot, .. } => of_node(answers, host, snapshot),
+                Reading::Answer { summary, .. } => of_node(answers, host, summary),
                 Reading::Silence { error, since } => {
                     vec![Some(format!("it has not answered for {} s: {error}", (now - *since).as_secs()))]
                 }
@@ -106,48 +101,31 @@ impl Problems {
         }
     }
 
-    /// The link between a bus and its parent.
-    fn add_link(&mut self, answers: &Answers, bus: usize) {
-        let Some(parent) = answers.fleet.network.parent(bus) else { return };
-        let id = |bus: usize| answers.fleet.network.sites()[bus].bus;
-        let complaint = |(own, other): (usize, usize)| {
-            let (_, status) = answers.buses[own]?;
-            let link = status.links.iter().find(|link| link.neighbour == id(other) && !link.up)?;
-            let span =
-                link.silent_s.map_or("since it started".to_owned(), |time_s| format!("for {time_s:.0} s"));
-            let silence = format!("bus {} has not heard bus {} {span}", id(own), id(other));
-            Some(match link.counters.unauthentic {
-                0 => silence,
-                count => format!("{silence} (datagrams dropped as unauthentic: {count})"),
-            })
-        };
-        let complaints = [(parent, bus), (bus, parent)].map(complaint);
-        self.links.add(bus, format_args!("link {}–{}", id(parent), id(bus)), complaints);
-    }
-
-    fn add_devices(&mut self, bus: usize, status: &BusStatus) {
-        let left_out = status.applied.iter().flat_map(|applied| &applied.left_out).copied();
-        let devices: BTreeSet<_> = status.devices.iter().map(|real| real.device).chain(left_out).collect();
-        for device in devices {
-            let real = status.devices.iter().find(|real| real.device == device);
-            let leaving_out = status.applied.as_ref().filter(|applied| applied.left_out.contains(&device));
-            let has_lapsed = real.is_some_and(|real| real.state == DeviceState::Lapsed);
-            let reasons = [
-                real.and_then(|real| real.problem.clone()),
-                has_lapsed.then(|| "its revert timer has run out".to_owned()),
-                leaving_out
-                    .map(|applied| format!("session {} left it out, as out of reach", applied.session)),
-                leaving_out.filter(|applied| applied.assumed.contains(&device)).map(|_| {
-                    "the limits were proved only for what it is assumed to inject, and not for all that it may".to_owned()
-                }),
-                real.and_then(|real| real.delivery_problem.clone()),
-                real.and_then(|real| real.fallback_problem.clone()),
-            ];
-            self.devices.add(bus, format_args!("device {device} at bus {}", status.bus), reasons);
-            let is_unverified = real.is_some_and(|real| real.delivery == Some(Delivery::Unverified));
-            let why = is_unverified
-                .then(|| "it is unverified, since it does not measure all that it is told".to_owned());
-            self.unverified.add(bus, format_args!("device {device} at bus {}", status.bus), [why]);
+    /// What both ends say of a link makes one entry, at the end that is fed.
+    fn add_notes(&mut self, answers: &Answers) {
+        let (network, mut links) = (&answers.fleet.network, BTreeMap::<_, Vec<_>>::new());
+        for (host, summary) in answers.summaries() {
+            for Note { bus: id, subject, why } in &summary.notes {
+                let Some(bus) = answers.reported_by(host, *id) else { continue };
+                let why = [Some(why.clone())];
+                match *subject {
+                    Subject::Bus => self.buses.add(bus, format_args!("bus {id}"), why),
+                    Subject::Device(device) => {
+                        self.devices.add(bus, format_args!("device {device} at bus {id}"), why)
+                    }
+                    Subject::Unverified(device) => {
+                        self.unverified.add(bus, format_args!("device {device} at bus {id}"), why)
+                    }
+                    Subject::Link(neighbour) => {
+                        let Some(other) = network.bus_index(neighbour) else { continue };
+                        links.entry((bus.max(other), bus.min(other))).or_default().extend(why);
+                    }
+                }
+            }
+        }
+        for ((bus, parent), complaints) in links {
+            let [parent_id, id] = [parent, bus].map(|end| network.sites()[end].bus);
+            self.links.add(bus, format_args!("link {parent_id}–{id}"), complaints);
         }
     }
 }
@@ -172,27 +150,28 @@ fn of_tree(
     ]
 }
 
-fn of_node(answers: &Answers, host: usize, Snapshot { node, buses }: &Snapshot) -> Vec<Option<String>> {
+fn of_node(
+    answers: &Answers,
+    host: usize,
+    Summary { node, lines: buses, .. }: &Summary,
+) -> Vec<Option<String>> {
     let network = &answers.fleet.network;
-    let is_as_in_case = |status: &&BusStatus| {
-        let neighbours = status.links.iter().map(|link| &link.neighbour);
-        network.bus_index(status.bus).is_some_and(|bus| neighbours.eq(&network.sites()[bus].neighbours))
+    let is_as_in_case = |(bus, neighbours): &&(BusId, Vec<BusId>)| {
+        network.bus_index(*bus).is_some_and(|bus| *neighbours == network.sites()[bus].neighbours)
     };
     let shards = || node.failover.iter().flat_map(|failover| &failover.shards);
     let may_run = |home: usize| {
         home == host || shards().any(|shard| shard.role == Role::Standby && shard.home.0 as usize == home)
     };
-    let is_in_place = |status: &&BusStatus| {
-        network.bus_index(status.bus).is_none_or(|bus| may_run(answers.fleet.home_of[bus]))
-    };
+    let is_in_place =
+        |(bus, _): &&(BusId, _)| network.bus_index(*bus).is_none_or(|bus| may_run(answers.home_of[bus]));
     let (unlike, misplaced) =
         (buses.iter().find(|it| !is_as_in_case(it)), buses.iter().find(|it| !is_in_place(it)));
     let own_number = node.failover.as_ref().map(|failover| failover.host.0 as usize);
     vec![
-        unlike.map(|status| {
-            format!("its bus {} is missing from the case, or has other neighbours there", status.bus)
-        }),
-        misplaced.map(|status| format!("it runs bus {}, which the list of hosts puts elsewhere", status.bus)),
+        unlike
+            .map(|(bus, _)| format!("its bus {bus} is missing from the case, or has other neighbours there")),
+        misplaced.map(|(bus, _)| format!("it runs bus {bus}, which the list of hosts puts elsewhere")),
         own_number
             .filter(|&own| own != host)
             .map(|own| format!("it was provisioned as host {own} of the list")),
@@ -202,31 +181,11 @@ fn of_node(answers: &Answers, host: usize, Snapshot { node, buses }: &Snapshot) 
             .filter(|&error| error != 0.0)
             .map(|error| format!("its clock is {error:+.0} s off")),
         (!node.has_working_disk).then(|| "its disk is full, or takes over 3 s to sync".to_owned()),
-        (node.store.failures > 0).then(|| format!("its disk has refused {} writes", node.store.failures)),
+        (node.store_failures > 0).then(|| format!("its disk has refused {} writes", node.store_failures)),
     ]
 }
 
 fn of_shard(home: usize, holder: Option<usize>) -> Option<String> {
     let Some(holder) = holder else { return Some("nobody is running its buses".to_owned()) };
     (holder != home).then(|| format!("host {holder} stands in for it"))
-}
-
-fn of_bus(status: &BusStatus) -> [Option<String>; 6] {
-    let provisional =
-        status.applied.as_ref().filter(|applied| applied.is_provisional).map(|applied| applied.session);
-    let provisional = status.is_provisional.then_some(status.session).or(provisional);
-    [
-        match status.phase {
-            Phase::Displaced => Some("a second copy of its controller has taken its place".to_owned()),
-            Phase::LocalControl => Some(format!("it has lost its setpoints for session {}", status.session)),
-            _ => None,
-        },
-        status.exceeded(),
-        (status.meter.filter(|&state| state != MeterState::Working))
-            .map(|state| format!("its meter is {}, and is ignored", <&str>::from(state))),
-        status.beyond_limit.as_ref().map(|what| format!("a limit is broken: {what}")),
-        status.proof_void.as_ref().map(|why| format!("the proof is void: {why}")),
-        provisional
-            .map(|session| format!("it had no forecast for session {session}, and used its provisional one")),
-    ]
 }

@@ -1,35 +1,121 @@
-//! The web server. It has two paths: `/` for the page, and `/view.json` for the newest summary.
+//! The web server. A browser holds one tree at a time, so that the page stays small however large the fleet.
+//!
+//! | path | content |
+//! | --- | --- |
+//! | `/` | the page, with a line on each tree |
+//! | `/tree.json?tree=N` | what never changes of a tree's buses, such as their places on the map |
+//! | `/view.json?tree=N` | the newest summary of the fleet, and that tree's buses. Without `tree`, all buses |
+//! | `/find.json?number=N` | the index of the bus with that number, and of the bus of the device with it |
 
-use axum::Router;
+use crate::view::{Fleet, View};
 use axum::body::Bytes;
-use axum::extract::Request;
+use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header, uri::Authority};
 use axum::middleware::{self, Next};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use feederwide_grid::Case;
+use axum::{Json, Router};
+use feederwide_grid::{Case, Tree};
+use feederwide_model::{BusId, DeviceId};
 use feederwide_page::{BusData, Page, TreeData};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
 use tokio::sync::watch;
 
-const PAGE: Page =
-    Page { html: include_str!("../page/index.html"), scripts: &[include_str!("../page/live.js")] };
+const PAGE: Page = Page {
+    html: include_str!("../page/index.html"),
+    scripts: &[include_str!("../page/fleet.js"), include_str!("../page/live.js")],
+};
 
-/// The page, with all that never changes: the buses and their places on the map.
-pub fn page(case: &Case, title: &str, instance: u64) -> String {
-    let trees: Vec<_> = case.network().trees().iter().map(|tree| TreeData::of(case, tree)).collect();
+struct Server {
+    fleet: Arc<Fleet>,
+    buses: Vec<BusData>,
+    views: watch::Receiver<Arc<View>>,
+}
+
+#[derive(Deserialize)]
+struct Which {
+    tree: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct Sought {
+    number: u64,
+}
+
+impl Server {
+    fn buses_of(&self, Which { tree }: Which) -> Result<Range<usize>, StatusCode> {
+        let Some(nth) = tree else { return Ok(0..self.buses.len()) };
+        Ok(self.fleet.network.trees().get(nth).ok_or(StatusCode::NOT_FOUND)?.buses.clone())
+    }
+}
+
+fn page(case: &Case, title: &str, instance: u64) -> String {
+    let describe = |tree: &Tree| {
+        let mut data = json!(TreeData::of(case, tree));
+        data["source"] = json!(case.sites()[tree.buses.start].bus.to_string());
+        data["depth"] = json!(tree.depth);
+        data
+    };
+    let (trees, devices) =
+        (Vec::from_iter(case.network().trees().iter().map(describe)), case.network().devices().len());
     PAGE.render(
-        &json!({ "title": title, "instance": instance, "buses": BusData::all_of(case), "trees": trees }),
+        &json!({ "title": title, "instance": instance, "buses": [], "devices": devices, "trees": trees }),
     )
 }
 
-pub fn routes(page: String, views: watch::Receiver<Bytes>, address: SocketAddr) -> Router {
-    let headers = [(header::CONTENT_TYPE, "application/json"), (header::CACHE_CONTROL, "no-store")];
+/// A control room may have no other way to the manual. Each heading has the anchor that it has in the book.
+fn runbook() -> String {
+    let line = |line: &str| {
+        let text = line.replace('&', "&amp;").replace('<', "&lt;");
+        let Some(heading) = text.strip_prefix("## ") else { return text + "\n" };
+        format!("<h2 id='{}'>{heading}</h2>", heading.to_lowercase().replace(' ', "-").replace('\'', ""))
+    };
+    let text = String::from_iter(include_str!("../../../../docs/operate/runbook.md").lines().map(line));
+    format!(
+        "<!doctype html><meta charset=utf-8><title>Runbook</title><body style='white-space: pre-wrap; font: 14px/1.5 monospace'>{text}"
+    )
+}
+
+pub fn routes(
+    case: &Case,
+    title: &str,
+    fleet: Arc<Fleet>,
+    views: watch::Receiver<Arc<View>>,
+    address: SocketAddr,
+) -> Router {
+    let page = page(case, title, views.borrow().instance);
     let routes = Router::new()
         .route("/", get(Html(Bytes::from(page))))
-        .route("/view.json", get(async move || (headers, views.borrow().clone())));
+        .route("/runbook", get(Html(Bytes::from(runbook()))))
+        .route("/tree.json", get(tree))
+        .route("/view.json", get(view))
+        .route("/find.json", get(find))
+        .with_state(Arc::new(Server { fleet, buses: BusData::all_of(case), views }));
     if address.ip().is_loopback() { routes.layer(middleware::from_fn(refuse_other_names)) } else { routes }
+}
+
+fn fresh(content: impl Serialize) -> Response {
+    ([(header::CACHE_CONTROL, "no-store")], Json(content)).into_response()
+}
+
+async fn tree(State(server): State<Arc<Server>>, Query(which): Query<Which>) -> Result<Response, StatusCode> {
+    Ok(fresh(&server.buses[server.buses_of(which)?]))
+}
+
+async fn view(State(server): State<Arc<Server>>, Query(which): Query<Which>) -> Response {
+    let view = Arc::clone(&server.views.borrow());
+    // A page from an earlier run may ask for a tree that is gone, and must still learn to reload itself.
+    fresh(view.showing(server.buses_of(which).unwrap_or_default()))
+}
+
+async fn find(State(server): State<Arc<Server>>, Query(Sought { number }): Query<Sought>) -> Response {
+    let network = &server.fleet.network;
+    let device = network.device_index(DeviceId(number)).map(|at| network.devices()[at].0);
+    fresh(json!({ "bus": network.bus_index(BusId(number)), "device": device }))
 }
 
 /// A web site can point its own name at 127.0.0.1 and then read this server through a visitor's browser, which is known

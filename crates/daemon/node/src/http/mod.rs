@@ -6,11 +6,13 @@ mod metrics;
 mod operating;
 mod reading;
 mod server;
+mod summaries;
 mod trust;
 
 pub use access::Role;
 pub use server::listen;
 pub(crate) use server::{serve, tls_acceptor};
+pub use summaries::SUMMARY_HEARTBEAT;
 pub use trust::Trust;
 
 use crate::engine::Engine;
@@ -68,9 +70,11 @@ impl Api {
 pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<History>) -> Router {
     let (strangers, others) = (Ration::one_part_in(10), Ration::one_part_in(4));
     let api = Arc::new(Api { intake, history, token: bundle.token.clone(), strangers, others });
+    let compressed = middleware::from_fn_with_state(Arc::clone(&api), summaries::compress);
     Router::new()
         .route("/v1/status", get(node_status))
-        .route("/v1/buses", get(all_buses))
+        .route("/v1/buses", get(all_buses).layer(compressed.clone()))
+        .route("/v1/summaries", get(summaries::stream))
         .route("/v1/buses/{bus}", get(one_bus))
         .merge(operating::routes())
         .route("/v1/history.csv", get(history_csv).layer(Extension(View::Samples)))
@@ -81,7 +85,7 @@ pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<Histo
             "/v1/openapi.yaml",
             get(([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"))),
         )
-        .route("/metrics", get(all_metrics))
+        .route("/metrics", get(all_metrics).layer(compressed))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path; try /v1/status"))
         .layer(DefaultBodyLimit::max(api.intake.bytes_max()))
         .layer(middleware::from_fn_with_state(Arc::clone(&api), guard))

@@ -131,6 +131,17 @@ paths:
         "200":
           description: The node's buses.
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Bus" } } } }
+  /v1/summaries:
+    get:
+      operationId: streamSummaries
+      summary: What changes on the node, for the live view
+      description: Needs the reader's token or the node's. The fields of its lines may change with any release.
+      parameters: [{ in: query, name: every_s, schema: { type: integer, minimum: 1, maximum: 65535, default: 1 } }]
+      responses:
+        "200":
+          description: An endless gzip stream, with a line of JSON for each change, and an empty object after 5 s without one.
+          content: { application/x-ndjson: { schema: { type: string } } }
+        "401": { description: There is no such token. }
   /v1/buses/{bus}:
     get:
       operationId: getBus

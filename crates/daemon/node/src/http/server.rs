@@ -1,8 +1,9 @@
 //! The listener: TLS, and the limits that keep a flood of clients from costing more than a fixed amount.
 
 use super::connections::{Authenticated, Connection, Connections};
+use super::summaries::Streaming;
 use crate::{Bundle, BundleError};
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -23,6 +24,8 @@ use tokio_rustls::TlsAcceptor;
 /// The time for a TLS handshake, and for a request's head.
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const CONNECTION_TIME: Duration = Duration::from_secs(60);
+/// The same for a stream of summaries.
+const STREAM_TIME: Duration = Duration::from_secs(6 * 3600);
 const BUFFER_BYTES_MAX: usize = 16 * 1024;
 /// This many clients can wait in the kernel's queue, which is served in order. One that finds it full must try again.
 const WAITING_MAX: u32 = 4096;
@@ -67,8 +70,14 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
             sleep(Duration::from_millis(10)).await;
         }
         let authenticated = Authenticated::default();
-        let conversation = greet(stream, tls.clone(), routes.clone(), authenticated.clone());
-        let task = tokio::spawn(async { timeout(CONNECTION_TIME, conversation).await.unwrap_or_default() });
+        let streaming = Streaming::default();
+        let routes = routes.clone().layer(Extension(streaming.clone()));
+        let mut conversation = Box::pin(greet(stream, tls.clone(), routes, authenticated.clone()));
+        let task = tokio::spawn(async move {
+            if timeout(CONNECTION_TIME, &mut conversation).await.is_err() && streaming.is_set() {
+                timeout(STREAM_TIME, conversation).await.unwrap_or_default();
+            }
+        });
         connections.add(Connection { client: client.ip(), opened: Instant::now(), authenticated, task });
     }
 }
