@@ -4,6 +4,7 @@ use crate::Division;
 use crate::share::{Share, Shares};
 use feederwide_model::{BusId, DeviceId, Site, UnixTime};
 use feederwide_node::{DevicesConfig, Timers};
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -92,6 +93,9 @@ impl Division<'_> {
         let since = now - INSTALLED_WITHIN;
         let losers =
             BTreeSet::from_iter(moves.shrunk_at.iter().filter(|(_, at)| **at > since).map(|(bus, _)| *bus));
+        if losers.is_empty() {
+            return;
+        }
         let known = BTreeSet::from_iter(old.values().flat_map(Share::sites).flat_map(placed_devices));
         let supplied = self.case.sites().iter().flat_map(placed_devices);
         for placed in supplied.filter(|placed| !old.is_empty() && !known.contains(placed)) {
@@ -118,8 +122,8 @@ impl Division<'_> {
             Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
             None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
         };
-        let placed = old.values().flat_map(Share::sites).flat_map(placed_devices);
-        placed.filter(move |&(bus, device)| !is_at(bus, device))
+        let placed = old.par_iter().flat_map_iter(|(_, share)| share.sites().flat_map(placed_devices));
+        placed.filter(|&(bus, device)| !is_at(bus, device)).collect::<Vec<_>>().into_iter()
     }
 }
 

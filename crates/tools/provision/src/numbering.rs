@@ -71,8 +71,8 @@ impl Numbering {
     pub fn exchanged(&self, update: &Update, names: &Names, removed: &[DeviceId]) -> Vec<String> {
         let is_named = |names: &Names, id| names.of_device(id).is_some_and(|name| !name.is_empty());
         let has_name = |id| is_named(names, id) && self.names.as_ref().is_some_and(|old| is_named(old, id));
-        let before = looks_of(update.former_sites());
-        let now = looks_of(update.division().case().sites().iter());
+        let sites = update.division().case().sites();
+        let (before, now) = rayon::join(|| looks_of(update.former_sites()), || looks_of(sites.iter()));
         let is_switched_out = |id| update.division().case().unsupplied_devices().contains_key(id);
         let changed = before
             .iter()

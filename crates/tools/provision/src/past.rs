@@ -1,5 +1,6 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
+use crate::share::last_by_bus;
 use anyhow::{Context, Result};
 use feederwide_model::{BusId, DeviceId, Site};
 use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
@@ -94,10 +95,11 @@ impl Past {
         Ok(all)
     }
 
-    /// This, and that of a `part`.
-    pub(crate) fn with(mut self, part: &Part) -> Self {
-        let parents = part.sites.iter().filter_map(|site| Some((site.bus, parent_of(site)?)));
-        self.note_parents(parents, &part.first_parents);
+    /// This, and that of these `parts`.
+    pub(crate) fn with<'a>(mut self, parts: impl Iterator<Item = &'a Part> + Clone) -> Self {
+        let sites = last_by_bus(parts.clone().flat_map(|part| &part.sites));
+        let first = parts.flat_map(|part| part.first_parents.clone()).collect();
+        self.note_parents(sites.into_iter().filter_map(|(bus, site)| Some((bus, parent_of(site)?))), &first);
         self
     }
 

@@ -91,13 +91,14 @@ impl Division<'_> {
             Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
         let fleet =
             old.values().next().map_or_else(|| generator.random::<u32>().max(1), |share| share.part.fleet);
-        let past = old.values().fold(self.past.clone(), |past, share| past.with(&share.part));
+        let past = self.past.clone().with(old.values().map(|share| &share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let (keepers, first_parents) = (self.keepers(), self.first_parents(&past));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at))).collect();
         let site_revisions = site_revisions(old, &self.sites, this);
         let mut fleet_keys = FleetKeys::kept_from(old, generator);
+        fleet_keys.complete(&parts);
         let share = |(host, mut part): (HostId, Part)| {
             part.revision = if old.is_empty() { 0 } else { this };
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
@@ -162,7 +163,7 @@ impl Division<'_> {
             }
             (host, Share::new(part, keys))
         };
-        parts.into_iter().map(share).collect()
+        parts.into_par_iter().map(share).collect()
     }
 
     /// Those of the `past`, and of new buses without supply. New buses in the place of a line leave its meter on the feed.
@@ -292,55 +293,88 @@ impl Division<'_> {
     }
 }
 
+/// The last of these sites for each bus. With standbys, a fleet has four of each.
+pub(crate) fn last_by_bus<'a>(sites: impl Iterator<Item = &'a Site>) -> BTreeMap<BusId, &'a Site> {
+    let mut all = Vec::from_iter(sites.map(|site| (site.bus, site)));
+    all.par_sort_by_key(|&(bus, _)| bus);
+    all.chunk_by(|a, b| a.0 == b.0).filter_map(|copies| copies.last().copied()).collect()
+}
+
 /// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
 pub(crate) fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
     let parts = || old.values().map(|share| &share.part);
-    let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
+    let before = last_by_bus(parts().flat_map(|part| &part.sites));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
     // Nothing tells what the changes since a backup did to these.
     let overtaken = old.values().filter(|share| share.overtaken_by.is_some());
     let unknown = BTreeSet::from_iter(overtaken.flat_map(|share| share.part.home_buses()));
     let is_altered = |site: &&Site| before.get(&site.bus) != Some(site) || unknown.contains(&site.bus);
-    let altered = sites.iter().filter(|site| !old.is_empty() && is_altered(site));
-    revisions.extend(altered.map(|site| (site.bus, this)));
+    let altered = sites.par_iter().filter(|site| !old.is_empty() && is_altered(site));
+    revisions.par_extend(altered.map(|site| (site.bus, this)));
     revisions
 }
 
-/// The keys of a whole fleet. One that it lacks is made when it is first asked for.
-struct FleetKeys {
+/// The keys of a whole fleet.
+struct FleetKeys<'a> {
     generator: StdRng,
-    /// By parent and child. A link whose ends disagree has none.
-    links: HashMap<[BusId; 2], Option<LinkKeys>>,
+    /// Sorted by parent and child. A link whose ends disagree has none.
+    kept: Vec<([BusId; 2], &'a LinkKeys)>,
+    made: HashMap<[BusId; 2], LinkKeys>,
     /// By the lower number and the higher.
     hosts: HashMap<[HostId; 2], LinkKeys>,
 }
 
-impl FleetKeys {
-    fn kept_from(old: &Shares, generator: StdRng) -> Self {
-        let mut kept = Self { generator, links: HashMap::new(), hosts: HashMap::new() };
-        for (&host, Share { part, keys, .. }) in old {
-            for site in &part.sites {
-                for (other, link) in links_of(site) {
-                    let key = keys.links.get(&site.bus).and_then(|links| links.get(&other)).copied();
-                    kept.links.entry(link).or_insert(key).take_if(|earlier| Some(*earlier) != key);
-                }
-            }
-            for (&other, &key) in keys.hosts.get(&host).into_iter().flatten() {
-                kept.hosts.entry([host.min(other), host.max(other)]).or_insert(key);
+impl<'a> FleetKeys<'a> {
+    fn kept_from(old: &'a Shares, generator: StdRng) -> Self {
+        let ends_in = |(_, Share { part, keys, .. }): (_, &'a Share)| {
+            part.sites.iter().flat_map(|site| {
+                let own = keys.links.get(&site.bus);
+                links_of(site).map(move |(other, link)| (link, own.and_then(|links| links.get(&other))))
+            })
+        };
+        let mut ends: Vec<_> = old.par_iter().flat_map_iter(ends_in).collect();
+        ends.par_sort_unstable_by_key(|&(link, _)| link);
+        let agreed =
+            ends.par_chunk_by(|a, b| a.0 == b.0).filter(|ends| ends.iter().all(|end| *end == ends[0]));
+        let kept = agreed.filter_map(|ends| Some((ends[0].0, ends[0].1?))).collect();
+        let mut hosts = HashMap::new();
+        for (&host, share) in old {
+            for (&other, &key) in share.keys.hosts.get(&host).into_iter().flatten() {
+                hosts.entry([host.min(other), host.max(other)]).or_insert(key);
             }
         }
-        kept
+        Self { generator, kept, made: HashMap::new(), hosts }
     }
 
-    fn of_site(&mut self, site: &Site) -> BTreeMap<BusId, LinkKeys> {
-        let mut key = |link| {
-            *self.links.entry(link).or_default().get_or_insert_with(|| Key(self.generator.random()).into())
+    /// Makes those that these `parts` need and lack, in an order that a seed repeats.
+    fn complete(&mut self, parts: &[(HostId, Part)]) {
+        let lacking = |(_, part): &(HostId, Part)| {
+            let links = part.sites.iter().flat_map(links_of).map(|(_, link)| link);
+            Vec::from_iter(links.filter(|&link| self.of_link(link).is_none()))
         };
-        links_of(site).map(|(other, link)| (other, key(link))).collect()
+        let lacking: Vec<_> = parts.par_iter().map(lacking).collect();
+        let mut fresh = || Key(self.generator.random()).into();
+        for (&(host, ref part), links) in parts.iter().zip(lacking) {
+            links.into_iter().for_each(|link| _ = self.made.entry(link).or_insert_with(&mut fresh));
+            for peer in part.failover.iter().flat_map(|plan| plan.peers()) {
+                self.hosts.entry([host.min(peer), host.max(peer)]).or_insert_with(&mut fresh);
+            }
+        }
     }
 
-    fn of_hosts(&mut self, a: HostId, b: HostId) -> LinkKeys {
-        *self.hosts.entry([a.min(b), a.max(b)]).or_insert_with(|| Key(self.generator.random()).into())
+    fn of_link(&self, link: [BusId; 2]) -> Option<&LinkKeys> {
+        let kept = self.kept.binary_search_by_key(&link, |&(link, _)| link).map(|at| self.kept[at].1);
+        kept.ok().or_else(|| self.made.get(&link))
+    }
+
+    fn of_site(&self, site: &Site) -> BTreeMap<BusId, LinkKeys> {
+        links_of(site)
+            .map(|(other, link)| (other, *self.of_link(link).expect("the keys are complete")))
+            .collect()
+    }
+
+    fn of_hosts(&self, a: HostId, b: HostId) -> LinkKeys {
+        self.hosts[&[a.min(b), a.max(b)]]
     }
 }
 

@@ -6,7 +6,7 @@ use crate::failover::keep_a_shard_from_each;
 use crate::register::Departures;
 use crate::regroup::{refill, vacate};
 use crate::replan::{self, Grouping, NextGroups};
-use crate::share::{Share, Shares};
+use crate::share::{Share, Shares, last_by_bus};
 use crate::{
     BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, hosts_in,
 };
@@ -103,10 +103,11 @@ impl<'a> Update<'a> {
         let like = dir.join(&like.name);
 
         let (mut effects, mut created, mut rewritten) = (Vec::new(), Vec::new(), Vec::new());
-        for (number, share) in new {
+        let is_same =
+            |(number, share): &(HostId, Share)| old.get(number).is_some_and(|own| own.is_same(share));
+        for (number, share) in new.into_par_iter().filter(|entry| !is_same(entry)).collect::<Vec<_>>() {
             let host = &division.hosts[number.0 as usize];
             match old.get(&number) {
-                Some(own) if own.is_same(&share) => {}
                 Some(own) => {
                     let buses = differing_buses(&own.part, &share.part);
                     effects.push((host.name.clone(), Effect::Changed(buses)));
@@ -127,8 +128,8 @@ impl<'a> Update<'a> {
         effects.extend(
             retired.map(|(old, _)| (old.name.clone(), Effect::Retired(retired_name(dir, &old.name)))),
         );
-        let sites = old.values().flat_map(|share| &share.part.sites);
-        let neighbours = sites.map(|site| (site.bus, site.neighbours.clone())).collect();
+        let sites = last_by_bus(old.values().flat_map(|share| &share.part.sites));
+        let neighbours = sites.into_iter().map(|(bus, site)| (bus, site.neighbours.clone())).collect();
         let shrunk = division.lost(&old).map(|(bus, _)| bus).collect();
         Ok(Self {
             division,
@@ -162,7 +163,7 @@ impl<'a> Update<'a> {
 
     /// The sites in the bundles as they are.
     pub(crate) fn former_sites(&self) -> impl Iterator<Item = &Site> {
-        self.old.values().flat_map(Share::sites)
+        last_by_bus(self.old.values().flat_map(Share::sites)).into_values()
     }
 
     /// The devices that this takes out of the case.

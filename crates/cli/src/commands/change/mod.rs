@@ -185,6 +185,9 @@ fn make(args: &Args) -> Result<Exit> {
     } else {
         folders::tell(&report.join("\n"))?;
     }
+    // The process ends now, and a large fleet takes seconds to free.
+    std::mem::forget(update);
+    std::mem::forget(draft);
     Ok(Exit::Success)
 }
 

@@ -14,6 +14,7 @@ use super::switches::SWITCHES;
 use super::{
     BUSES, CONNECTION, Case, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS, PROVISIONAL, SESSIONS,
 };
+use crate::transaction::hold_still;
 use crate::{InputError, Network};
 use feederwide_model::{BusId, DeviceId};
 use refeed::{Described, refeed};
@@ -73,14 +74,23 @@ impl Change {
     /// Makes the change in a copy of the case in `folder`, and checks the result as strictly as any case.
     pub fn draft(&self, folder: &Path) -> Result<Draft, DraftError> {
         let refuse = |problem: String| InputError::in_file(folder, problem);
-        let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
+        let _still = hold_still(folder).map_err(|error| InputError::in_file(folder, error))?;
+        // The case is read on this thread, which may hold its folder's lock.
+        let (mut whole, mut files) = (None, None);
+        let old = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| whole = Some(read_network(folder)));
+            scope.spawn(|_| files = Some(Files::read(folder)));
+            Case::read(folder)
+        })?;
+        let (whole, files) = whole.zip(files).expect("the scope has ended");
+        let (whole, mut files) = (whole?.0, files?);
         let moves_shunts =
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
         files.unrate_reactances();
         if moves_shunts {
             room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
-        let is_transfer = files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
+        let is_transfer = files.switch(&old, &whole, self).map_err(refuse)?;
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         files.add_buses(&self.add_buses).map_err(refuse)?;
@@ -89,13 +99,13 @@ impl Change {
         }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
-        let (mut case, whole) = files.check(folder)?;
-        if is_transfer && super::jumps::are_telling(&whole) {
+        let (mut case, whole) = files.check(folder, is_transfer)?;
+        if whole.is_some_and(|whole| super::jumps::are_telling(&whole)) {
             let problem = "no bus can be fed in another way, since the limits need room for loads that jump. Import the circuit again as it will be";
             return Err(refuse(problem.to_owned()).into());
         }
         if files.rate_reactances(&case, self.rates_reactances) {
-            case = files.check(folder)?.0;
+            case = files.check(folder, false)?.0;
         }
         Ok(Draft { case, files })
     }
@@ -160,11 +170,12 @@ impl Files {
             .try_for_each(|sheet| sheet.write(folder))
     }
 
-    /// Reads a copy, and tells of any error as one in `folder`. The network has the buses without supply too.
-    fn check(&self, folder: &Path) -> Result<(Case, Network), DraftError> {
+    /// Reads a copy, and tells of any error as one in `folder`. If it `wants_whole`, also the network with the buses without supply.
+    fn check(&self, folder: &Path, wants_whole: bool) -> Result<(Case, Option<Network>), DraftError> {
         let copy = TempDir::new().map_err(DraftError::Copy)?;
         self.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
-        let read = Case::read(copy.path()).and_then(|case| Ok((case, read_network(copy.path())?.0)));
+        let whole = || wants_whole.then(|| read_network(copy.path()).map(|(network, _)| network)).transpose();
+        let read = Case::read(copy.path()).and_then(|case| Ok((case, whole()?)));
         Ok(read.map_err(|error| {
             let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
             InputError { file, problem: format!("after the change, {}", error.problem), ..error }
@@ -182,6 +193,9 @@ impl Files {
     /// Rates `all` the unrated reactances of `case`, or those that were rated before. Returns whether there were any.
     /// No rating falls, since that would alter a bus for nothing.
     fn rate_reactances(&mut self, case: &Case, all: bool) -> bool {
+        if !all && !self.buses.has_column(MADE_UP) {
+            return false;
+        }
         let mut has_rated = false;
         for line in case.unrated_reactances() {
             let row = self.buses.rows_with("bus", line.bus.0)[0];
@@ -207,6 +221,9 @@ impl Files {
                 return Err(format!("switch {id} is {} already", if is_closed { "closed" } else { "open" }));
             }
             self.switches.set(row, "closed", is_closed);
+        }
+        if switches.is_empty() {
+            return Ok(false);
         }
         let (old_buses, regulated) = (self.buses.clone(), self.regulated_buses());
         let row_of = |bus: BusId| old_buses.rows_with("bus", bus.0)[0];
