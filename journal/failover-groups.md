@@ -1,7 +1,7 @@
 # Failover groups
 
-Each shard's lease is granted by a group of seven, with three standbys, so it bears any three failures. Groups are never planned afresh: a retired host's seat stays vacant until
-an operator vouches that the host is off. That is safe whichever hosts miss their new bundles.
+Each shard's lease is granted by a group of seven, with three standbys, so it bears any three failures. Its members are [spread over the fleet](#spreading-the-groups), and can be [changed in two steps](#changing-the-groups-of-a-running-fleet).
+A retired host's seat stays vacant until an operator vouches that the host is off. The first two sections tell of the earlier groups of neighbours.
 
 ## Size and shape
 
@@ -85,3 +85,41 @@ have bound each member for 5.75 s, and so stopped up to six shards whose buses t
 
 **Found on the way.** A shard's revision was counted in each bundle by itself. A new home would have started below its standbys, and never have been handed its buses
 back. It now comes from the home's bundle. A retired host's number was given to the next new host, although old bundles know a group by that number. The roster now keeps the place empty.
+
+## Spreading the groups
+
+**Problem.** A group's members were its home's neighbours. Seven dark hosts in a row stopped their tree for as long as they were dark, and an area outage takes 50.
+
+| option | a host's peers | hosts in a row that may go dark, of 1,000 |
+| --- | --- | --- |
+| every second host, as before | 12 | 6 |
+| the same steps, a seventh of the fleet long | 6, and with wrapping some hosts hold five shards | about 426 |
+| closed sets of seven, dealt like cards | 6, or 7 in the six sets of eight | 426 |
+
+These are counts, and only the last was built. In it every host holds exactly four shards, and all members of a group hear each other anyway, so a lease costs no further peer.
+With overlapping groups a host also exchanges heartbeats with the members of its members' groups, which makes up to twelve.
+
+**Zones** need no second mechanism. The list is ordered so that each zone is one run, at the place of its first host along the lines, and nested zones are runs within it.
+Where that puts all hosts of a small tree into one set, a standby that would see the whole tree changes places with a witness.
+
+**What it costs.** In a split, the smaller side used to keep its majorities. Now it loses them, and its setpoints after six minutes. A section without power that has over three sevenths of the hosts now stops the rest too.
+The test that any section could lose power if twelve hosts remained was replaced by one that any three sevenths can, the dark hosts' shards included. Standbys are far away, so the devices' network must be routed.
+One near standby would have opened the sets, and cannot help when a site goes dark with its devices.
+
+## Changing the groups of a running fleet
+
+Joint majorities were rejected above, since nothing said when the old group may be forgotten. `change` can now ask the hosts which bundles they run, and that is the missing part.
+
+| option | rounds of bundles | |
+| --- | --- | --- |
+| stop every node, and install | 1 | one host that is missed can grant a second lease, and all setpoints lapse |
+| one member at a time | 12 | |
+| a majority of each group, counted apart | 2 | a new rule in the lease, and a new model check |
+| one group of 13 that needs 10 grants | 2 | built. Any 10 hold 4 of each seven, and it still bears any three failures. Vacant seats already raise a quorum, so the nodes did not change |
+
+**Wrong guess.** We expected the holder to keep its lease through the first round. But a new grantor counts only after a renewal without it, and seven cannot give ten grants. So each shard claims its lease anew.
+Four rounds would not avoid that either.
+
+**What rests on the procedure.** A former standby that holds a shard, is cut off, and misses the second round may keep up its setpoints, and the new holder does not wait for it. The procedure waits instead.
+
+**Tests.** `a_joint_group_meets_the_old_and_the_new_and_bears_as_many_failures` on 500 random fleets, and `a_running_fleet_gets_new_groups_in_two_steps` on eight real nodes, which ends by killing a zone.

@@ -194,7 +194,7 @@ function marks({ problems, hosts }, failure) {
   const atFault = Number.isInteger(failure?.bus) ? [{ bus: failure.bus, label: `at fault in session ${failure.session}`, colour: COLOURS.failed }] : [];
   const ofKind = ({ listed }) => listed.map(({ bus, what }) => ({ bus, label: listed.length <= NAMED_MARKS_MAX && shortName(what), colour: COLOURS.failed }));
   const all = [...ofHosts, ...Object.values(problems).reverse().flatMap(ofKind), ...atFault, ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
-  return [...new Map(all.map((mark) => [mark.bus, mark])).values()];
+  return [...new Map(all.map((mark) => [mark.bus, mark])).values()].sort((a, b) => Boolean(a.label) - Boolean(b.label));
 }
 
 function showMap(marks) {
