@@ -4,7 +4,7 @@
 //! flat, a proximal term about an anchor makes up the difference, so that even a purely linear device has a unique
 //! best response and a finite slope.
 
-use crate::response::{Matrix, Response, Vector, closed_loop};
+use crate::response::{Matrix, Response, Vector, through_loop};
 use crate::search::first_crossing;
 use feederwide_model::{Cone, Device, DeviceRange, Power};
 use nalgebra::{Matrix2, Vector2};
@@ -226,7 +226,7 @@ pub fn clear<const D: usize>(
         if is_negligible(&excess) {
             break;
         }
-        let step = closed_loop(slope_at(&supply) * network.slope) * excess;
+        let step = through_loop(&slope_at(&supply), &network.slope, excess);
         let supply_step = network.slope * step;
         let share = first_crossing(excess.dot(&supply_step), |share| {
             demand = demand_at(&(supply + share * supply_step));

@@ -89,7 +89,7 @@ impl Message {
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Balanced(message) => out.extend(message.to_bytes()),
-            Self::Unbalanced(message) => out.extend(message.to_bytes()),
+            Self::Unbalanced(message) => out.extend_from_slice(message.as_bytes()),
         }
     }
 

@@ -22,6 +22,7 @@ mod corner;
 mod damping;
 mod declare;
 mod device;
+mod feedback;
 mod formulation;
 mod limits;
 mod line_end;

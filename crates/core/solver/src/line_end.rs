@@ -1,6 +1,6 @@
 //! One bus's end of one line: the last message received, the next to send, and whether that is worth sending.
 
-use crate::response::{Response, Vector, closed_loop};
+use crate::response::{Response, Vector, through_loop};
 use crate::scale::{Scales, Side};
 use feederwide_model::Site;
 use serde::de::DeserializeOwned;
@@ -148,7 +148,7 @@ impl<M: LineMessage<D>, const D: usize> LineEnd<M, D> {
         }
         let (new, old, other) = (outgoing.response(), last_sent.response(), self.response());
         let output = new.at(&self.input);
-        let own_move = closed_loop(new.slope * other.slope) * (output - old.at(&self.input));
+        let own_move = through_loop(&new.slope, &other.slope, output - old.at(&self.input));
         let (Move { flow, v, price, voltage_price }, supply) = match self.neighbour {
             Neighbour::Parent => (outgoing.measure(&own_move, &(other.slope * own_move)), self.input),
             Neighbour::Child => (outgoing.measure(&(other.slope * own_move), &own_move), output),

@@ -9,6 +9,7 @@
 //! quadratic saddle function, so `A` and `B` are symmetric: they are the penalty matrices of the augmented
 //! Lagrangian, and `a` and `b` hold its multipliers. `docs/develop/solver.md` derives all this.
 
+use crate::feedback::Feedback;
 use nalgebra::{SMatrix, SVector};
 use std::ops::{Add, Sub};
 
@@ -28,11 +29,6 @@ impl<const D: usize> Response<D> {
         Self { offset: value, slope: Matrix::zeros() }
     }
 
-    /// The gradient of the quadratic form `xᵀ matrix x`.
-    pub fn gradient_of(matrix: Matrix<D>) -> Self {
-        Self { offset: Vector::zeros(), slope: matrix + matrix.transpose() }
-    }
-
     /// The response with this slope that gives `output` for `input`.
     pub fn through(input: &Vector<D>, output: Vector<D>, slope: Matrix<D>) -> Self {
         Self { offset: output - slope * input, slope }
@@ -45,42 +41,35 @@ impl<const D: usize> Response<D> {
     /// The response to a further input when `other` is already connected: solves `out = self(other(out) + in)`.
     #[inline]
     pub fn loaded_with(&self, other: &Self) -> Self {
-        let gain = closed_loop(self.slope * other.slope);
-        Self { offset: gain * self.at(&other.offset), slope: gain * self.slope }
+        if D <= MOST_BY_FORMULA {
+            let gain = closed_loop(self.slope * other.slope);
+            return Self { offset: gain * self.at(&other.offset), slope: gain * self.slope };
+        }
+        if other.slope.as_slice().iter().all(|&entry| entry == 0.0) {
+            return Self { offset: self.at(&other.offset), slope: self.slope };
+        }
+        let feedback = Feedback::of(&self.slope, &other.slope);
+        Self { offset: feedback.close(self.at(&other.offset)), slope: feedback.close_own(&self.slope) }
     }
 }
 
+/// Up to this size an inverse has a formula, which is faster than [`Feedback`].
+const MOST_BY_FORMULA: usize = 3;
+
 /// `(I - open_loop)⁻¹`. Only a neighbour's absurd message can make that singular; it is then ignored.
-///
-/// No other part of an unbalanced step costs as much. So beyond the sizes that have a formula, this is Gauss-Jordan
-/// elimination on whole columns of a fixed size, which compiles to vector instructions.
 #[inline]
 pub fn closed_loop<const D: usize>(open_loop: Matrix<D>) -> Matrix<D> {
-    if D <= 3 {
-        return (Matrix::<D>::identity() - open_loop).try_inverse().unwrap_or_else(Matrix::identity);
+    (Matrix::<D>::identity() - open_loop).try_inverse().unwrap_or_else(Matrix::identity)
+}
+
+/// `(I - own other)⁻¹ input`.
+#[inline]
+pub fn through_loop<const D: usize>(own: &Matrix<D>, other: &Matrix<D>, input: Vector<D>) -> Vector<D> {
+    if D <= MOST_BY_FORMULA {
+        closed_loop(own * other) * input
+    } else {
+        Feedback::of(own, other).close(input)
     }
-    let (mut left, mut inverse): ([[f64; D]; D], [[f64; D]; D]) =
-        ((Matrix::<D>::identity() - open_loop).into(), Matrix::<D>::identity().into());
-    for row in 0..D {
-        let best = (row..D)
-            .fold(row, |best, at| if left[at][row].abs() > left[best][row].abs() { at } else { best });
-        left.swap(row, best);
-        inverse.swap(row, best);
-        if !left[row][row].is_normal() {
-            return Matrix::identity();
-        }
-        let scale = left[row][row].recip();
-        let pivots = [left[row], inverse[row]].map(|column| column.map(|entry| entry * scale));
-        for column in 0..D {
-            let factor = left[column][row];
-            for at in 0..D {
-                left[column][at] -= factor * pivots[0][at];
-                inverse[column][at] -= factor * pivots[1][at];
-            }
-        }
-        [left[row], inverse[row]] = pivots;
-    }
-    inverse.into()
 }
 
 impl<const D: usize> Add for Response<D> {

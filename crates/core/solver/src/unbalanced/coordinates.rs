@@ -5,9 +5,9 @@
 //!
 //! Each phase has four real coordinates, so `D` is 4, 8 or 12. Phases that a line does not have are zero.
 
-use crate::response::{Matrix, Response, Vector};
-use feederwide_model::{Complex, Phases, Phasors};
-use nalgebra::{DMatrix, Matrix2};
+use crate::response::{Response, Vector};
+use feederwide_model::{Complex, MOST_PHASES, Phases, Phasors};
+use nalgebra::DMatrix;
 
 /// The real coordinates of one phase.
 pub const PER_PHASE: usize = 4;
@@ -41,63 +41,89 @@ impl Part {
     }
 }
 
-/// The matrix that takes the part `from` of each phase, applies `complex`, and puts the result in the part `to`.
-pub fn between_parts<const D: usize, T: Copy + Into<Complex>>(
-    to: Part,
-    complex: &DMatrix<T>,
-    from: Part,
-) -> Matrix<D> {
-    let mut whole = Matrix::<D>::zeros();
-    for (row, column) in
-        (0..complex.nrows()).flat_map(|row| (0..complex.ncols()).map(move |column| (row, column)))
+/// The gradient of the quadratic form `(voltage V + current I)ᵀ matrix x`, where `V`, `I` and `x` are the parts
+/// [`Part::Voltage`], [`Part::Current`] and `of` in one vector.
+pub fn gradient_of_form<const D: usize>(
+    [voltage, current]: [f64; 2],
+    matrix: &DMatrix<Complex>,
+    of: Part,
+) -> Response<D> {
+    let mut gradient = Response::constant(Vector::zeros());
+    let (slope, phases) = (&mut gradient.slope.data.0, matrix.nrows());
+    for (at, &Complex { re, im }) in
+        matrix.as_slice().iter().enumerate().filter(|(_, entry)| **entry != Complex::ZERO)
     {
-        let Complex { re, im } = complex[(row, column)].into();
-        whole
-            .fixed_view_mut::<2, 2>(to.index(row), from.index(column))
-            .copy_from(&Matrix2::new(re, -im, im, re));
+        for (part, weight) in [(Part::Voltage, voltage), (Part::Current, current)] {
+            let (row, column) = (part.index(at % phases), of.index(at / phases));
+            for (down, across, entry) in [(0, 0, re), (0, 1, -im), (1, 0, im), (1, 1, re)] {
+                slope[column + across][row + down] += weight * entry;
+                slope[row + down][column + across] += weight * entry;
+            }
+        }
     }
-    whole
+    gradient
 }
 
 /// An ideal transformer, or a choice of phases: a real matrix that acts on both parts of a supply.
 #[derive(Clone, Copy)]
-pub struct Ratio<const D: usize>(Option<Matrix<D>>);
+pub struct Ratio<const D: usize>(Option<[[f64; MOST_PHASES]; MOST_PHASES]>);
 
 impl<const D: usize> Ratio<D> {
+    const PHASES: usize = D / PER_PHASE;
+
     /// Most lines continue all their parent's phases. That is kept as nothing, and costs nothing.
+    fn of(entry: impl Fn(usize, usize) -> f64) -> Self {
+        let (mut rows, mut is_identity) = ([[0.0; MOST_PHASES]; MOST_PHASES], true);
+        for (row, column) in (0..Self::PHASES.pow(2)).map(|at| (at / Self::PHASES, at % Self::PHASES)) {
+            rows[row][column] = entry(row, column);
+            is_identity &= rows[row][column] == f64::from(row == column);
+        }
+        Self((!is_identity).then_some(rows))
+    }
+
     pub fn new(ratio: &DMatrix<f64>) -> Self {
-        let is_identity = ratio.shape() == (D / PER_PHASE, D / PER_PHASE) && ratio.is_identity(0.0);
-        let on = |part| between_parts::<D, f64>(part, ratio, part);
-        Self((!is_identity).then(|| on(Part::Voltage) + on(Part::Current)))
+        Self::of(|row, column| ratio.get((row, column)).copied().unwrap_or(0.0))
     }
 
     /// Picks the phases of `part` out of `all`.
     pub fn selecting(part: &Phases, all: &Phases) -> Self {
-        if part == all && all.count() == D / PER_PHASE {
-            return Self(None);
-        }
-        let mut matrix = Matrix::<D>::zeros();
-        for (row, &digit) in part.digits().iter().enumerate() {
-            let column = all.position(digit).expect("a child's phases are among its parent's");
-            matrix
-                .fixed_view_mut::<PER_PHASE, PER_PHASE>(PER_PHASE * row, PER_PHASE * column)
-                .fill_diagonal(1.0);
-        }
-        Self(Some(matrix))
+        let (part, all) = (part.digits(), all.digits());
+        Self::of(|row, column| f64::from(part.get(row).is_some_and(|digit| all.get(column) == Some(digit))))
     }
 
     /// The same transformer as it acts on a demand, which travels the other way.
     pub fn reversed(&self) -> Self {
-        Self(self.0.map(|matrix| matrix.transpose()))
+        Self(self.0.map(|rows| std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))))
+    }
+
+    /// Calls `take` with each coordinate of an output, one of an input that adds to it, and the weight.
+    #[inline(always)]
+    fn for_each_term(rows: &[[f64; MOST_PHASES]; MOST_PHASES], mut take: impl FnMut(usize, usize, f64)) {
+        for (to, row) in rows[..Self::PHASES].iter().enumerate() {
+            for (from, &weight) in
+                row[..Self::PHASES].iter().enumerate().filter(|(_, weight)| **weight != 0.0)
+            {
+                (0..PER_PHASE).for_each(|at| take(PER_PHASE * to + at, PER_PHASE * from + at, weight));
+            }
+        }
     }
 
     pub fn apply(&self, vector: &Vector<D>) -> Vector<D> {
-        self.0.as_ref().map_or(*vector, |matrix| matrix * vector)
+        let Some(rows) = &self.0 else { return *vector };
+        let mut output = [0.0; D];
+        Self::for_each_term(rows, |to, from, weight| output[to] += weight * vector.data.0[0][from]);
+        output.into()
     }
 
     /// `response` as it appears on the other side.
+    #[inline]
     pub fn transform(&self, response: Response<D>) -> Response<D> {
-        let Some(matrix) = &self.0 else { return response };
-        Response { offset: matrix * response.offset, slope: matrix * response.slope * matrix.transpose() }
+        let Some(rows) = &self.0 else { return response };
+        let mut other = Response::constant(self.apply(&response.offset));
+        Self::for_each_term(rows, |to, from, outer| {
+            let (output, input) = (&mut other.slope.data.0[to], &response.slope.data.0[from]);
+            Self::for_each_term(rows, |to, from, inner| output[to] += outer * inner * input[from]);
+        });
+        other
     }
 }

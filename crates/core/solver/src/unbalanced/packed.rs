@@ -11,48 +11,71 @@ const EXPONENTS: RangeInclusive<i8> = -29..=29;
 /// No matrix has more rows.
 const MOST_ROWS: usize = 16;
 
+const STEPS: f64 = (1 << 15) as f64;
+
 pub const fn bytes_for(rows: usize) -> usize {
     rows + rows * (rows + 1)
 }
 
 /// Appends the matrix with these entries. Those that are too large are cut short, and NaNs become 0.
 pub fn pack(rows: usize, entry: impl Fn(usize, usize) -> f64, out: &mut Vec<u8>) {
-    let exponents = exponents(rows, &entry);
-    out.extend(exponents[..rows].iter().map(|exponent| exponent.cast_unsigned()));
+    let mut triangle = [0.0; MOST_ROWS * (MOST_ROWS + 1) / 2];
     for column in 0..rows {
-        for row in 0..=column {
-            let steps = entry(row, column) * power_of_two(15 - exponents[row] - exponents[column]);
-            out.extend(((steps + 0.5f64.copysign(steps)) as i16).to_le_bytes());
+        triangle[span(column)].iter_mut().enumerate().for_each(|(row, value)| *value = entry(row, column));
+    }
+    let exponents = exponents(rows, &triangle);
+    out.extend(exponents[..rows].iter().map(|exponent| exponent.cast_unsigned()));
+    let (start, factors) = (out.len(), exponents.map(|exponent| power_of_two(-exponent)));
+    out.resize(start + bytes_for(rows) - rows, 0);
+    let places = out[start..].as_chunks_mut().0;
+    for column in 0..rows {
+        let of_column = STEPS * factors[column];
+        for ((place, value), of_row) in
+            places[span(column)].iter_mut().zip(&triangle[span(column)]).zip(&factors)
+        {
+            let steps = value * of_row * of_column;
+            *place = ((steps + 0.5f64.copysign(steps)) as i16).to_le_bytes();
         }
     }
+}
+
+/// Where a column is in the upper triangle.
+fn span(column: usize) -> Range<usize> {
+    let start = column * (column + 1) / 2;
+    start..start + column + 1
 }
 
 /// Calls `take` with the row, the column and the value of each entry in some `columns` of the upper triangle.
 pub fn unpack(rows: usize, columns: Range<usize>, bytes: &[u8], mut take: impl FnMut(usize, usize, f64)) {
     let (exponents, triangle) = bytes.split_at(rows);
-    let exponent = |row: usize| exponents[row].cast_signed().clamp(*EXPONENTS.start(), *EXPONENTS.end());
-    let mut entries = triangle.as_chunks().0[columns.start * (columns.start + 1) / 2..].iter();
+    let (entries, mut factors) = (triangle.as_chunks().0, [0.0; MOST_ROWS]);
+    for (factor, exponent) in factors.iter_mut().zip(exponents) {
+        *factor = power_of_two(exponent.cast_signed().clamp(*EXPONENTS.start(), *EXPONENTS.end()));
+    }
     for column in columns {
-        for (row, steps) in (0..=column).zip(&mut entries) {
-            let step = power_of_two(exponent(row) + exponent(column) - 15);
-            take(row, column, f64::from(i16::from_le_bytes(*steps)) * step);
+        let of_column = factors[column] / STEPS;
+        for (row, (steps, of_row)) in entries[span(column)].iter().zip(&factors).enumerate() {
+            take(row, column, f64::from(i16::from_le_bytes(*steps)) * of_row * of_column);
         }
     }
 }
 
 /// Exponents that bring every entry below 1, and the greatest of each row near to it, by Ruiz's equilibration.
-fn exponents(rows: usize, entry: impl Fn(usize, usize) -> f64) -> [i8; MOST_ROWS] {
+fn exponents(rows: usize, triangle: &[f64]) -> [i8; MOST_ROWS] {
     const PASSES: usize = 3;
     let (least, greatest) = (power_of_two(-EXPONENTS.end()), power_of_two(-EXPONENTS.start()));
     let mut factors = [1.0; MOST_ROWS];
     for _ in 0..PASSES {
         let mut peaks = [0.0f64; MOST_ROWS];
         for column in 0..rows {
-            for row in 0..=column {
-                let scaled = entry(row, column).abs() * factors[row] * factors[column];
-                peaks[row] = peaks[row].max(scaled);
-                peaks[column] = peaks[column].max(scaled);
+            let (of_column, mut greatest) = (factors[column], 0.0);
+            for ((value, of_row), peak) in triangle[span(column)].iter().zip(&factors).zip(&mut peaks) {
+                let scaled = value.abs() * of_row * of_column;
+                // Unlike `max`, these are single instructions.
+                *peak = if scaled > *peak { scaled } else { *peak };
+                greatest = if scaled > greatest { scaled } else { greatest };
             }
+            peaks[column] = greatest;
         }
         for row in 0..rows {
             factors[row] = (factors[row] / peaks[row].sqrt()).clamp(least, greatest);
