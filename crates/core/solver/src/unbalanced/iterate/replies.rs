@@ -59,6 +59,7 @@ impl<const D: usize> Iterate<D> {
             room: penalties.quote(&self.point.supply, &self.point.demand, &self.scales),
             ..self.outlay
         };
+        self.scales.restate_own(site, forecast, &self.point.setpoints, self.outlay);
         if let Some(feed) = feed {
             self.reply_to_parent(site, &feed, &solved);
         }
