@@ -1,4 +1,4 @@
-//! A cold iterate begins with soft limits, which harden while news crosses the tree twice.
+//! A cold iterate begins with soft limits, which harden while news crosses the tree twice, if there is time for that.
 //!
 //! A response does not show a limit that is slack. So from cold, each round trip finds some more limits that bind, and
 //! swings the prices. With wide corners, every limit that is near shows some curvature from the start, and the iterate follows
@@ -10,6 +10,12 @@ use serde::{Deserialize, Serialize};
 const FIRST_WIDENING: f64 = 0.5;
 /// They harden in this long for each hop of the tree's diameter.
 const HARDENING_S_PER_HOP: f64 = 0.15;
+/// But they take at most this share of the time that the votes and the commit leave of a session.
+const MOST_SHARE: f64 = 0.6;
+const SESSION_S: f64 = 54.0;
+const VOTING_S_PER_HOP: f64 = 0.0725;
+const LEAST_FOR_SOLVING_S: f64 = 8.0;
+const UNTIL_FORMED_S: f64 = 1e4;
 
 /// How far an iterate has come since it was cold.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -23,7 +29,10 @@ pub struct ColdStart {
 impl ColdStart {
     /// The diameter is not known until news has crossed the tree once. Until then the limits stay soft.
     pub fn set_diameter(&mut self, hops: Option<u16>) {
-        self.duration_s = HARDENING_S_PER_HOP * f64::from(hops.unwrap_or(u16::MAX));
+        self.duration_s = hops.map(f64::from).map_or(UNTIL_FORMED_S, |hops| {
+            let for_solving_s = (SESSION_S - VOTING_S_PER_HOP * hops).max(LEAST_FOR_SOLVING_S);
+            (HARDENING_S_PER_HOP * hops).min(MOST_SHARE * for_solving_s)
+        });
     }
 
     /// Returns whether the limits have yet to harden.
