@@ -469,14 +469,13 @@ impl Iteration {
             IterateMessage::Iterate(tag, said, sample, spread) if *tag == session => {
                 // A neighbour that has switched waits to hear that this bus has chosen too.
                 let has_chosen = sample.is_some() && self.scenarios.sampling_until().is_none();
-                let news = self
-                    .solver
-                    .news(port, said)
-                    .max(f64::from(has_chosen))
-                    .max(self.spreads.message(port).news(spread));
+                let other_news = self.spreads.message(port).news(spread).max(f64::from(has_chosen));
+                let news = self.solver.news(port, said).max(other_news);
+                let crossing = self.crossing.filter(|_| other_news < 1.0).unwrap_or_default();
                 // The next session does not start from the iterate of one without a solution.
                 let is_useless = urgency == Urgency::BetweenSessions && self.solver.miss().is_some();
-                let interval = Pace::of(link).iterate_interval(news, urgency);
+                let interval =
+                    Pace::of(link).iterate_interval(news, urgency).max(self.solver.patience(news, crossing));
                 (news >= 1.0 && (!is_useless || news.is_infinite())).then(|| (peer.said_at + interval, news))
             }
             _ => Some((now, f64::INFINITY)),

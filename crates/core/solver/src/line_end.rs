@@ -146,6 +146,10 @@ impl<M: LineMessage<D>, const D: usize> LineEnd<M, D> {
         if outgoing.is_infeasible() != last_sent.is_infeasible() {
             return f64::INFINITY;
         }
+        let (side, old_side) = (outgoing.side(), last_sent.side());
+        if side.impedance.is_some() != old_side.impedance.is_some() {
+            return f64::INFINITY;
+        }
         let (new, old, other) = (outgoing.response(), last_sent.response(), self.response());
         let output = new.at(&self.input);
         let own_move = through_loop(&new.slope, &other.slope, output - old.at(&self.input));
@@ -166,7 +170,7 @@ impl<M: LineMessage<D>, const D: usize> LineEnd<M, D> {
             |response: &Response<D>| response.slope.diagonal().component_mul(&other.slope.diagonal()).abs();
         let bent =
             loop_gains(&new).zip_map(&loop_gains(&old), |new, old| (new - old).abs() / (1.0 + new.min(old)));
-        let rescaled = scales.change(outgoing.side(), last_sent.side());
+        let rescaled = scales.change(side, old_side);
         let steering = bent.max().max(rescaled).max(outgoing.other_change(last_sent, &self.input));
         moved.max((steering / LEAST_STEERING).min(MOST_STEERING_NEWS))
     }

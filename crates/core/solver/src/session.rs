@@ -14,6 +14,9 @@ use std::time::Duration;
 /// How often multipliers and anchors are updated at a bus that hears nothing.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The share of a crossing of the tree for which the least news waits.
+const PATIENCE: f64 = 0.1;
+
 /// A bus whose residual is above this steps again unprompted.
 const AT_REST: f64 = 1e-3;
 
@@ -269,6 +272,14 @@ impl Solver {
     /// How much the message for `port` has changed since `last_sent`. Below 1 it is not worth sending.
     pub fn news(&self, port: Port, last_sent: &Message) -> f64 {
         self.iterate.news(port, last_sent)
+    }
+
+    /// How long after the last message one with this much `news` can wait, in a tree that news needs `crossing` to cross.
+    ///
+    /// While changes from all along a feeder trickle in, each hop would otherwise cost every bus a step, though the sum
+    /// matters only over a good part of a crossing. A balanced step is too cheap to wait for.
+    pub fn patience(&self, news: f64, crossing: Duration) -> Duration {
+        of_any_kind!(&self.iterate, _iterate => Duration::ZERO, else crossing.mul_f64(PATIENCE / news.max(1.0).sqrt()))
     }
 
     /// The setpoints of this bus's devices, in the site's order. Whatever was heard, they are within range.
