@@ -158,6 +158,19 @@ class Case:
         setpoints = pd.DataFrame(dict(zip(["session", "device", "p_kw", "q_kvar"], columns)))
         return Optimum(pd.DataFrame(json.loads(rows)), setpoints, self.devices.copy())
 
+    def hosting_capacity(self, curtailed_percent: float = 3.0, *, threads: int | None = None, progress: bool | None = None) -> pd.DataFrame:
+        """Finds how much solar power each tree can host without control, and with it if this share of the sun may be curtailed."""
+        with long_work("searching", threads, progress) as job:
+            return pd.DataFrame(json.loads(self._checked().hosting_capacity(curtailed_percent, job)))
+
+    def safe_fallbacks(self, *, threads: int | None = None, progress: bool | None = None) -> pd.DataFrame:
+        """Finds a `fallback_kw` for each inverter that is proved safe in all sessions. It warns of limits that no cap can keep."""
+        with long_work("searching", threads, progress) as job:
+            rows, problems = self._checked().safe_fallbacks(job)
+        for problem in problems:
+            warnings.warn(problem, stacklevel=2)
+        return pd.DataFrame(json.loads(rows))
+
     def simulate(
         self,
         out: str | PathLike[str] | None = None,

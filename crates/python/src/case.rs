@@ -11,6 +11,7 @@ use feederwide_grid::Case;
 use feederwide_model::{DeviceId, Policy, Position, Session, Site};
 use feederwide_record::{Allowances, report, verify_with_progress};
 use feederwide_sim::{Faults, Options};
+use feederwide_studies::{hosting_capacity, safe_fallbacks};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -85,6 +86,23 @@ impl CheckedCase {
             let (rows, setpoints) = solve_sessions(&case, session.map(Session), progress)?;
             let columns = setpoints.iter().map(|row| (row.session.0, row.device.0, row.p_kw, row.q_kvar));
             Ok((serde_json::to_string(&rows)?, columns.collect()))
+        })
+    }
+
+    /// The rows as JSON.
+    fn hosting_capacity(&self, curtailed_percent: f64, job: Job) -> PyResult<String> {
+        let case = self.0.clone();
+        job.run(Interrupt::AtOnce, move |progress| {
+            Ok(serde_json::to_string(&hosting_capacity(&case, curtailed_percent, progress)?)?)
+        })
+    }
+
+    /// The rows as JSON, and the warnings.
+    fn safe_fallbacks(&self, job: Job) -> PyResult<(String, Vec<String>)> {
+        let case = self.0.clone();
+        job.run(Interrupt::AtOnce, move |progress| {
+            let found = safe_fallbacks(&case, progress)?;
+            Ok((serde_json::to_string(&found.caps)?, found.warnings))
         })
     }
 

@@ -3,6 +3,7 @@
 use feederwide_central::SolveError;
 use feederwide_grid::InputError;
 use feederwide_record::VerifyError;
+use feederwide_studies::StudyError;
 use pyo3::exceptions::{PyOSError, PyRuntimeError, PyValueError};
 use pyo3::{PyErr, PyResult};
 use std::error::Error;
@@ -32,6 +33,7 @@ fn is_the_callers(cause: &(dyn Error + 'static)) -> bool {
     matches!(cause.downcast_ref(), Some(Script(_) | Machines { .. }))
         || matches!(cause.downcast_ref(), Some(SolveError::UnknownSession(_)))
         || matches!(cause.downcast_ref(), Some(VerifyError::Foreign(_)))
+        || matches!(cause.downcast_ref(), Some(StudyError::Unfit(_)))
 }
 
 /// A `ValueError` about the argument `name`.

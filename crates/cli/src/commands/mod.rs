@@ -19,6 +19,7 @@ mod secrets;
 mod serve;
 mod sim;
 mod solve;
+mod studies;
 mod sweep;
 mod verify;
 mod watch;
@@ -48,6 +49,10 @@ pub enum Study {
     Check(check::Args),
     /// Find each session's optimum with a central solver, for comparison.
     Solve(solve::Args),
+    /// Find how much more solar power each tree can host, with and without control.
+    Hosting(studies::HostingArgs),
+    /// Find a `fallback_kw` for each inverter that is proved safe in all of a case's sessions.
+    Fallbacks(studies::Args),
     /// Simulate the controllers of a case in virtual time, and write a record of the run.
     Sim(sim::Args),
     /// Run the controllers in real time, as processes on this machine, and write a record of the run.
@@ -118,6 +123,8 @@ impl Command {
             Self::Study(Study::Generate(args)) => generate::run(&args),
             Self::Study(Study::Check(args)) => check::run(&args),
             Self::Study(Study::Solve(args)) => solve::run(&args),
+            Self::Study(Study::Hosting(args)) => studies::hosting(&args),
+            Self::Study(Study::Fallbacks(args)) => studies::fallbacks(&args),
             Self::Study(Study::Sim(args)) => sim::run(&args),
             Self::Study(Study::Run(args)) => run::run(&args),
             Self::Study(Study::Verify(args)) => verify::run(&args),

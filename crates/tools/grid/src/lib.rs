@@ -41,7 +41,7 @@ pub use case::{
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};
-pub use phase_flow::PhaseState;
+pub use phase_flow::{Extremes, PhaseState};
 pub use phase_spec::{PhaseSpec, WiringError};
 pub use problem::{Problem, ReducedProblem};
 pub use table::{InputError, LARGEST_NUMBER};

@@ -67,6 +67,30 @@ impl<'a> Problem<'a> {
         changed
     }
 
+    /// The same problem, with each solar plant this many times as large.
+    pub fn with_more_solar(self, factor: f64) -> ReducedProblem<'a> {
+        let mut changed = self.without([]);
+        for ((_, device), DeviceRange { p_ref, p_min, p_max }) in
+            changed.devices.iter_mut().zip(&mut changed.ranges)
+        {
+            if let Device {
+                kind: DeviceKind::Solar,
+                s_max_mva,
+                q_min_mvar,
+                q_max_mvar,
+                cost_pp,
+                cost_qq,
+                ..
+            } = device
+            {
+                let powers = [s_max_mva, p_ref, p_min, p_max].into_iter().chain(q_min_mvar).chain(q_max_mvar);
+                powers.for_each(|power| *power *= factor);
+                (*cost_pp, *cost_qq) = (*cost_pp / factor, *cost_qq / factor);
+            }
+        }
+        changed
+    }
+
     /// The buses.
     pub fn sites(&self) -> &'a [Site] {
         &self.network.sites()[self.tree.buses.clone()]

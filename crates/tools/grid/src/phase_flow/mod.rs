@@ -4,6 +4,11 @@
 //! takes the voltage drops that those currents cause. [`Wiring`] has the equations. Starting from the voltages without
 //! load, the sweeps reach the high-voltage solution if there is one.
 
+mod enclosure;
+mod polygon;
+
+pub use enclosure::Extremes;
+
 use crate::{PowerFlow, Problem};
 use feederwide_model::{Complex, Consumption, Leg, MOST_PHASES, Phasors, Power, Site, Wiring};
 use nalgebra::{DMatrix, SMatrix, SVector};
@@ -41,25 +46,7 @@ struct Bus {
 
 impl Problem<'_> {
     pub(crate) fn unbalanced_flow(&self, setpoints: &[Power]) -> Option<PowerFlow> {
-        let mut buses = self.buses(setpoints);
-        for _ in 0..MOST_SWEEPS {
-            buses.iter_mut().for_each(Bus::draw_own_current);
-            for at in (1..buses.len()).rev() {
-                let (parent, drawn) = (buses[at].parent, buses[at].ratio.tr_mul(&buses[at].current));
-                buses[parent].current += drawn;
-            }
-            let mut is_settled = true;
-            for at in 1..buses.len() {
-                let bus = &buses[at];
-                let voltage = bus.ratio * buses[bus.parent].voltage - bus.impedance * bus.current;
-                is_settled &= (voltage - bus.voltage).norm() < SETTLED_PU;
-                buses[at].voltage = voltage;
-            }
-            if is_settled {
-                return Some(describe(self.sites(), &buses));
-            }
-        }
-        None
+        settle(self.buses(setpoints)).map(|buses| describe(self.sites(), &buses))
     }
 
     fn buses(&self, mut setpoints: &[Power]) -> Vec<Bus> {
@@ -86,6 +73,28 @@ impl Problem<'_> {
         };
         parents.enumerate().map(build).collect()
     }
+}
+
+/// Nothing if the voltage collapses.
+fn settle(mut buses: Vec<Bus>) -> Option<Vec<Bus>> {
+    for _ in 0..MOST_SWEEPS {
+        buses.iter_mut().for_each(Bus::draw_own_current);
+        for at in (1..buses.len()).rev() {
+            let (parent, drawn) = (buses[at].parent, buses[at].ratio.tr_mul(&buses[at].current));
+            buses[parent].current += drawn;
+        }
+        let mut is_settled = true;
+        for at in 1..buses.len() {
+            let bus = &buses[at];
+            let voltage = bus.ratio * buses[bus.parent].voltage - bus.impedance * bus.current;
+            is_settled &= (voltage - bus.voltage).norm() < SETTLED_PU;
+            buses[at].voltage = voltage;
+        }
+        if is_settled {
+            return Some(buses);
+        }
+    }
+    None
 }
 
 impl Bus {
