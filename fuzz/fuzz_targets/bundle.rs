@@ -41,7 +41,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<TextEdit>)| {
             let keys = site.neighbours.iter().map(|neighbour| keys.links[&site.bus][neighbour]).collect();
             let record = ForecastRecord::new(&site, ForecastKind::Real, Default::default(), Vec::new(), forecast(if site.wiring.is_some() { 5 } else { 1 }, 1));
             let config =
-                Config { site, method: config.solver, policy: config.policy, keys, link_rate_bit_s: config.links.rate_bit_s, speaks: Default::default(), epoch: Default::default(), host: Default::default(), same_shard: Vec::new(), revision: 0, is_advisory: true };
+                Config { site, method: config.solver, policy: config.policy, keys, link_rate_bit_s: config.links.rate_bit_s, speaks: Default::default(), epoch: Default::default(), host: Default::default(), same_shard: Vec::new(), revision: 0, inner_links: Default::default(), is_advisory: true };
             let now = Instant::default();
             let mut controller = Controller::boot(config, Vec::new(), [1; 16], now);
             let _ = controller.on_forecast(now, record);

@@ -46,7 +46,7 @@ pub struct Arrival {
 pub fn config(bus: usize) -> Config {
     let site = bus.checked_sub(UNBALANCED).map_or_else(|| balanced_site(bus), |index| UNBALANCED_CASE.sites()[index].clone());
     let keys = vec![KEY.into(); site.neighbours.len()];
-    Config { site, revision: 0, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, speaks: Default::default(), epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), is_advisory: true }
+    Config { site, revision: 0, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, speaks: Default::default(), epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), inner_links: Default::default(), is_advisory: true }
 }
 
 fn balanced_site(bus: usize) -> Site {
@@ -83,7 +83,7 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
                     controller.on_done(*ticket);
                 }
                 Action::Transmit { datagram, .. } => assert!(datagram.len() <= 1200),
-                Action::ProbeDevices | Action::Shed(_) | Action::Report(_) => {}
+                Action::HandOver(_) | Action::ProbeDevices | Action::Shed(_) | Action::Report(_) => {}
             }
         }
     }

@@ -125,6 +125,16 @@ pub(crate) enum Change {
     Tallest,
 }
 
+/// Whether a bus may vote. The buses of a block take turns, from the outermost inward, so that each votes once for all that has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Turn {
+    /// It is in no block, and goes by its own timers.
+    Any,
+    Waiting,
+    /// That lasts until it has a vote on offer, and no change to put in another.
+    Own,
+}
+
 /// The durable votes of the newest session that this bus has voted in.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Votes<S, V> {
@@ -135,7 +145,8 @@ pub(crate) struct Votes<S, V> {
     footing: Fingerprint,
     first_id: VoteId,
     next_id: VoteId,
-    change: Change,
+    pub change: Change,
+    pub turn: Turn,
     /// When the bus last tried to vote in this session, and whether it did.
     attempt: Option<(Instant, bool)>,
     pub rate: VoteRate,
@@ -154,6 +165,7 @@ impl<S: Clone, V> Votes<S, V> {
             first_id: VoteId(entropy),
             next_id: VoteId(entropy),
             change: Change::Own,
+            turn: Turn::Any,
             attempt: None,
             rate,
         }
@@ -200,6 +212,9 @@ impl<S: Clone, V> Votes<S, V> {
 
     pub fn begin_session(&mut self) {
         (self.change, self.attempt) = (Change::Own, None);
+        if self.turn == Turn::Own {
+            self.turn = Turn::Waiting;
+        }
     }
 
     /// Returns whether this is more than was known.
@@ -212,7 +227,7 @@ impl<S: Clone, V> Votes<S, V> {
     /// When to try next in `session`, unless nothing has changed or the slots are used up.
     pub fn due(&self, session: SessionId, start: Start, is_leaf: bool, spare: Duration) -> Option<Instant> {
         let slot = self.next_slot(session);
-        if self.change == Change::None || slot >= SLOTS {
+        if self.change == Change::None || self.turn == Turn::Waiting || slot >= SLOTS {
             return None;
         }
         let affordable = start.after(self.rate.refill * slot.saturating_sub(self.rate.burst).into());
@@ -220,11 +235,20 @@ impl<S: Clone, V> Votes<S, V> {
         let wait = match (self.change, voted && self.standing) {
             (Change::Tallest, _) | (Change::Lateral, false) => Duration::ZERO,
             (_, false) => self.rate.shortest,
+            (_, true) if self.turn == Turn::Own => Duration::ZERO,
             (_, true) if is_leaf => self.rate.interval(start.age(tried), spare),
             // Longer than a leaf's, so that votes passing through are not doubled by votes just ahead of them.
             (_, true) => self.rate.interval(start.age(tried), spare) * 3 / 2,
         };
         Some(affordable.max(tried + wait))
+    }
+
+    /// Ends its turn, unless it has yet to put a vote on offer in `session`, or a change in a vote.
+    pub fn end_turn_if_done(&mut self, session: SessionId) {
+        if self.turn == Turn::Own && self.change == Change::None && self.standing && self.session() == session
+        {
+            self.turn = Turn::Waiting;
+        }
     }
 
     /// Notes an attempt that came to nothing.
@@ -256,8 +280,9 @@ impl<S: Clone, V> Votes<S, V> {
         assert!(vote.session >= self.session(), "a bus never votes in an older session than before");
         assert_eq!(vote.slot, self.next_slot(vote.session), "no vote overwrites another of its session");
         if vote.session != self.session() {
-            self.cast.clear();
+            self.cast = Vec::new();
         }
+        self.cast.reserve_exact(1);
         self.cast.push(vote);
         self.standing = true;
     }

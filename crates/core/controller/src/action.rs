@@ -10,6 +10,8 @@ use strum::{IntoStaticStr, VariantArray};
 /// One request to the host. Carry them out in the order given.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
+    /// Let the controller [hand over](crate::Controller::hand_over) its news on this port's direct link.
+    HandOver(Port),
     /// Send a train of identical datagrams: one now, then one every `gap`.
     ///
     /// Trains on one port may overlap. Only the first copy to arrive has any effect, so a simulated link need

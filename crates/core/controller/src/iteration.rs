@@ -15,6 +15,7 @@
 
 mod peer;
 mod ranges;
+mod sweep;
 mod warm_start;
 
 use crate::DeviceFacts;
@@ -33,6 +34,8 @@ use feederwide_solver::{Message, Method, Solver, Spreads};
 use peer::IteratePeer;
 use std::borrow::Cow;
 use std::time::Duration;
+pub use sweep::StepNeed;
+use sweep::Stepping;
 
 /// The lane that carries [`IterateMessage`]s.
 pub(crate) const ITERATE_LANE: Lane = 1;
@@ -85,6 +88,9 @@ pub(crate) struct Iteration {
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<SessionId>,
     peers: Vec<IteratePeer>,
+    stepping: Stepping,
+    /// The last session in which its limits were made soft again.
+    softened_in: SessionId,
     time_scaler: TimeScaler,
     /// Of the last step for this forecast.
     time_scale: u32,
@@ -136,6 +142,8 @@ impl Iteration {
             spreads: Spreads::new(site),
             resumed: None,
             peers: links.iter_mut().map(|link| IteratePeer::new(link, now)).collect(),
+            stepping: Stepping::Alone,
+            softened_in: SessionId(0),
             time_scaler: TimeScaler::new(links.len(), now),
             time_scale: 1,
             needs_step: true,
@@ -339,6 +347,7 @@ impl Iteration {
         self.switch_if_due(urgency, now);
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
+        let softening_at = self.soften_if_due(site, urgency, now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
@@ -356,7 +365,8 @@ impl Iteration {
             self.steer(site, urgency, is_late);
         }
         for (port, (peer, link)) in self.peers.iter_mut().zip(&mut *links).enumerate() {
-            if let Some((_, news)) = peer.due.take_if(|(due, _)| *due <= now)
+            if let Some((_, news)) =
+                peer.due.take_if(|(due, _)| *due <= now && self.stepping.may_speak_on(link))
                 && let Some(message) = self.solver.message(port)
             {
                 let pace = Pace::of(link);
@@ -386,6 +396,7 @@ impl Iteration {
             .chain(narrowing_at)
             .chain(second_try_at)
             .chain(review_at)
+            .chain(softening_at)
             .filter(|due| *due > now);
         (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())
     }
@@ -411,7 +422,12 @@ impl Iteration {
 
     /// There is no use in a step until some port can take its result.
     fn step_due(&self) -> Option<Instant> {
-        let wanted = if self.needs_step { Instant::default() } else { self.solver.next_step()? };
+        let wanted = self.step_wanted()?;
+        match self.stepping {
+            Stepping::Alone => {}
+            Stepping::BetweenSweeps => return None,
+            Stepping::InSweep { .. } => return Some(wanted),
+        }
         let port_free = self.peers.iter().map(|peer| peer.free_at).min().unwrap_or_default();
         let rested = self.stepped_at.map(|at| at + STEP_SPACING_PER_PORT * self.peers.len().max(1) as u32);
         Some(wanted.max(port_free).max(rested.unwrap_or_default()))
@@ -432,7 +448,11 @@ impl Iteration {
         }
         let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
         assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
-        self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
+        self.time_scale = match self.stepping {
+            Stepping::InSweep { .. } if self.is_deep || !self.time_scaler.may_speed_up(urgency, now) => 1,
+            Stepping::InSweep { time_scale } => time_scale,
+            _ => self.time_scaler.time_scale(links.iter().map(link_state), urgency, now),
+        };
         self.update_spread(site);
         let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
@@ -474,9 +494,12 @@ impl Iteration {
                 let crossing = self.crossing.filter(|_| other_news < 1.0).unwrap_or_default();
                 // The next session does not start from the iterate of one without a solution.
                 let is_useless = urgency == Urgency::BetweenSessions && self.solver.miss().is_some();
-                let interval =
-                    Pace::of(link).iterate_interval(news, urgency).max(self.solver.patience(news, crossing));
-                (news >= 1.0 && (!is_useless || news.is_infinite())).then(|| (peer.said_at + interval, news))
+                let interval = || {
+                    Pace::of(link).iterate_interval(news, urgency).max(self.solver.patience(news, crossing))
+                };
+                let due = || if link.is_direct() { now } else { peer.said_at + interval() };
+                let least = if link.is_direct() { sweep::LEAST_DIRECT_NEWS } else { 1.0 };
+                (news >= least && (!is_useless || news.is_infinite())).then(|| (due(), news))
             }
             _ => Some((now, f64::INFINITY)),
         }

@@ -18,6 +18,7 @@
 
 mod action;
 mod admission;
+mod block_pace;
 mod controller;
 mod device_facts;
 mod devices;
@@ -43,7 +44,8 @@ mod wire;
 
 pub use action::{Action, Event, EventKind, Order, Ticket};
 pub use admission::{Compared, Standpoint};
-pub use controller::{Config, Controller};
+pub use block_pace::BlockPace;
+pub use controller::{Border, Config, Controller, InnerLinks};
 pub use device_facts::{DeviceFacts, Lingering};
 pub use devices::{DeviceCondition, LeftOut};
 pub use feederwide_agreement::VoteId;
@@ -57,6 +59,7 @@ pub use feederwide_solver::{Estimate, Message, Method, Solver};
 pub use followed::Followed;
 pub use forecast::ForecastError;
 pub use forecasts::{ForecastKind, ForecastRecord, Forecasts, commit_revision, last_applied};
+pub use iteration::StepNeed;
 pub use meter::MeterState;
 pub use outage_notice::OutageNotice;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};

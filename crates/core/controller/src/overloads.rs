@@ -93,6 +93,15 @@ impl Overloads {
         true
     }
 
+    /// The same from a `parent` in this process.
+    pub fn hear_direct(&mut self, parent: &Self, now: Instant) {
+        // The news that it has its supply again is no measurement.
+        let was_unsupplied = std::mem::replace(&mut self.is_unsupplied, parent.has_told_unsupplied);
+        let expires = parent.next_message + (READING_LASTS - LEAST_INTERVAL);
+        let told = parent.told.filter(|told| !was_unsupplied && now - told.measured_at < OLDEST);
+        self.heard = told.map(|told| Overload { expires, ..told });
+    }
+
     /// When there is next something to [`tell`](Self::tell).
     pub fn due(&self, now: Instant) -> Option<Instant> {
         self.news(now).map(|_| self.next_message)

@@ -13,7 +13,7 @@ use std::time::Duration;
 /// Faster links are paced as if they were not, to spare the processor. Slower ones are too, because a minimum delay that
 /// was measured on a quiet link can be far too high.
 pub(crate) const LEAST_MIN_DELAY: Duration = Duration::from_millis(2);
-const GREATEST_MIN_DELAY: Duration = Duration::from_millis(60);
+pub(crate) const GREATEST_MIN_DELAY: Duration = Duration::from_millis(60);
 
 /// The least time from one iterate to the next, and the latency budget of each, for large news in a running session.
 const ITERATE_INTERVAL: f64 = 0.6;
@@ -49,20 +49,24 @@ const JOINING_LATENCY_BUDGET: f64 = 1.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pace {
     min_delay: Duration,
+    sweep_interval: Duration,
 }
 
 impl Pace {
     pub fn of(link: &Link) -> Self {
-        Self { min_delay: link.min_delay().unwrap_or_default().clamp(LEAST_MIN_DELAY, GREATEST_MIN_DELAY) }
+        Self {
+            min_delay: link.min_delay().unwrap_or_default().clamp(LEAST_MIN_DELAY, GREATEST_MIN_DELAY),
+            sweep_interval: link.sweep_interval,
+        }
     }
 
     /// The least time between two iterates, if the second brings this much `news`.
     pub fn iterate_interval(self, news: f64, urgency: Urgency) -> Duration {
-        self.min_delays(ITERATE_INTERVAL * slowdown(news, urgency))
+        self.or_sweep(ITERATE_INTERVAL, slowdown(news, urgency))
     }
 
     pub fn iterate_latency_budget(self, news: f64, urgency: Urgency) -> Duration {
-        self.min_delays(ITERATE_LATENCY_BUDGET * slowdown(news, urgency))
+        self.or_sweep(ITERATE_LATENCY_BUDGET, slowdown(news, urgency))
     }
 
     /// Whether a tree of such links is deep enough to need prepared starts and a margin.
@@ -104,6 +108,12 @@ impl Pace {
 
     pub fn joining_latency_budget(self) -> Duration {
         self.min_delays(JOINING_LATENCY_BUDGET)
+    }
+
+    /// So many minimum delays or the interval between sweeps, whichever is longer, times a `factor`.
+    fn or_sweep(self, min_delays: f64, factor: f64) -> Duration {
+        let by_sweeps = Duration::from_micros((self.sweep_interval.as_micros() as f64 * factor) as u64);
+        self.min_delays(min_delays * factor).max(by_sweeps)
     }
 
     fn min_delays(self, count: f64) -> Duration {

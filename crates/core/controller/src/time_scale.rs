@@ -65,10 +65,14 @@ impl TimeScaler {
         self.arrivals[port] = Arrival { age, at: now };
     }
 
+    /// Between sessions iterates are sent slowly, so no hop is short.
+    pub fn may_speed_up(&self, urgency: Urgency, now: Instant) -> bool {
+        urgency == Urgency::SessionOpen && now - self.forecast_at <= LONGEST_SPEED_UP
+    }
+
     /// How many times as fast as the clock the solver's time is to pass, given each port's link.
     pub fn time_scale(&self, links: impl Iterator<Item = LinkState>, urgency: Urgency, now: Instant) -> u32 {
-        // Between sessions iterates are sent slowly, so no hop is short.
-        if urgency == Urgency::BetweenSessions || now - self.forecast_at > LONGEST_SPEED_UP {
+        if !self.may_speed_up(urgency, now) {
             return 1;
         }
         let hops = self.arrivals.iter().zip(links).map(|(arrival, link)| arrival.hop(link, now));

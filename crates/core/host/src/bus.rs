@@ -18,6 +18,10 @@ pub(crate) struct Bus {
     pub shard: usize,
     /// The index of its component among that shard's.
     pub component: usize,
+    /// The index of its block among the host's, if it is in one.
+    pub block: Option<usize>,
+    /// By port: the place and the port at the other end, if the link is direct.
+    pub direct: Box<[Option<(usize, feederwide_model::Port)>]>,
     pub records: Records,
     pub inbox: Inbox,
     pub followed: Followed,
@@ -45,7 +49,7 @@ pub(crate) struct Bus {
 
 /// One incarnation of a bus's controller.
 pub(crate) struct Running {
-    pub controller: Controller,
+    pub controller: Box<Controller>,
     pub epoch: Epoch,
     pub is_caught_up: bool,
     pub doubts: Doubts,
@@ -72,6 +76,8 @@ impl Bus {
             unreported: None,
             shard: 0,
             component: 0,
+            block: None,
+            direct: Box::default(),
             supervising: None,
             held_over: None,
             was_sole_holder: false,
@@ -177,6 +183,7 @@ impl Bus {
             epoch,
             host,
             same_shard,
+            inner_links: settings.inner_links,
             is_advisory: settings.devices.is_none(),
         };
         let saved = self.records.durable().iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
@@ -195,7 +202,13 @@ impl Bus {
                 .for_each(|(position, facts)| controller.on_device(now.instant, position, facts));
             supervisor.probe();
         }
-        self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });
+        controller.set_wall_clock(now.instant, settings.clock, now.wall);
+        self.running = Some(Running {
+            controller: Box::new(controller),
+            epoch,
+            is_caught_up: false,
+            doubts: Doubts::default(),
+        });
         self.give_held(settings, now, tap);
     }
 }

@@ -5,7 +5,7 @@ use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, LinkKeys, Method, WireVersions};
+use feederwide_controller::{Address, ClockId, InnerLinks, LinkKeys, Method, WireVersions};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +40,8 @@ pub struct Settings {
     pub link_rate_bit_s: Option<u64>,
     /// The wire versions that it speaks. A reload does not change them.
     pub speaks: WireVersions,
+    /// How the controllers of one shard talk to each other. Nor does a reload change that.
+    pub inner_links: InnerLinks,
     /// The name of the host's wall clock.
     pub clock: ClockId,
     /// The timings of the devices, unless the host only advises.
@@ -103,7 +105,8 @@ impl<T: Tap> Host<T> {
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
         let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
             config;
-        let settings = Settings { speaks: self.settings.speaks, ..settings };
+        let settings =
+            Settings { speaks: self.settings.speaks, inner_links: self.settings.inner_links, ..settings };
         self.part_from(&unsupplied, former_sites.clone(), former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
@@ -143,6 +146,7 @@ impl<T: Tap> Host<T> {
         // The buses' places have changed.
         let numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
         let has_other_buses = std::mem::replace(&mut self.bus_numbers, numbers) != self.bus_numbers;
+        self.find_blocks();
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
         self.share_out_devices(&former_sites, now.instant, out);

@@ -47,7 +47,9 @@ impl Doubts {
         self.causes.retain(|&(_, since)| confirmed_at <= since);
         actions.splice(..0, self.withheld.drain(..));
         let is_covered = |action: &Action, cause: Cause| match (action, cause) {
-            (Action::Transmit { port, .. }, Cause::Restart(restarted)) => *port == restarted,
+            (Action::Transmit { port, .. } | Action::HandOver(port), Cause::Restart(restarted)) => {
+                *port == restarted
+            }
             (Action::Report(event), Cause::SessionAfter(known)) => {
                 event.kind == EventKind::Failed && event.id > known
             }

@@ -1,6 +1,8 @@
 //! A host's state, and its inputs.
 
+use crate::block::Block;
 use crate::bus::{Bus, Running};
+use crate::clocks::ClockWatch;
 use crate::copies::Strays;
 use crate::device_records::{DeviceRecords, SavedDevices};
 use crate::disk::Disk;
@@ -29,6 +31,12 @@ pub struct Host<T = ()> {
     /// Their numbers, apart from the rest so that a search stays in the cache.
     pub(crate) bus_numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
+    pub(crate) blocks: Vec<Block>,
+    /// By place: from when a bus in a block has use for a step.
+    pub(crate) steps_wanted: Vec<Instant>,
+    /// The places of the buses whose turn to vote is yet to come, last first.
+    pub(crate) wave: Vec<usize>,
+    pub(crate) clocks: ClockWatch,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
     pub(crate) strays: Strays,
@@ -101,6 +109,10 @@ impl<T: Tap> Host<T> {
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
             shards: Vec::new(),
+            blocks: Vec::new(),
+            steps_wanted: Vec::new(),
+            wave: Vec::new(),
+            clocks: ClockWatch::new(now),
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             strays: Strays::default(),
@@ -232,9 +244,15 @@ impl<T: Tap> Host<T> {
             self.review(now, out);
             return true;
         }
-        let Some(task) = self.schedule.next() else { return false };
+        let voter = self.next_voter().map(|place| self.schedule.take(Task::Controller(place)));
+        let Some(task) = voter.or_else(|| self.schedule.next()) else { return false };
         let timer = match task {
-            Task::Controller(place) => self.poll_controller(place, now, out),
+            Task::Controller(place) => {
+                let timer = self.poll_controller(place, now, out);
+                self.note_polled(place, now.instant);
+                timer
+            }
+            Task::Block(index) => self.poll_block(index, now.instant),
             Task::Supervisor(place) => self.poll_supervisor(place, now.instant, out),
         };
         self.schedule.set_timer(task, timer);
@@ -244,7 +262,7 @@ impl<T: Tap> Host<T> {
     /// When to wake it, if no input comes first.
     pub fn next_timer(&self) -> Option<Instant> {
         let review_due = Some(self.review_due).filter(|&due| due < Instant::NEVER);
-        self.schedule.next_timer().into_iter().chain(review_due).min()
+        self.schedule.next_timer().into_iter().chain(review_due).chain(self.reading_due()).min()
     }
 
     /// Gives a bus's controller an input, if it is running, and has it polled.
@@ -261,10 +279,6 @@ impl<T: Tap> Host<T> {
             input(&mut supervising.supervisor);
             self.schedule.mark(Task::Supervisor(place));
         }
-    }
-
-    pub(crate) fn corrected(&mut self, now: Now) -> Now {
-        Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now }
     }
 
     pub(crate) fn is_in_shard(&self, bus: BusId, shard: usize) -> bool {

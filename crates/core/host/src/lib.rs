@@ -8,6 +8,8 @@
 //! | --- | --- |
 //! | `host` | its state, and its inputs |
 //! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
+//! | `direct`, `block` | the links between a shard's buses, and the sweeps and waves in which those step and vote |
+//! | `clocks` | noticing for those buses that a clock has been set |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs |
 //! | `authority` | what its lease lets it do to its devices: the fence |
@@ -28,12 +30,15 @@
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod authority;
+mod block;
 mod bus;
+mod clocks;
 mod component;
 mod config;
 mod copies;
 mod copying;
 mod device_records;
+mod direct;
 mod disk;
 mod doubt;
 mod drain;
@@ -54,6 +59,7 @@ mod shard;
 mod status;
 
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
+pub use feederwide_controller::InnerLinks;
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use orders::OrderedDevice;

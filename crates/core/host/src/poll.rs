@@ -21,6 +21,7 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
         let controller = &mut bus.running.as_mut().filter(|_| shard.may_act(now.instant))?.controller;
+        controller.set_block(bus.block.map(|index| self.blocks[index].pace));
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         controller.set_second_opinion(
             now.instant,
@@ -100,6 +101,7 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let from = bus.config.site.bus;
         match action {
+            Action::HandOver(port) => self.hand_over(place, port, now),
             Action::Transmit { port, host, datagram, copies, gap } => {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };

@@ -97,6 +97,9 @@ impl Records {
                 saved(ticket);
             }
         }
+        if self.pending.is_empty() {
+            self.pending = VecDeque::new();
+        }
     }
 
     /// The controller has stopped, and its tickets mean nothing to the next.

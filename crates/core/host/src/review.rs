@@ -162,7 +162,7 @@ impl<T: Tap> Host<T> {
         if must_wait {
             self.review_due = self.review_due.min(now.instant + CHECK_INTERVAL);
             self.has_boots_pending = true;
-            return;
+            return self.disconnect(place, now.instant);
         }
         let (shard, mut same_shard) = (bus.shard, bus.config.site.neighbours.clone());
         same_shard.retain(|&other| self.is_in_shard(other, shard));
@@ -174,5 +174,6 @@ impl<T: Tap> Host<T> {
             self.copy(place, slot, &record, now.instant);
         }
         self.copy_devices(place, now.instant);
+        self.connect(place, now.instant);
     }
 }

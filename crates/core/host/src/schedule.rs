@@ -1,77 +1,107 @@
-//! Which controller or supervisor is polled next.
+//! Which controller, supervisor or block is polled next.
 
 use feederwide_model::Instant;
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
-/// One of a host's state machines, by its bus's place.
+/// One of a host's state machines, by its bus's place or its block's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Task {
     Controller(usize),
     Supervisor(usize),
+    Block(usize),
 }
 
 #[derive(Default)]
 pub(crate) struct Schedule {
-    /// The tasks that are due, in the order in which they became so.
-    due: VecDeque<Task>,
-    timers: BTreeSet<(Instant, Task)>,
-    /// Two for each bus.
-    states: Vec<State>,
+    /// The tasks that are due, in the order in which they became so. Blocks wait for all the others.
+    due: [VecDeque<Task>; 2],
+    /// Most polls leave a timer as it was, or put it off. So an alarm stays here until it rings, and may then be in vain.
+    alarms: BinaryHeap<Reverse<(Instant, Task)>>,
+    /// There are no more blocks than buses.
+    states: Vec<[State; 3]>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum State {
-    Idle,
-    Timed(Instant),
-    Due,
+#[derive(Clone, Copy)]
+struct State {
+    is_due: bool,
+    timer: Instant,
+    /// The earliest of its alarms.
+    alarm: Instant,
 }
 
 impl Schedule {
-    /// With every task due.
+    /// With every controller and supervisor due.
     pub fn new(buses: usize) -> Self {
-        let due = (0..buses).flat_map(|place| [Task::Controller(place), Task::Supervisor(place)]).collect();
-        Self { due, timers: BTreeSet::new(), states: vec![State::Due; 2 * buses] }
+        let idle = State { is_due: false, timer: Instant::NEVER, alarm: Instant::NEVER };
+        let mut schedule = Self { states: vec![[idle; 3]; buses], ..Self::default() };
+        let tasks = (0..buses).flat_map(|place| [Task::Controller(place), Task::Supervisor(place)]);
+        tasks.for_each(|task| schedule.mark(task));
+        schedule
     }
 
     /// The task has had an input.
     pub fn mark(&mut self, task: Task) {
-        match std::mem::replace(self.state(task), State::Due) {
-            State::Due => return,
-            State::Timed(time) => _ = self.timers.remove(&(time, task)),
-            State::Idle => {}
+        if !std::mem::replace(&mut self.state(task).is_due, true) {
+            self.due[usize::from(matches!(task, Task::Block(_)))].push_back(task);
         }
-        self.due.push_back(task);
     }
 
     /// Marks the tasks whose timers have run out.
     pub fn wake(&mut self, now: Instant) {
-        while let Some(&(_, task)) = self.timers.first().filter(|(time, _)| *time <= now) {
-            self.mark(task);
-        }
+        self.drop_alarms(Some(now));
     }
 
     /// Takes the next task that is due. After its poll, [set its timer](Self::set_timer).
     pub fn next(&mut self) -> Option<Task> {
-        let task = self.due.pop_front()?;
-        *self.state(task) = State::Idle;
-        Some(task)
+        while let Some(task) = self.due.iter_mut().find_map(VecDeque::pop_front) {
+            if self.state(task).is_due {
+                return Some(self.take(task));
+            }
+        }
+        self.drop_alarms(None);
+        None
+    }
+
+    /// Takes a task out of its turn.
+    pub fn take(&mut self, task: Task) -> Task {
+        self.state(task).is_due = false;
+        task
     }
 
     pub fn set_timer(&mut self, task: Task, time: Option<Instant>) {
-        if let (State::Idle, Some(time)) = (*self.state(task), time) {
-            *self.state(task) = State::Timed(time);
-            self.timers.insert((time, task));
+        let (state, time) = (self.state(task), time.unwrap_or(Instant::NEVER));
+        state.timer = time;
+        if time < state.alarm {
+            state.alarm = time;
+            self.alarms.push(Reverse((time, task)));
         }
     }
 
     pub fn next_timer(&self) -> Option<Instant> {
-        self.timers.first().map(|&(time, _)| time)
+        self.alarms.peek().map(|&Reverse((time, _))| time)
+    }
+
+    /// Rings the alarms up to `now`, and goes on until the first is a true timer.
+    fn drop_alarms(&mut self, now: Option<Instant>) {
+        while let Some(&Reverse((time, task))) = self.alarms.peek() {
+            let State { timer, alarm, .. } = *self.state(task);
+            if time == timer && now < Some(time) {
+                return;
+            }
+            self.alarms.pop();
+            if time == alarm {
+                self.state(task).alarm = Instant::NEVER;
+                if time == timer { self.mark(task) } else { self.set_timer(task, Some(timer)) }
+            }
+        }
     }
 
     fn state(&mut self, task: Task) -> &mut State {
         match task {
-            Task::Controller(place) => &mut self.states[2 * place],
-            Task::Supervisor(place) => &mut self.states[2 * place + 1],
+            Task::Controller(place) => &mut self.states[place][0],
+            Task::Supervisor(place) => &mut self.states[place][1],
+            Task::Block(index) => &mut self.states[index][2],
         }
     }
 }

@@ -12,9 +12,12 @@
 //! | `handshake` | which incarnation of the neighbour is the present one |
 //! | `lane` | versions, acknowledgements and retries |
 //! | `delays`, `pacing` | how long datagrams take, and so how many copies to send |
-//! | `pairing`, `link` | all of that joined, for two incarnations and then for good |
+//! | `pairing`, `remote` | all of that joined, for two incarnations and then for good |
+//! | `direct` | a link inside one process, which needs none of that |
+//! | `link` | a link of either kind |
 
 mod delays;
+mod direct;
 mod handshake;
 mod keys;
 mod lane;
@@ -23,12 +26,14 @@ mod link;
 mod noise;
 mod pacing;
 mod pairing;
+mod remote;
 mod replay;
 mod status;
 mod versions;
 mod wire;
 
 pub use delays::OneWayDelay;
+pub use direct::Direct;
 pub use feederwide_model::timings::SILENCE;
 pub use handshake::Identity;
 pub use keys::{Key, LinkKeys, TAG_BYTES};

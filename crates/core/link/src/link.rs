@@ -1,59 +1,26 @@
-//! One end of a link.
+//! One end of a link of either kind.
 
-use crate::handshake::{FIRST_RETRY, Handshake, Identity};
-use crate::keys::LinkKeys;
-use crate::lane::{LANES, Lane, Outbox};
-use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
-use crate::pairing::Pairing;
-use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
-use crate::{Counters, LinkStatus, OneWayDelay};
-use feederwide_model::timings::{LINK_HEARTBEAT, SILENCE};
-use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
+use crate::direct::Direct;
+use crate::remote::Remote;
+use crate::{Address, Identity, Lane, LinkKeys, LinkStatus, OneWayDelay};
+use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
-
-/// With single copies, some link of a large network would seem down every half a minute at 2% loss.
-const HEARTBEAT_COPIES: u16 = 3;
-
-/// An end that has waited this long for any reply sends hellos as well as data, to find out why.
-const INQUIRE_AFTER: Duration = Duration::from_secs(3);
-
-/// An end that waits for nothing does so when two heartbeats are missing, which is before the neighbour counts as down.
-const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * LINK_HEARTBEAT.as_secs() + 1);
-
-/// After an inquiry both ends suspect the path for this long. Neither can tell by which way a datagram came, so the only
-/// test of the path is to rely on it again. If it is still cut, that holds up a running session for [`INQUIRE_AFTER`].
-const SUSPICION: Duration = Duration::from_secs(1000);
-
-/// An end that is this late for its own timer was not running, or its clock has jumped.
-const STALL: Duration = Duration::from_millis(500);
-
-/// For this long after a stall, delays say nothing about the link: datagrams have waited in the socket, or the
-/// neighbour has yet to report the clocks' new offset. A link with slack is timed only once or twice a session,
-/// so such samples would keep the centre from committing for hours.
-const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// One end of a link, for one incarnation of its controller.
 ///
 /// [`offer`](Self::offer) values and [`receive`](Self::receive) datagrams at any time. Then call
-/// [`poll`](Self::poll) until it returns nothing, and again at [`wake`](Self::wake).
+/// [`poll`](Self::poll) until it returns nothing, and again at [`wake`](Self::wake). A [`Direct`] link has no datagrams.
 #[derive(Clone, Debug)]
 pub struct Link {
-    /// Of what this end sends.
-    address: Address,
-    rate: Rate,
-    wake: Instant,
-    /// When the last train will have left.
-    free_at: Instant,
-    /// When the settling time after the last stall ends.
-    steady_from: Instant,
-    suspect_until: Instant,
-    /// When it was last told to [`inquire`](Self::inquire).
-    doubted_at: Option<Instant>,
-    counters: Counters,
-    pairing: Option<Pairing>,
-    outboxes: [Outbox; LANES],
-    handshake: Handshake,
-    keys: LinkKeys,
+    end: End,
+    /// The time between the sweeps that produce its values, if they come from sweeps.
+    pub sweep_interval: Duration,
+}
+
+#[derive(Clone, Debug)]
+enum End {
+    Remote(Box<Remote>),
+    Direct(Direct),
 }
 
 /// Identical datagrams, to be sent one now and then one every `gap`.
@@ -103,59 +70,87 @@ impl Link {
         identity: Identity,
         now: Instant,
     ) -> Self {
-        Self {
-            address,
-            rate: Rate(rate_bit_s),
-            wake: now,
-            free_at: now,
-            steady_from: now,
-            suspect_until: now,
-            doubted_at: None,
-            counters: Counters::default(),
-            pairing: None,
-            outboxes: Default::default(),
-            handshake: Handshake::new(address, keys, identity, now),
-            keys,
+        let remote = Remote::new(address, keys, rate_bit_s, identity, now);
+        Self { end: End::Remote(Box::new(remote)), sweep_interval: Duration::ZERO }
+    }
+
+    /// The end of a link to a `neighbour` in the same process.
+    pub fn direct_to(neighbour: feederwide_model::BusId) -> Self {
+        Self { end: End::Direct(Direct::new(neighbour)), sweep_interval: Duration::ZERO }
+    }
+
+    /// Whether it is such a link.
+    #[inline]
+    pub fn is_direct(&self) -> bool {
+        matches!(self.end, End::Direct(_))
+    }
+
+    /// Its state, if it is.
+    #[inline]
+    pub fn direct(&mut self) -> Option<&mut Direct> {
+        if let End::Direct(direct) = &mut self.end { Some(direct) } else { None }
+    }
+
+    /// Buys no copies to save less than this delay, however urgent a value is.
+    pub fn set_least_latency_budget(&mut self, least: Duration) {
+        if let End::Remote(remote) = &mut self.end {
+            remote.least_latency_budget = least;
         }
     }
 
     /// Replaces the keys without interrupting the link.
+    #[inline]
     pub fn set_keys(&mut self, keys: LinkKeys) {
-        self.keys = keys;
-        self.handshake.set_keys(keys);
-        if let Some(pairing) = &mut self.pairing {
-            pairing.set_keys(&keys);
+        if let End::Remote(remote) = &mut self.end {
+            remote.set_keys(keys);
         }
     }
 
     /// Before any datagram: accepts no incarnation of the neighbour with a lower epoch than this, and tells one so.
+    #[inline]
     pub fn refuse_below(&mut self, epoch: Epoch) {
-        self.handshake.refuse_below(epoch);
+        if let End::Remote(remote) = &mut self.end {
+            remote.refuse_below(epoch);
+        }
     }
 
     /// Accepts no incarnation of the neighbour with a higher epoch than [this](Epoch::highest_credible).
+    #[inline]
     pub fn refuse_above(&mut self, epoch: Epoch) {
-        self.handshake.highest_credible = epoch;
+        if let End::Remote(remote) = &mut self.end {
+            remote.refuse_above(epoch);
+        }
     }
 
     /// The least epoch that the neighbour must have.
+    #[inline]
     pub fn accepted_epoch(&self) -> Option<Epoch> {
-        self.handshake.accepted_epoch()
+        match &self.end {
+            End::Remote(remote) => remote.accepted_epoch(),
+            End::Direct(_) => None,
+        }
     }
 
     /// Sends hellos until the neighbour is next heard, to find out whether it has accepted another incarnation.
+    #[inline]
     pub fn inquire(&mut self, now: Instant) {
-        self.doubted_at = Some(now);
-        self.schedule();
+        if let End::Remote(remote) = &mut self.end {
+            remote.inquire(now);
+        }
     }
 
     /// Replaces a lane's value. `latency_budget` is the mean delay above the link's minimum delay that it can afford; zero
     /// makes it urgent.
+    #[inline]
     pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
-        self.offer_in(lane, |_| bytes.to_vec(), latency_budget, now);
+        match &mut self.end {
+            End::Remote(remote) => remote.offer_in(lane, |_| bytes.to_vec(), latency_budget, now),
+            End::Direct(direct) => direct.offer_bytes(lane, bytes),
+        }
     }
 
-    /// The same for a value that `write` gives in each wire version.
+    /// The same for a value that `write` gives in each wire version. A direct link only notes that there is one.
+    #[inline]
     pub fn offer_in(
         &mut self,
         lane: Lane,
@@ -163,275 +158,150 @@ impl Link {
         latency_budget: Duration,
         now: Instant,
     ) {
-        let forms = self.handshake.speaks.all().map(write).inspect(|bytes| {
-            assert!(
-                bytes.len() <= MAX_VALUE_BYTES,
-                "a value of {} bytes does not fit a datagram",
-                bytes.len()
-            );
-        });
-        self.outboxes[lane].offer(forms, latency_budget, now);
-        self.schedule();
+        match &mut self.end {
+            End::Remote(remote) => remote.offer_in(lane, write, latency_budget, now),
+            End::Direct(direct) => direct.offer(lane),
+        }
     }
 
     /// Takes any bytes at all. What is not authentic and new is counted, and has no other effect.
     ///
     /// The datagram is decrypted into `body`.
+    #[inline]
     pub fn receive<'a>(
         &mut self,
         datagram: &[u8],
         body: &'a mut Vec<u8>,
         now: Instant,
     ) -> Option<Received<'a>> {
-        let envelope =
-            Envelope::read(datagram).filter(|envelope| envelope.address == self.address.reversed());
-        let Some(envelope) = envelope else { return self.refuse_malformed() };
-        *body = self.open(&envelope)?;
-        let received = match envelope.kind {
-            Kind::Hello { tag } => {
-                let Some(hello) = Hello::decode(body) else { return self.refuse_malformed() };
-                let Some(version) = hello.speaks.common(self.handshake.speaks) else {
-                    return self.refuse_malformed();
-                };
-                self.note_arrival(now);
-                self.take_hello(&hello, version, tag, now)
-            }
-            Kind::Data { sequence } => {
-                let Some(data) = Data::decode(sequence, body) else { return self.refuse_malformed() };
-                self.note_arrival(now);
-                self.take_data(&data, now)
-            }
-        };
-        self.schedule();
-        received
-    }
-
-    /// Copies are dropped before any decryption, since on a busy link they are most of the traffic.
-    fn open(&mut self, envelope: &Envelope) -> Option<Vec<u8>> {
-        let pairing = self.pairing.as_ref().filter(|_| self.rival().is_none());
-        let is_copy = match envelope.kind {
-            Kind::Hello { tag } => self.handshake.is_copy(tag),
-            Kind::Data { sequence } => pairing.is_some_and(|pairing| !pairing.window.is_new(sequence)),
-        };
-        if is_copy {
-            self.counters.duplicate += 1;
-            return None;
+        match &mut self.end {
+            End::Remote(remote) => remote.receive(datagram, body, now),
+            End::Direct(_) => None,
         }
-        let keys = match envelope.kind {
-            Kind::Hello { .. } => Some(self.hello_keys()),
-            Kind::Data { .. } => pairing.map(|pairing| pairing.key_in),
-        };
-        let body = keys.and_then(|keys| keys.open(envelope.header, envelope.sealed));
-        self.counters.unauthentic += u64::from(body.is_none());
-        body
-    }
-
-    fn refuse_malformed(&mut self) -> Option<Received<'static>> {
-        self.count_malformed();
-        None
-    }
-
-    fn note_arrival(&mut self, now: Instant) {
-        self.counters.received += 1;
-        self.notice_stall(now);
-    }
-
-    fn hello_keys(&self) -> LinkKeys {
-        self.keys.derive(&"hello")
-    }
-
-    fn take_hello(
-        &mut self,
-        hello: &Hello,
-        version: u8,
-        tag: u64,
-        now: Instant,
-    ) -> Option<Received<'static>> {
-        let accepted = self.handshake.hear(hello, tag, now);
-        if hello.purpose == Purpose::Inquiry {
-            self.suspect_until = now + SUSPICION;
-            if let Some(pairing) = &mut self.pairing {
-                pairing.bare_due = pairing.bare_due.min(now + FIRST_RETRY);
-            }
-        } else if accepted.is_some() && self.pairing.is_some() {
-            // The neighbour's restart explains its silence.
-            self.suspect_until = now;
-        }
-        let accepted = accepted?;
-        self.pairing = Some(Pairing::new(&self.keys, &accepted, version, now));
-        self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
-        Some(Received::NewIncarnation)
-    }
-
-    fn take_data<'a>(&mut self, data: &Data<'a>, now: Instant) -> Option<Received<'a>> {
-        self.handshake.confirm();
-        for (outbox, ack) in self.outboxes.iter_mut().zip(data.acks) {
-            if let Some(version) = ack {
-                outbox.acknowledge(version);
-            }
-        }
-        self.pairing.as_mut()?.take(data, self.rate, now >= self.steady_from, now).map(Received::Update)
     }
 
     /// Whether the datagrams since the last call have shown that either end's clock has jumped or stood still.
+    #[inline]
     pub fn take_clock_jump(&mut self) -> bool {
-        self.pairing.as_mut().is_some_and(|pairing| std::mem::take(&mut pairing.delays.has_seen_jump))
+        match &mut self.end {
+            End::Remote(remote) => remote.take_clock_jump(),
+            End::Direct(_) => false,
+        }
     }
 
     /// For how long this end's clock has stood still while this incarnation of the neighbour ran on, unless that one's has leapt.
+    #[inline]
     pub fn time_lost(&self) -> Duration {
-        let lost_ms = self.pairing.as_ref().map_or(0, |pairing| pairing.delays.lost_ms);
-        Duration::from_millis(lost_ms.max(0).unsigned_abs().into())
+        match &self.end {
+            End::Remote(remote) => remote.time_lost(),
+            End::Direct(_) => Duration::ZERO,
+        }
     }
 
     /// Counts a value that was authentic, but that made no sense to the caller.
+    #[inline]
     pub fn count_malformed(&mut self) {
-        self.counters.malformed += 1;
+        if let End::Remote(remote) = &mut self.end {
+            remote.count_malformed();
+        }
     }
 
     /// When [`poll`](Self::poll) next has something to send.
+    #[inline]
     pub fn wake(&self) -> Instant {
-        self.wake
-    }
-
-    fn notice_stall(&mut self, now: Instant) {
-        if now > self.wake + STALL {
-            self.steady_from = now + SETTLING_TIME;
+        match &self.end {
+            End::Remote(remote) => remote.wake(),
+            End::Direct(_) => Instant::NEVER,
         }
-    }
-
-    fn schedule(&mut self) {
-        let data_due = self.pairing.as_ref().filter(|_| self.handshake.is_mutual()).map(|pairing| {
-            let values_due = self.outboxes.iter().filter_map(|outbox| outbox.due);
-            values_due.fold(pairing.bare_due, Instant::min)
-        });
-        let due = data_due.into_iter().chain(self.hello_due()).min();
-        self.wake = due.unwrap_or(Instant::NEVER).max(self.free_at);
-    }
-
-    fn hello_due(&self) -> Option<Instant> {
-        let in_doubt_from = self.heard_at().filter(|_| self.handshake.is_mutual()).map(|heard_at| {
-            let unanswered = self.outboxes.iter().filter_map(Outbox::unanswered_since);
-            unanswered
-                .map(|since| since.max(heard_at) + INQUIRE_AFTER)
-                .chain(self.doubted_at.filter(|&doubted_at| heard_at < doubted_at))
-                .fold(heard_at + INQUIRE_WHEN_IDLE, Instant::min)
-        });
-        self.handshake.due(in_doubt_from)
     }
 
     /// The next train, if one is due and the last has left.
+    #[inline]
     pub fn poll(&mut self, now: Instant) -> Option<Transmission> {
-        if now < self.wake {
-            return None;
+        match &mut self.end {
+            End::Remote(remote) => remote.poll(now),
+            End::Direct(_) => None,
         }
-        self.notice_stall(now);
-        let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
-        let (datagram, copies, host) = if hello_is_due {
-            let (datagram, host) = self.next_hello(now);
-            (datagram, self.rate.hello_copies(), host)
-        } else {
-            let (datagram, copies) = self.next_data(now)?;
-            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host))
-        };
-        let gap = self.rate.gap(datagram.len());
-        let copies = copies.min(pacing::most_copies(gap));
-        assert!(datagram.len() <= MAX_PAYLOAD_BYTES, "a datagram is never fragmented");
-        assert!(copies >= 1, "what counts as sent is sent");
-        self.free_at = now + self.rate.occupancy(gap, copies);
-        self.counters.sent += u64::from(copies);
-        self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
-        self.schedule();
-        Some(Transmission { datagram, copies, gap, host })
-    }
-
-    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
-        let (hello, host) = self.handshake.next_hello(now);
-        if hello.purpose == Purpose::Inquiry {
-            self.suspect_until = now + SUSPICION;
-        }
-        (hello.seal(self.address, self.hello_keys().current), host)
-    }
-
-    fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
-        assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
-        let pairing = self.pairing.as_mut()?;
-        let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
-            let latency_budget =
-                if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
-            let gap = self.rate.gap(value_bytes + Data::TYPICAL_OVERHEAD_BYTES);
-            pacing::copies(&pairing.delays, latency_budget, gap)
-        };
-        let waiting = (0..LANES).filter_map(|lane| Some((self.outboxes[lane].waiting_until(now)?, lane)));
-        let Some((_, lane)) = waiting.min() else {
-            let copies =
-                if pairing.owes_ack() { copies(pairing, 0, Duration::MAX) } else { HEARTBEAT_COPIES };
-            return Some((pairing.compose(self.address, None, copies, false, now), copies));
-        };
-
-        let outbox = &mut self.outboxes[lane];
-        assert!(outbox.version > 0, "only a value that was offered is sent");
-        let urgent = outbox.latency_budget.is_zero();
-        let least_budget = if outbox.tries == 0 { Duration::ZERO } else { ACK_LATENCY_BUDGET };
-        let form = usize::from(pairing.wire_version - self.handshake.speaks.oldest);
-        let copies = copies(pairing, outbox.forms[form].len(), outbox.latency_budget.max(least_budget));
-        outbox.tries = outbox.tries.saturating_add(1);
-        outbox.due = Some(now + pacing::retry_wait(&pairing.delays, urgent, outbox.tries));
-        let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
-        let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.forms[form] };
-        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
     }
 
     /// Since when the neighbour has acknowledged nothing new on a lane, if it is behind at all.
+    #[inline]
     pub fn unanswered_since(&self, lane: Lane) -> Option<Instant> {
-        self.outboxes[lane].unanswered_since()
+        match &self.end {
+            End::Remote(remote) => remote.unanswered_since(lane),
+            End::Direct(_) => None,
+        }
     }
 
     /// The epoch of a higher incarnation of this end's own bus, if the neighbour has accepted one. This end is then silent.
+    #[inline]
     pub fn rival(&self) -> Option<Epoch> {
-        self.handshake.rival()
+        match &self.end {
+            End::Remote(remote) => remote.rival(),
+            End::Direct(_) => None,
+        }
     }
 
     /// Whether either end has lately waited in vain for the other. Its datagrams had then better go by other ways too.
+    #[inline]
     pub fn is_suspect(&self, now: Instant) -> bool {
-        now < self.suspect_until
+        match &self.end {
+            End::Remote(remote) => remote.is_suspect(now),
+            End::Direct(_) => false,
+        }
     }
 
     /// The wire version that it has agreed with the neighbour's last incarnation.
+    #[inline]
     pub fn wire_version(&self) -> Option<u8> {
-        self.pairing.as_ref().map(|pairing| pairing.wire_version)
+        match &self.end {
+            End::Remote(remote) => remote.wire_version(),
+            End::Direct(_) => None,
+        }
     }
 
-    /// When the neighbour was last heard, if ever.
+    /// When the neighbour was last heard, if ever. That lies for ever ahead while a direct link is connected.
+    #[inline]
     pub fn heard_at(&self) -> Option<Instant> {
-        self.pairing.as_ref().map(|pairing| pairing.heard_at)
+        match &self.end {
+            End::Remote(remote) => remote.heard_at(),
+            End::Direct(direct) => direct.heard_at,
+        }
     }
 
     /// Whether the neighbour has been heard within [`SILENCE`].
+    #[inline]
     pub fn is_up(&self, now: Instant) -> bool {
-        self.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE)
+        match &self.end {
+            End::Remote(remote) => remote.is_up(now),
+            End::Direct(direct) => direct.is_connected(),
+        }
     }
 
-    /// The least time that a datagram takes one way, once the neighbour has been heard.
+    /// The least time that a datagram takes one way, once the neighbour has been heard. See also [`Direct::slow_hop`].
+    #[inline]
     pub fn min_delay(&self) -> Option<Duration> {
-        self.pairing.as_ref().map(|pairing| pairing.delays.round_trip() / 2)
+        match &self.end {
+            End::Remote(remote) => remote.min_delay(),
+            End::Direct(direct) => Some(direct.slow_hop),
+        }
     }
 
     /// The time that short, urgent news takes one way, once the neighbour has been heard.
+    #[inline]
     pub fn one_way_delay(&self) -> Option<OneWayDelay> {
-        self.pairing.as_ref().map(|pairing| pairing.delays.one_way_delay())
+        match &self.end {
+            End::Remote(remote) => remote.one_way_delay(),
+            End::Direct(_) => Some(OneWayDelay::default()),
+        }
     }
 
     /// A snapshot for operators.
+    #[inline]
     pub fn status(&self, now: Instant) -> LinkStatus {
-        LinkStatus {
-            neighbour: self.address.to,
-            up: self.is_up(now),
-            suspect: self.is_suspect(now),
-            silent_s: self.heard_at().map(|heard_at| (now - heard_at).as_secs_f64()),
-            delay_ms: self.one_way_delay().map(|crossing| crossing.mean_s * 1e3),
-            loss_share: self.pairing.as_ref().map_or(0.0, |pairing| pairing.window.missing_share()),
-            counters: self.counters,
+        match &self.end {
+            End::Remote(remote) => remote.status(now),
+            End::Direct(direct) => direct.status(now),
         }
     }
 }

@@ -100,6 +100,14 @@ impl Message {
         bytes
     }
 
+    /// Whether its wire form could be [read](Self::decode).
+    pub fn is_plausible(&self) -> bool {
+        match self {
+            Self::Balanced(message) => balanced::Message::from_bytes(&message.to_bytes()).is_some(),
+            Self::Unbalanced(_) => Self::decode(&self.to_bytes()).is_some(),
+        }
+    }
+
     /// Reads the wire form, unless it is malformed, or holds a NaN or an absurd number.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match bytes.try_into() {

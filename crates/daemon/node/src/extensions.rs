@@ -5,7 +5,7 @@
 
 use crate::BundleError;
 use crate::devices::Driver;
-use feederwide_controller::{Address, Event, WireVersions};
+use feederwide_controller::{Address, Event, InnerLinks, WireVersions};
 use feederwide_model::{BusId, HostId, Instant, Train};
 use std::io;
 
@@ -20,6 +20,8 @@ pub struct Extensions {
     pub observer: Option<Box<dyn Observer>>,
     /// The wire versions that it speaks. Only those at its start count.
     pub speaks: WireVersions,
+    /// Likewise how its own controllers talk to each other. The scheduler gets only datagrams.
+    pub inner_links: InnerLinks,
 }
 
 /// A train of copies of one datagram that is to be sent.

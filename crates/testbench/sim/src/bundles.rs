@@ -2,8 +2,9 @@
 
 use crate::Options;
 use crate::machine::Atlas;
+use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
-use feederwide_host::Config;
+use feederwide_host::{Config, InnerLinks};
 use feederwide_model::{DeviceTiming, HostId, UnixTime};
 use feederwide_node::Timers;
 use feederwide_provision::{Division, Fleet, Host, Occasion, Settings};
@@ -16,6 +17,7 @@ pub(crate) struct Bundles {
     pub fleet: Fleet,
     timing: DeviceTiming,
     has_leases: bool,
+    layout: LinkLayout,
 }
 
 impl Bundles {
@@ -39,7 +41,7 @@ impl Bundles {
         let timing = options.devices.timing;
         let [revert_s, write_delay_s] = [timing.revert, timing.write_delay].map(|time| time.as_secs() as u16);
         let fleet = Fleet::new(&division, &settings, Timers { revert_s, write_delay_s });
-        (Self { fleet, timing, has_leases: options.shares_hosts() }, atlas(&division))
+        (Self { fleet, timing, has_leases: options.shares_hosts(), layout: options.layout }, atlas(&division))
     }
 
     /// When a fleet is provisioned, which is as the wall clocks begin.
@@ -59,6 +61,9 @@ impl Bundles {
         let config = self.fleet.bundles[&host].host_config(Some(self.timing));
         let mut config = config.expect("`provision` writes whole bundles");
         config.buses.sort_by_key(|bus| bus.site.bus);
+        if self.layout == LinkLayout::Slow {
+            config.settings.inner_links = InnerLinks::Datagrams;
+        }
         if !self.has_leases {
             config.adjacent.clear();
             config.failover.groups.clear();

@@ -31,6 +31,9 @@ pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
     let mut extensions = Extensions { speaks, ..Extensions::default() };
     if let Some(emulation) = config.emulation {
         let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();
+        if emulation.layout == feederwide_channel::LinkLayout::Slow {
+            extensions.inner_links = feederwide_controller::InnerLinks::Datagrams;
+        }
         extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir, host)?));
     }
     if let Some(plant) = config.plant {

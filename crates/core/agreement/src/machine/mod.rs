@@ -13,6 +13,7 @@ mod rewiring;
 mod status;
 mod tell;
 mod timekeeper;
+mod turns;
 mod version;
 
 use crate::calendar::{Calendar, Clocks};
@@ -215,6 +216,7 @@ impl<P: Payload> Agreement<P> {
     ) -> Option<Instant> {
         if std::mem::take(&mut self.dirty) || self.wake_at.is_some_and(|wake_at| wake_at <= now) {
             self.advance(now, certify, out);
+            self.votes.end_turn_if_done(self.session);
             self.tell(now, out);
             self.wake_at = self.next_wake(now);
             self.assert_invariants();

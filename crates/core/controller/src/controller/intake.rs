@@ -151,8 +151,9 @@ impl Controller {
     /// Acts on what a neighbour has said, as far as that is of sessions which can have been issued.
     pub(super) fn pass_on(&mut self, port: Port, now: Instant) {
         if self.voting.has_early_message(port) || self.iteration.has_early_message(port) {
-            let horizon = SessionId::new(self.time(now + HORIZON), Session(0));
-            let credible = |session| session <= horizon && self.tree_wide.voids().all(|void| void != session);
+            let horizon = || SessionId::new(self.tree_wide.clock().best_guess(now + HORIZON), Session(0));
+            let credible =
+                |session| session <= horizon() && self.tree_wide.voids().all(|void| void != session);
             self.voting.pass_on(port, credible);
             self.iteration.pass_on(port, credible);
         }

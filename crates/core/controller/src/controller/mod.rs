@@ -1,5 +1,6 @@
 //! The controller as its hosts see it.
 
+mod in_block;
 mod intake;
 mod missing_forecast;
 mod saved;
@@ -22,6 +23,7 @@ use feederwide_model::{
     BusId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session, SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
+pub use in_block::{Border, InnerLinks};
 use saved::Saved;
 pub(crate) use saved::SavedIterate;
 use std::time::Duration;
@@ -52,6 +54,8 @@ pub struct Config {
     pub host: HostId,
     /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
     pub same_shard: Vec<BusId>,
+    /// How it talks to those.
+    pub inner_links: InnerLinks,
     /// Whether its host only shows the setpoints, and gives them to no device.
     pub is_advisory: bool,
 }
@@ -92,6 +96,8 @@ pub struct Controller {
     solves: u64,
     hindrance: Option<Hindrance>,
     has_seen_clock_jump: bool,
+    /// That of its block, if it is in one.
+    pace: Option<crate::BlockPace>,
 }
 
 impl Controller {
@@ -108,6 +114,7 @@ impl Controller {
             epoch,
             host,
             same_shard,
+            inner_links,
             is_advisory,
         } = config;
         site.softness.is_best_effort = policy == Policy::BestEffort;
@@ -115,7 +122,11 @@ impl Controller {
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
             .map(|(&to, keys)| {
-                Link::new(Address { to, from: site.bus }, keys, link_rate_bit_s, identity, now)
+                if inner_links == InnerLinks::Direct && same_shard.contains(&to) {
+                    Link::direct_to(to)
+                } else {
+                    Link::new(Address { to, from: site.bus }, keys, link_rate_bit_s, identity, now)
+                }
             })
             .collect();
 
@@ -139,7 +150,7 @@ impl Controller {
         // An advisory vote knows nothing of what the real devices can do, and counts on no other host's devices either.
         let is_advice = is_advisory && site.equipment().next().is_some();
         let boot = Boot {
-            has_instant_links: false,
+            has_instant_links: inner_links == InnerLinks::Direct,
             bus: site.bus,
             site: Fingerprint::of_hosted(&site, |other| same_shard.contains(&other)),
             footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
@@ -175,6 +186,7 @@ impl Controller {
             solves: 0,
             hindrance: None,
             has_seen_clock_jump: false,
+            pace: None,
         }
     }
 
@@ -194,10 +206,7 @@ impl Controller {
                 return false;
             }
             Some(Received::NewIncarnation) => {
-                self.iteration.on_new_incarnation(port);
-                self.voting.on_new_incarnation(port);
-                self.tree_wide.on_new_incarnation(port, now);
-                self.overloads.is_unsupplied &= self.site.parent_port() != Some(port);
+                self.on_new_incarnation(port, now);
                 return true;
             }
             Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
@@ -228,6 +237,13 @@ impl Controller {
         }
         self.pass_on(port, now);
         false
+    }
+
+    fn on_new_incarnation(&mut self, port: Port, now: Instant) {
+        self.iteration.on_new_incarnation(port);
+        self.voting.on_new_incarnation(port);
+        self.tree_wide.on_new_incarnation(port, now);
+        self.overloads.is_unsupplied &= self.site.parent_port() != Some(port);
     }
 
     /// Whether a link has shown, since the last call, that the clock at one of its ends has jumped or stood still.
@@ -360,11 +376,12 @@ impl Controller {
             self.iterate_if_due(now),
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
-            self.vote_if_due(now, out),
+            self.vote_and_pass_on(now, out),
             self.iteration.review_lingering(&self.site, &mut self.voting.agreement).then_some(now),
             self.next_provisional(now).map(|(due, ..)| due),
             self.prepare_if_idle(now),
             self.transmit(now, out),
+            self.look_again_at(now),
         ];
         assert!(
             self.iteration.session() <= self.voting.agreement.session(),
@@ -387,7 +404,10 @@ impl Controller {
             self.solves += 1;
             self.voting.agreement.set_objection(self.objection());
             self.voting.agreement.on_setpoints_changed();
-            self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
+            // What a block does after a commit is not worth a write of every bus's iterate.
+            if self.pace.is_none() || !self.is_committed() {
+                self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
+            }
         }
         wake.into_iter().chain([last_call_at, assuming_at].into_iter().flatten().filter(|at| *at > now)).min()
     }
@@ -445,6 +465,9 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
+            if link.direct().is_some_and(|direct| direct.announce()) {
+                out.push(Action::HandOver(port));
+            }
             while let Some(Transmission { datagram, copies, gap, host }) = link.poll(now) {
                 out.push(Action::Transmit { port, host, datagram, copies, gap });
             }

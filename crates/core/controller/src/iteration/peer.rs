@@ -20,14 +20,23 @@ pub(super) struct IteratePeer {
     pub was_cold: bool,
     /// Since when the neighbour has been paused, if it is.
     pub paused_since: Option<Instant>,
-    /// Whether the link carries [`IterateMessage::Paused`], which holds back what is `said`.
-    is_told_paused: bool,
+    carried: Carried,
     pub said: IterateMessage,
     pub said_at: Instant,
     /// Before this the port takes no iterate, however large its news.
     pub free_at: Instant,
     /// When the solver's present message is to go, if it is worth sending.
     pub due: Option<(Instant, f64)>,
+}
+
+/// What the link carries.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Carried {
+    Said,
+    /// That holds back what is said.
+    Paused,
+    /// What was said before the pause is out of date.
+    Unknown,
 }
 
 impl IteratePeer {
@@ -40,7 +49,7 @@ impl IteratePeer {
             early: None,
             was_cold: false,
             paused_since: None,
-            is_told_paused: false,
+            carried: Carried::Said,
             said: IterateMessage::Unknown,
             said_at: now,
             free_at: now,
@@ -55,7 +64,8 @@ impl IteratePeer {
         latency_budget: Duration,
         now: Instant,
     ) {
-        if !self.is_told_paused {
+        if self.carried != Carried::Paused {
+            self.carried = Carried::Said;
             offer(&iterate_message, link, latency_budget, now);
         }
         (self.said, self.said_at) = (iterate_message, now);
@@ -63,17 +73,25 @@ impl IteratePeer {
 
     /// Tells the neighbour if this bus, which is in `session`, has paused or resumed.
     pub fn set_paused(&mut self, is_paused: bool, session: SessionId, link: &mut Link, now: Instant) {
-        if std::mem::replace(&mut self.is_told_paused, is_paused) == is_paused {
+        if (self.carried == Carried::Paused) == is_paused {
             return;
         }
-        let message = match &self.said {
-            _ if is_paused => &IterateMessage::Paused,
-            IterateMessage::Iterate(tag, ..) if *tag < session => &IterateMessage::Unknown,
-            IterateMessage::Cold if session > SessionId(0) => &IterateMessage::Unknown,
-            said => said,
+        self.carried = match &self.said {
+            _ if is_paused => Carried::Paused,
+            IterateMessage::Iterate(tag, ..) if *tag < session => Carried::Unknown,
+            IterateMessage::Cold if session > SessionId(0) => Carried::Unknown,
+            _ => Carried::Said,
         };
         let urgency = if is_paused { Urgency::BetweenSessions } else { Urgency::SessionOpen };
-        offer(message, link, Pace::of(link).iterate_latency_budget(f64::INFINITY, urgency), now);
+        offer(self.on_link(), link, Pace::of(link).iterate_latency_budget(f64::INFINITY, urgency), now);
+    }
+
+    pub fn on_link(&self) -> &IterateMessage {
+        match self.carried {
+            Carried::Said => &self.said,
+            Carried::Paused => &IterateMessage::Paused,
+            Carried::Unknown => &IterateMessage::Unknown,
+        }
     }
 
     pub fn expiry(&self, link: &Link) -> Option<Instant> {

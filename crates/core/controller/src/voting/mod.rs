@@ -175,7 +175,7 @@ impl Voting {
         };
         self.peers[port].versions = message.versions;
         if let Some(subtree) = message.subtree {
-            self.peers[port].height = subtree.height;
+            self.peers[port].height = subtree.slow_height;
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
@@ -186,6 +186,12 @@ impl Voting {
         };
         self.peers[port].early = Some(Box::new((message, timing, now)));
         true
+    }
+
+    /// The same for the message that a neighbour in this process has for this bus on `their_port`.
+    pub fn hear_direct(&mut self, port: Port, theirs: &Self, their_port: Port, now: Instant) {
+        let message = theirs.agreement.message(their_port).clone();
+        self.peers[port].early = Some(Box::new((message, theirs.agreement.timing(their_port, now), now)));
     }
 
     /// Gives the agreement a neighbour's last message, unless that would take it into a session which is not `credible`.
@@ -365,7 +371,7 @@ impl Voting {
             return Duration::ZERO;
         }
         let (pace, is_inward) = (Pace::of(link), self.agreement.inward() == Some(port));
-        let height = message.subtree.filter(|_| is_inward).map_or(peer.height, |own| own.height);
+        let height = message.subtree.filter(|_| is_inward).map_or(peer.height, |own| own.slow_height);
         let latency_budget = pace.vote_latency_budget(self.agreement.slack(port), height);
         if is_new_session && !is_inward {
             latency_budget.min(pace.joining_latency_budget())

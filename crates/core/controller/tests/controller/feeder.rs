@@ -97,6 +97,7 @@ fn config(bus: usize) -> Config {
         epoch: Epoch(0),
         host: HostId(0),
         same_shard: Vec::new(),
+        inner_links: feederwide_controller::InnerLinks::Datagrams,
         is_advisory: true,
     }
 }
@@ -385,7 +386,7 @@ impl Feeder {
                 bus.following = if let Order::Apply { session, .. } = order { Some(session) } else { None };
                 bus.controller.on_done(ticket)
             }
-            Action::Shed(_) | Action::ProbeDevices => {}
+            Action::Shed(_) | Action::ProbeDevices | Action::HandOver(_) => {}
             Action::Report(event) => {
                 let mut held = bus.forecasts();
                 if held.note_report(&event) {

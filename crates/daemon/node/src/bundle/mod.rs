@@ -306,6 +306,7 @@ impl Bundle {
             method,
             policy,
             link_rate_bit_s: rate_bit_s,
+            inner_links: Default::default(),
             speaks: Default::default(),
             clock,
             devices,

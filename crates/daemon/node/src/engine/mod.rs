@@ -67,6 +67,7 @@ impl Engine {
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let mut config = bundle.host_config(devices.timing())?;
         config.settings.speaks = extensions.speaks;
+        config.settings.inner_links = extensions.inner_links;
         let host = Host::boot(config, saved.collect(), entropy, (), clock::read(), &mut outputs);
         let mut observer = extensions.observer;
         if let Some(observer) = &mut observer {

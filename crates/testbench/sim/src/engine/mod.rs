@@ -124,8 +124,8 @@ impl Engine {
         self.now = end;
         let mut log = Vec::new();
         self.cells.iter_mut().for_each(|cell| log.extend(take(&mut cell.region.get_mut().queue.log)));
-        log.par_sort_by_key(|entry| (entry.at, entry.bus));
-        log
+        log.par_sort_by_key(|(rank, entry)| (entry.at, *rank));
+        log.into_iter().map(|(_, entry)| entry).collect()
     }
 
     /// Makes a task for a region, if it can move and has none.

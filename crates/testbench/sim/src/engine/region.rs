@@ -47,7 +47,10 @@ pub(crate) struct EventQueue {
     due: [BinaryHeap<Event>; RINGS],
     /// Events for the hosts of other regions.
     pub outbox: Vec<Event>,
-    pub log: Vec<Entry>,
+    /// Each entry comes with its rank among those of its instant. Entries of one rank stay in the order of their causes.
+    pub log: Vec<(usize, Entry)>,
+    /// Whether one bus can cause an event at another of its machine in no time.
+    has_direct_links: bool,
     /// All that the hosts have done since this was last taken.
     pub work: Work,
     /// Room for a host's outputs, kept to save allocations.
@@ -68,12 +71,16 @@ impl EventQueue {
 
     /// Something has happened at its controller of the bus with this index in the case.
     pub fn log(&mut self, bus: usize, what: HostEvent) {
-        self.log.push(Entry { at: self.now, bus, host: Some(self.host), what });
+        self.add_to_log(Entry { at: self.now, bus, host: Some(self.host), what });
     }
 
     /// Something has happened at a device of that bus.
     pub fn log_at_device(&mut self, bus: usize, what: HostEvent) {
-        self.log.push(Entry { at: self.now, bus, host: None, what });
+        self.add_to_log(Entry { at: self.now, bus, host: None, what });
+    }
+
+    fn add_to_log(&mut self, entry: Entry) {
+        self.log.push((if self.has_direct_links { self.host.0 as usize } else { entry.bus }, entry));
     }
 
     pub(super) fn datagrams_for(&self, actor: u32) -> Vec<Vec<u8>> {
@@ -98,7 +105,10 @@ impl Region {
     /// `actors` are numbered from `first`.
     pub fn new(first: u32, actors: Vec<Machine>) -> Self {
         let own = first..first + actors.len() as u32;
-        let queue = EventQueue { rings: rings(&own, &actors), own, ..EventQueue::default() };
+        let has_direct_links =
+            actors.iter().any(|actor| actor.world.layout == feederwide_channel::LinkLayout::Real);
+        let queue =
+            EventQueue { rings: rings(&own, &actors), own, has_direct_links, ..EventQueue::default() };
         Self { actors, queue, reached: Default::default() }
     }
 

@@ -3,6 +3,7 @@
 mod awkward;
 mod batteries;
 mod blame;
+mod blocks;
 mod calm;
 mod client_mistakes;
 mod cost;

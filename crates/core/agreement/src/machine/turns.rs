@@ -1,0 +1,55 @@
+//! What a host needs to let the buses of a block vote in turn. That only delays votes, so no promise rests on it.
+
+use super::Agreement;
+use crate::Payload;
+use crate::votes::{Change, Turn};
+use feederwide_model::{Instant, Port};
+use std::time::Duration;
+
+impl<P: Payload> Agreement<P> {
+    /// Says whether the bus votes only when it is [given a turn](Self::give_turn).
+    pub fn set_takes_turns(&mut self, takes_turns: bool) {
+        if takes_turns != (self.votes.turn != Turn::Any) {
+            (self.votes.turn, self.dirty) = (if takes_turns { Turn::Waiting } else { Turn::Any }, true);
+        }
+    }
+
+    /// Whether it has something new to vote for in an open session.
+    pub fn wants_turn(&self) -> bool {
+        self.votes.turn == Turn::Waiting && self.votes.change != Change::None && !self.is_session_over()
+    }
+
+    /// Lets it vote once, as soon as it can, if it [wants to](Self::wants_turn). Returns whether it does.
+    pub fn give_turn(&mut self) -> bool {
+        let is_wanted = self.wants_turn();
+        if is_wanted {
+            (self.votes.turn, self.dirty) = (Turn::Own, true);
+        }
+        is_wanted
+    }
+
+    /// Whether it has a turn in an open session.
+    pub fn has_turn(&self) -> bool {
+        self.votes.turn == Turn::Own && !self.is_session_over()
+    }
+
+    /// Whether no vote can get past `port` yet: an outer neighbour has not voted, or the inner one has not joined the session.
+    pub fn waits_for(&self, port: Port) -> bool {
+        let peer = &self.peers[port];
+        if self.inward() == Some(port) { !peer.has_joined(self.session) } else { peer.offered_vote.is_none() }
+    }
+
+    /// Whether a new vote of the neighbour on `port` waits for this bus's turn.
+    pub fn holds_up_vote_from(&self, port: Port) -> bool {
+        let peer = &self.peers[port];
+        let used = || self.votes.latest().and_then(|own| own.vote_of(peer.bus));
+        self.wants_turn()
+            && self.votes.change > Change::Own
+            && peer.offered_vote.as_ref().is_some_and(|offered| Some(offered.vote) != used())
+    }
+
+    /// The age of the newest session, if that is known.
+    pub fn age(&self, now: Instant) -> Option<Duration> {
+        Some(self.start?.age(now))
+    }
+}

@@ -1,0 +1,105 @@
+//! The iteration of a bus in a block, which steps when its host sweeps that, and not by timers of its own.
+
+use super::Iteration;
+use crate::iterate_message::IterateMessage;
+use crate::pace::Urgency;
+use feederwide_link::Link;
+use feederwide_model::{Instant, Port, Site};
+use std::time::Duration;
+
+/// A direct link carries smaller news than is worth a datagram.
+pub(super) const LEAST_DIRECT_NEWS: f64 = 0.25;
+
+/// The diameter counts only slow hops, but a soft start needs its sweeps however few those are. It is as long as for so many more.
+pub(super) const SOFT_START_HOPS: u16 = 100;
+
+/// The sweeps have come to rest by this age of a session, plus the time for news to cross the tree so often.
+const SETTLED_BY: Duration = Duration::from_secs(4);
+const SETTLED_CROSSINGS: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Stepping {
+    Alone,
+    BetweenSweeps,
+    InSweep { time_scale: u32 },
+}
+
+impl Stepping {
+    /// A sweep may pass a bus twice, and only its last word is worth a datagram.
+    pub fn may_speak_on(self, link: &Link) -> bool {
+        link.is_direct() || !matches!(self, Self::InSweep { .. })
+    }
+}
+
+/// What waits for a bus's next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StepNeed {
+    /// An open session, or a bus that is catching up.
+    Session,
+    /// The next session, which may not be solved in time from the iterate as it is.
+    WarmStart,
+    /// Nothing: the iterate was good enough for a commit.
+    Polish,
+}
+
+impl Iteration {
+    pub fn set_swept(&mut self, is_swept: bool) {
+        self.stepping = if is_swept { Stepping::BetweenSweeps } else { Stepping::Alone };
+    }
+
+    /// Lets it step until the next [`set_swept`](Self::set_swept).
+    pub fn begin_sweep(&mut self, time_scale: u32) {
+        self.stepping = Stepping::InSweep { time_scale };
+    }
+
+    /// Sweeps can come to rest where one limit bears all of a multiplier, and no lower bound can be proved. Soft limits
+    /// share it. So a session that is still open then has a soft start. Returns when that is.
+    pub(super) fn soften_if_due(&mut self, site: &Site, urgency: Urgency, now: Instant) -> Option<Instant> {
+        let is_open = urgency == Urgency::SessionOpen && self.softened_in < self.session;
+        let is_wanted = is_open && self.stepping != Stepping::Alone && !self.is_deep && site.wiring.is_none();
+        let due = self.started_at + SETTLED_BY + self.crossing.filter(|_| is_wanted)? * SETTLED_CROSSINGS;
+        if due <= now {
+            self.solver.soften_limits();
+            (self.softened_in, self.needs_step) = (self.session, true);
+        }
+        Some(due)
+    }
+
+    pub(super) fn step_wanted(&self) -> Option<Instant> {
+        if self.needs_step { Some(Instant::default()) } else { self.solver.next_step() }
+    }
+
+    /// From when it has use for a step, and why, given whether its session `is_committed`.
+    pub fn step_need(
+        &self,
+        links: &[Link],
+        urgency: Urgency,
+        is_committed: bool,
+        now: Instant,
+    ) -> Option<(Instant, StepNeed)> {
+        let wanted = self.step_wanted()?;
+        if self.peers.iter().zip(links).any(|(peer, link)| peer.is_stale(link, now)) {
+            return None;
+        }
+        let has_spoken = |port| self.said(port).is_some_and(|(session, _)| session == self.session);
+        let need = if urgency == Urgency::SessionOpen || !self.is_current || !(0..links.len()).all(has_spoken)
+        {
+            StepNeed::Session
+        } else if self.is_deep || !is_committed {
+            StepNeed::WarmStart
+        } else {
+            StepNeed::Polish
+        };
+        Some((wanted, need))
+    }
+
+    pub fn has_heard_pause(&self, port: Port) -> bool {
+        self.peers[port].paused_since.is_some()
+    }
+
+    /// The value of the iterate lane on `port`, unless it has a number that no link would take.
+    pub fn on_link(&self, port: Port) -> Option<IterateMessage> {
+        let value = self.peers[port].on_link();
+        value.iterate().is_none_or(|(_, message)| message.is_plausible()).then(|| value.clone())
+    }
+}

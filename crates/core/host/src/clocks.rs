@@ -1,0 +1,58 @@
+//! Watches the machine's clocks for the buses inside blocks, which no heartbeat wakes.
+
+use crate::schedule::Task;
+use crate::{Host, Now, Tap};
+use feederwide_model::Instant;
+use feederwide_model::timings::{CLOCK_STEP, LINK_HEARTBEAT};
+use std::time::Duration;
+
+pub(crate) struct ClockWatch {
+    /// The last reading, as corrected.
+    last: Now,
+    /// The one that all the controllers were last given.
+    shared: Now,
+    /// What the other hosts' clocks said then.
+    opinion: (Option<Duration>, Duration),
+}
+
+impl ClockWatch {
+    pub fn new(now: Now) -> Self {
+        Self { last: now, shared: now, opinion: Default::default() }
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// Corrects a reading by the other hosts' clocks. Every reading that a controller gets comes through here.
+    pub(crate) fn corrected(&mut self, now: Now) -> Now {
+        let now = Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now };
+        if !self.blocks.is_empty() {
+            self.share_any_step(now);
+        }
+        self.clocks.last = now;
+        now
+    }
+
+    /// A controller tells a wall clock that is set back from a monotonic one that leaps by how soon it sees that. So it
+    /// gets the readings on both sides of the step.
+    fn share_any_step(&mut self, now: Now) {
+        let ClockWatch { last, shared, opinion } = self.clocks;
+        let then = now.wall - (now.instant - shared.instant);
+        self.clocks.opinion = (self.failover.second_opinion(), self.failover.other_clock_behind());
+        if (then - shared.wall).max(shared.wall - then) < CLOCK_STEP / 4 && opinion == self.clocks.opinion {
+            return;
+        }
+        self.clocks.shared = now;
+        for (place, bus) in self.buses.iter_mut().enumerate().filter(|(_, bus)| bus.block.is_some()) {
+            let Some(running) = &mut bus.running else { continue };
+            for reading in [last, now] {
+                running.controller.set_wall_clock(reading.instant, self.settings.clock, reading.wall);
+            }
+            self.schedule.mark(Task::Controller(place));
+        }
+    }
+
+    /// When the clocks must next be read.
+    pub(crate) fn reading_due(&self) -> Option<Instant> {
+        (!self.blocks.is_empty()).then(|| self.clocks.last.instant + LINK_HEARTBEAT)
+    }
+}

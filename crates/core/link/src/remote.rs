@@ -1,0 +1,378 @@
+//! One end of a link that carries datagrams.
+
+use crate::handshake::{FIRST_RETRY, Handshake, Identity};
+use crate::keys::LinkKeys;
+use crate::lane::{LANES, Lane, Outbox};
+use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
+use crate::pairing::Pairing;
+use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
+use crate::{Counters, LinkStatus, OneWayDelay, Received, Transmission};
+use feederwide_model::timings::{LINK_HEARTBEAT, SILENCE};
+use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
+use std::time::Duration;
+
+/// A heartbeat is a single datagram. An end that has missed one asks for another at this interval, with so many copies.
+const PROD_INTERVAL: Duration = Duration::from_millis(2200);
+const PROD_COPIES: u16 = 2;
+
+/// An end that has waited this long for any reply sends hellos as well as data, to find out why.
+const INQUIRE_AFTER: Duration = Duration::from_secs(3);
+
+/// An end that waits for nothing does so when two heartbeats are missing, which is before the neighbour counts as down.
+const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * LINK_HEARTBEAT.as_secs() + 1);
+
+/// After an inquiry both ends suspect the path for this long. Neither can tell by which way a datagram came, so the only
+/// test of the path is to rely on it again. If it is still cut, that holds up a running session for [`INQUIRE_AFTER`].
+const SUSPICION: Duration = Duration::from_secs(1000);
+
+/// An end that is this late for its own timer was not running, or its clock has jumped.
+const STALL: Duration = Duration::from_millis(500);
+
+/// For this long after a stall, delays say nothing about the link: datagrams have waited in the socket, or the
+/// neighbour has yet to report the clocks' new offset. A link with slack is timed only once or twice a session,
+/// so such samples would keep the centre from committing for hours.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// [`Link`](crate::Link) says what its methods do.
+#[derive(Clone, Debug)]
+pub(crate) struct Remote {
+    /// Of what this end sends.
+    address: Address,
+    rate: Rate,
+    pub least_latency_budget: Duration,
+    wake: Instant,
+    /// When the last train will have left.
+    free_at: Instant,
+    /// When the settling time after the last stall ends.
+    steady_from: Instant,
+    suspect_until: Instant,
+    /// When it was last told to [`inquire`](Self::inquire).
+    doubted_at: Option<Instant>,
+    counters: Counters,
+    pairing: Option<Pairing>,
+    outboxes: [Outbox; LANES],
+    handshake: Handshake,
+    keys: LinkKeys,
+}
+
+impl Remote {
+    pub fn new(
+        address: Address,
+        keys: LinkKeys,
+        rate_bit_s: Option<u64>,
+        identity: Identity,
+        now: Instant,
+    ) -> Self {
+        Self {
+            address,
+            rate: Rate(rate_bit_s),
+            least_latency_budget: Duration::ZERO,
+            wake: now,
+            free_at: now,
+            steady_from: now,
+            suspect_until: now,
+            doubted_at: None,
+            counters: Counters::default(),
+            pairing: None,
+            outboxes: Default::default(),
+            handshake: Handshake::new(address, keys, identity, now),
+            keys,
+        }
+    }
+
+    pub fn set_keys(&mut self, keys: LinkKeys) {
+        self.keys = keys;
+        self.handshake.set_keys(keys);
+        if let Some(pairing) = &mut self.pairing {
+            pairing.set_keys(&keys);
+        }
+    }
+
+    pub fn refuse_below(&mut self, epoch: Epoch) {
+        self.handshake.refuse_below(epoch);
+    }
+
+    pub fn refuse_above(&mut self, epoch: Epoch) {
+        self.handshake.highest_credible = epoch;
+    }
+
+    pub fn accepted_epoch(&self) -> Option<Epoch> {
+        self.handshake.accepted_epoch()
+    }
+
+    pub fn inquire(&mut self, now: Instant) {
+        self.doubted_at = Some(now);
+        self.schedule();
+    }
+
+    pub fn offer_in(
+        &mut self,
+        lane: Lane,
+        write: impl Fn(u8) -> Vec<u8>,
+        latency_budget: Duration,
+        now: Instant,
+    ) {
+        let forms = self.handshake.speaks.all().map(write).inspect(|bytes| {
+            assert!(
+                bytes.len() <= MAX_VALUE_BYTES,
+                "a value of {} bytes does not fit a datagram",
+                bytes.len()
+            );
+        });
+        self.outboxes[lane].offer(forms, latency_budget, now);
+        self.schedule();
+    }
+
+    pub fn receive<'a>(
+        &mut self,
+        datagram: &[u8],
+        body: &'a mut Vec<u8>,
+        now: Instant,
+    ) -> Option<Received<'a>> {
+        let envelope =
+            Envelope::read(datagram).filter(|envelope| envelope.address == self.address.reversed());
+        let Some(envelope) = envelope else { return self.refuse_malformed() };
+        *body = self.open(&envelope)?;
+        let received = match envelope.kind {
+            Kind::Hello { tag } => {
+                let Some(hello) = Hello::decode(body) else { return self.refuse_malformed() };
+                let Some(version) = hello.speaks.common(self.handshake.speaks) else {
+                    return self.refuse_malformed();
+                };
+                self.note_arrival(now);
+                self.take_hello(&hello, version, tag, now)
+            }
+            Kind::Data { sequence } => {
+                let Some(data) = Data::decode(sequence, body) else { return self.refuse_malformed() };
+                self.note_arrival(now);
+                self.take_data(&data, now)
+            }
+        };
+        self.schedule();
+        received
+    }
+
+    /// Copies are dropped before any decryption, since on a busy link they are most of the traffic.
+    fn open(&mut self, envelope: &Envelope) -> Option<Vec<u8>> {
+        let pairing = self.pairing.as_ref().filter(|_| self.rival().is_none());
+        let is_copy = match envelope.kind {
+            Kind::Hello { tag } => self.handshake.is_copy(tag),
+            Kind::Data { sequence } => pairing.is_some_and(|pairing| !pairing.window.is_new(sequence)),
+        };
+        if is_copy {
+            self.counters.duplicate += 1;
+            return None;
+        }
+        let keys = match envelope.kind {
+            Kind::Hello { .. } => Some(self.hello_keys()),
+            Kind::Data { .. } => pairing.map(|pairing| pairing.key_in),
+        };
+        let body = keys.and_then(|keys| keys.open(envelope.header, envelope.sealed));
+        self.counters.unauthentic += u64::from(body.is_none());
+        body
+    }
+
+    fn refuse_malformed(&mut self) -> Option<Received<'static>> {
+        self.count_malformed();
+        None
+    }
+
+    fn note_arrival(&mut self, now: Instant) {
+        self.counters.received += 1;
+        self.notice_stall(now);
+    }
+
+    fn hello_keys(&self) -> LinkKeys {
+        self.keys.derive(&"hello")
+    }
+
+    fn take_hello(
+        &mut self,
+        hello: &Hello,
+        version: u8,
+        tag: u64,
+        now: Instant,
+    ) -> Option<Received<'static>> {
+        let accepted = self.handshake.hear(hello, tag, now);
+        if hello.purpose == Purpose::Inquiry {
+            self.suspect_until = now + SUSPICION;
+            if let Some(pairing) = &mut self.pairing {
+                pairing.bare_due = pairing.bare_due.min(now + FIRST_RETRY);
+            }
+        } else if accepted.is_some() && self.pairing.is_some() {
+            // The neighbour's restart explains its silence.
+            self.suspect_until = now;
+        }
+        let accepted = accepted?;
+        self.pairing = Some(Pairing::new(&self.keys, &accepted, version, now));
+        self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
+        Some(Received::NewIncarnation)
+    }
+
+    fn take_data<'a>(&mut self, data: &Data<'a>, now: Instant) -> Option<Received<'a>> {
+        self.handshake.confirm();
+        for (outbox, ack) in self.outboxes.iter_mut().zip(data.acks) {
+            if let Some(version) = ack {
+                outbox.acknowledge(version);
+            }
+        }
+        self.pairing.as_mut()?.take(data, self.rate, now >= self.steady_from, now).map(Received::Update)
+    }
+
+    pub fn take_clock_jump(&mut self) -> bool {
+        self.pairing.as_mut().is_some_and(|pairing| std::mem::take(&mut pairing.delays.has_seen_jump))
+    }
+
+    pub fn time_lost(&self) -> Duration {
+        let lost_ms = self.pairing.as_ref().map_or(0, |pairing| pairing.delays.lost_ms);
+        Duration::from_millis(lost_ms.max(0).unsigned_abs().into())
+    }
+
+    pub fn count_malformed(&mut self) {
+        self.counters.malformed += 1;
+    }
+
+    pub fn wake(&self) -> Instant {
+        self.wake
+    }
+
+    fn notice_stall(&mut self, now: Instant) {
+        if now > self.wake + STALL {
+            self.steady_from = now + SETTLING_TIME;
+        }
+    }
+
+    fn schedule(&mut self) {
+        let data_due = self.pairing.as_ref().filter(|_| self.handshake.is_mutual()).map(|pairing| {
+            let values_due = self.outboxes.iter().filter_map(|outbox| outbox.due);
+            values_due.chain(prod_due(pairing)).fold(pairing.bare_due, Instant::min)
+        });
+        let due = data_due.into_iter().chain(self.hello_due()).min();
+        self.wake = due.unwrap_or(Instant::NEVER).max(self.free_at);
+    }
+
+    fn hello_due(&self) -> Option<Instant> {
+        let in_doubt_from = self.heard_at().filter(|_| self.handshake.is_mutual()).map(|heard_at| {
+            let unanswered = self.outboxes.iter().filter_map(Outbox::unanswered_since);
+            unanswered
+                .map(|since| since.max(heard_at) + INQUIRE_AFTER)
+                .chain(self.doubted_at.filter(|&doubted_at| heard_at < doubted_at))
+                .fold(heard_at + INQUIRE_WHEN_IDLE, Instant::min)
+        });
+        self.handshake.due(in_doubt_from)
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Option<Transmission> {
+        if now < self.wake {
+            return None;
+        }
+        self.notice_stall(now);
+        let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
+        let (datagram, copies, host) = if hello_is_due {
+            let (datagram, host) = self.next_hello(now);
+            (datagram, self.rate.hello_copies(), host)
+        } else {
+            let (datagram, copies) = self.next_data(now)?;
+            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host))
+        };
+        let gap = self.rate.gap(datagram.len());
+        let copies = copies.min(pacing::most_copies(gap));
+        assert!(datagram.len() <= MAX_PAYLOAD_BYTES, "a datagram is never fragmented");
+        assert!(copies >= 1, "what counts as sent is sent");
+        self.free_at = now + self.rate.occupancy(gap, copies);
+        self.counters.sent += u64::from(copies);
+        self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
+        self.schedule();
+        Some(Transmission { datagram, copies, gap, host })
+    }
+
+    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
+        let (hello, host) = self.handshake.next_hello(now);
+        if hello.purpose == Purpose::Inquiry {
+            self.suspect_until = now + SUSPICION;
+        }
+        (hello.seal(self.address, self.hello_keys().current), host)
+    }
+
+    fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
+        assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
+        let pairing = self.pairing.as_mut()?;
+        let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
+            let latency_budget =
+                if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
+            let gap = self.rate.gap(value_bytes + Data::TYPICAL_OVERHEAD_BYTES);
+            pacing::copies(&pairing.delays, latency_budget.max(self.least_latency_budget), gap)
+        };
+        let waiting = (0..LANES).filter_map(|lane| Some((self.outboxes[lane].waiting_until(now)?, lane)));
+        let Some((_, lane)) = waiting.min() else {
+            let is_prod = prod_due(pairing).is_some_and(|due| due <= now);
+            if is_prod {
+                pairing.prodded_at = now;
+            }
+            let copies = if is_prod { PROD_COPIES } else { copies(pairing, 0, Duration::MAX) };
+            return Some((pairing.compose(self.address, None, copies, is_prod, now), copies));
+        };
+
+        let outbox = &mut self.outboxes[lane];
+        assert!(outbox.version > 0, "only a value that was offered is sent");
+        let urgent = outbox.latency_budget.is_zero();
+        let least_budget = if outbox.tries == 0 { Duration::ZERO } else { ACK_LATENCY_BUDGET };
+        let form = usize::from(pairing.wire_version - self.handshake.speaks.oldest);
+        let copies = copies(pairing, outbox.forms[form].len(), outbox.latency_budget.max(least_budget));
+        outbox.tries = outbox.tries.saturating_add(1);
+        outbox.due = Some(now + pacing::retry_wait(&pairing.delays, urgent, outbox.tries));
+        let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
+        let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.forms[form] };
+        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
+    }
+
+    pub fn unanswered_since(&self, lane: Lane) -> Option<Instant> {
+        self.outboxes[lane].unanswered_since()
+    }
+
+    pub fn rival(&self) -> Option<Epoch> {
+        self.handshake.rival()
+    }
+
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        now < self.suspect_until
+    }
+
+    pub fn wire_version(&self) -> Option<u8> {
+        self.pairing.as_ref().map(|pairing| pairing.wire_version)
+    }
+
+    pub fn heard_at(&self) -> Option<Instant> {
+        self.pairing.as_ref().map(|pairing| pairing.heard_at)
+    }
+
+    pub fn is_up(&self, now: Instant) -> bool {
+        self.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE)
+    }
+
+    pub fn min_delay(&self) -> Option<Duration> {
+        self.pairing.as_ref().map(|pairing| pairing.delays.round_trip() / 2)
+    }
+
+    pub fn one_way_delay(&self) -> Option<OneWayDelay> {
+        self.pairing.as_ref().map(|pairing| pairing.delays.one_way_delay())
+    }
+
+    pub fn status(&self, now: Instant) -> LinkStatus {
+        LinkStatus {
+            neighbour: self.address.to,
+            up: self.is_up(now),
+            suspect: self.is_suspect(now),
+            silent_s: self.heard_at().map(|heard_at| (now - heard_at).as_secs_f64()),
+            delay_ms: self.one_way_delay().map(|crossing| crossing.mean_s * 1e3),
+            loss_share: self.pairing.as_ref().map_or(0.0, |pairing| pairing.window.missing_share()),
+            counters: self.counters,
+        }
+    }
+}
+
+/// When to ask for a heartbeat that is overdue. Once two are missing, inquiries take over.
+fn prod_due(pairing: &Pairing) -> Option<Instant> {
+    let due = (pairing.heard_at + LINK_HEARTBEAT).max(pairing.prodded_at) + PROD_INTERVAL;
+    (due < pairing.heard_at + INQUIRE_WHEN_IDLE).then_some(due)
+}

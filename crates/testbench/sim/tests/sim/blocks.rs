@@ -1,0 +1,55 @@
+//! The real layout, in which a host's connected buses are solved in sweeps and vote in waves.
+
+use crate::{at_bus, clean_sweep, events, passed, sunny, verdicts, with_script};
+use feederwide_channel::{LinkLayout, Profile};
+use feederwide_record::Kind;
+use feederwide_sim::{Options, Verdict, as_shipped};
+
+fn real(machines: usize, options: Options) -> Options {
+    Options { layout: LinkLayout::Real, links: Profile::Bursty, machines: Some(machines), ..options }
+}
+
+#[test]
+fn a_short_sweep_in_the_real_layout_finds_nothing() {
+    let totals = clean_sweep(0..100, |seed| {
+        let (case, options) = crate::seeds::mixed_scenario(seed);
+        let options = Options { layout: LinkLayout::Real, ..as_shipped(&case, options) };
+        (case, options)
+    });
+    assert!(totals.applied > 250 && totals.failed > 10 && totals.takeovers > 10, "{totals:?}");
+}
+
+#[test]
+fn the_buses_of_one_host_agree_without_a_datagram() {
+    for case in [sunny(60, 20, 2), sunny(60, 20, 2).unbalanced(1)] {
+        let summary = passed(&case, &real(1, Options::default())).summary;
+        assert_eq!(verdicts(&summary.sessions), [Verdict::Applied; 2]);
+        assert!(summary.work_by_session.iter().all(|work| work.datagrams == 0 && work.solves > 0));
+    }
+}
+
+/// Its inner buses pass their votes on before those are durable.
+#[test]
+fn no_vote_leaves_a_host_whose_disk_is_full() {
+    let case = sunny(30, 12, 3);
+    for bus in [0, 10, 20, 29] {
+        let script = at_bus(bus, "session = 2; for_s = 100", "'disk_full'");
+        let trial = passed(&case, &real(3, with_script(&script)));
+        assert_eq!(
+            verdicts(&trial.summary.sessions),
+            [Verdict::Applied, Verdict::Failed, Verdict::Applied],
+            "bus {bus}"
+        );
+    }
+}
+
+/// A bus that has slept through the step would take it for a leap of its monotonic clock, and its session for younger.
+#[test]
+fn a_wall_clock_that_is_set_back_delays_no_report_inside_a_block() {
+    let script = crate::script("session = 2; for_s = 100; who = { machine = 2 }", "'kill', disk = 'intact'")
+        + &at_bus(0, "session = 2; after_s = 59.5; for_s = 100", "'wall_clock', ahead_s = -9.4");
+    let record = passed(&sunny(30, 12, 3), &real(3, with_script(&script))).record;
+    let reports = Vec::from_iter(events(&record, Kind::Failed).chain(events(&record, Kind::InDoubt)));
+    let own = reports.iter().filter(|row| row.bus.0 == 0).map(|row| row.time_s);
+    assert!(own.reduce(f64::min).is_some_and(|time_s| time_s < 361.0), "{reports:?}");
+}
