@@ -172,10 +172,7 @@ impl Shard {
             && self.components[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
-            // One that has yielded to a higher epoch has a successor already.
-            let component = &self.components[0];
-            let holds_over = !component.has_lease(now) || failover.has_handed_over(self.home);
-            self.holdover = holds_over.then(|| Holdover::new(component.confirmed_at()));
+            self.holdover = Some(Holdover::new(self.components[0].confirmed_at()));
         }
         has_ended
     }
