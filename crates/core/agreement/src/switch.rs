@@ -47,17 +47,18 @@ impl Switch {
         self.recalled_of_side = self.recalled_of_side.max(reply.side_released);
     }
 
-    /// Takes that in place of a release for `commit`, if it will do. Returns whether it has.
+    /// Whether that includes a release for `commit`, which this incarnation has not made.
     ///
     /// The commit's `tree` is given if this bus is known to have been in it.
-    pub fn inherit(&mut self, commit: Commit, tree: Option<Fingerprint>) -> bool {
+    pub fn recalls(&self, commit: Commit, tree: Option<Fingerprint>) -> bool {
         let is_recalled = self.recalled == commit.session
             || tree.is_some_and(|tree| self.recalled_of_side == (commit.session, tree));
-        let will_do = is_recalled && !self.makes_way_for(commit.session);
-        if will_do {
-            self.released = commit.session;
-        }
-        will_do
+        is_recalled && !self.makes_way_for(commit.session)
+    }
+
+    /// Takes such a release for its own.
+    pub fn inherit(&mut self, commit: Commit) {
+        self.released = commit.session;
     }
 
     pub fn doubt(&mut self, session: SessionId) {

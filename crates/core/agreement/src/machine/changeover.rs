@@ -34,8 +34,11 @@ impl<P: Payload> Agreement<P> {
             self.commit_record.chosen.iter().chain(self.votes.latest()).any(|vote| vote.tree == tree)
         };
         let tree = self.commit_record.tree.filter(|tree| *tree == self.membership.view || has_voted_in(tree));
-        if rewired == Rewired::No && self.switch.inherit(commit, tree) {
+        if rewired != Rewired::Yes && self.switch.recalls(commit, tree) {
             self.open_sessions.close(commit.session);
+            if rewired == Rewired::No {
+                self.switch.inherit(commit);
+            }
         }
         let can_apply = self.can_apply();
         let is_awaited = self.peers.iter().any(|peer| peer.awaits_release_for(commit.session));
