@@ -6,6 +6,7 @@ use crate::scenario::Scenario;
 use anyhow::{Context, Result};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::Resolution;
+use feederwide_node::HOLDOVER_S;
 use feederwide_plant::{Bill, Sky};
 use feederwide_sim::{Error, HostCost, Meters, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -34,6 +35,10 @@ pub struct Args {
     // For its gain and when to give it, see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_request_ms: u16,
+    /// With standbys, for how long a machine that has lost its lease keeps its devices' setpoints up.
+    // For its gain and when to give it, see `DeviceTiming::holdover` and journal/dark-sites.md.
+    #[arg(long, value_name = "SECONDS", default_value_t = *HOLDOVER_S.end(), value_parser = clap::value_parser!(u16).range(i64::from(*HOLDOVER_S.start())..=i64::from(*HOLDOVER_S.end())))]
+    holdover_s: u16,
     /// Run the plant under moving clouds, with wandering loads and an inexact model, and compare the sessions with local
     /// control: broken, fronts, dull or clear.
     // For its gain and when to give it, see `Options::weather` and journal/weather.md.
@@ -75,6 +80,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }
     options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
+    options.devices.timing.holdover = Duration::from_secs(args.holdover_s.into());
     let baseline = args.baseline.as_deref().map(read_bill).transpose().map_err(bad_input)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;

@@ -7,6 +7,7 @@ use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys, WireVersions};
+use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -83,6 +84,7 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     pub(crate) has_working_disk: bool,
     device_timing_s: [u16; 2],
+    holdover_s: Option<u16>,
     /// The longest revert timer that it has found running in a device. The others are told of it as if it were its own.
     found_revert_s: u16,
     /// The timings of hosts that have been retired, and until when a device may still have them.
@@ -114,6 +116,7 @@ impl Failover {
             rate_bit_s: None,
             has_working_disk: true,
             device_timing_s: [0; 2],
+            holdover_s: None,
             found_revert_s: 0,
             retired: BTreeMap::new(),
             wall_clock: WallClock::default(),
@@ -194,9 +197,10 @@ impl Failover {
 
     /// The longest timings that the other hosts which can run a shard have last told of, or those lately retired.
     pub fn others_device_timing(&self, shard: HostId) -> DeviceTiming {
-        let told = self.other_candidates(shard).map(|peer| peer.state.device_timing_s);
-        told.chain(self.retired.values().map(|&(theirs, _)| theirs))
-            .map(device_timing)
+        let told =
+            self.other_candidates(shard).map(|peer| (peer.state.device_timing_s, peer.state.holdover_s));
+        told.chain(self.retired.values().map(|&(theirs, _)| (theirs, None)))
+            .map(|(timing_s, holdover_s)| device_timing(timing_s, holdover_s))
             .fold(DeviceTiming::NONE, DeviceTiming::max)
     }
 
@@ -222,7 +226,7 @@ impl Failover {
         if let Some(Peer { state, .. }) = self.peers.iter_mut().find(|peer| peer.host == host) {
             state.device_timing_s = [0, 1].map(|at| state.device_timing_s[at].max(timing_s[at]));
         } else if self.has_standbys() {
-            let timing = device_timing(timing_s);
+            let timing = device_timing(timing_s, None);
             self.retired.insert(host, (timing_s, now + timing.write_delay + timing.longest_hold()));
         }
     }
@@ -240,11 +244,6 @@ impl Failover {
     /// When another host was last heard to hold a shard's lease, and to have had time to mark its devices.
     pub fn rival_heard_at(&self, shard: HostId) -> Option<Instant> {
         self.seat(shard)?.rival_at
-    }
-
-    /// Whether this host gave up its last lease of a shard for a better host.
-    pub fn has_handed_over(&self, shard: HostId) -> bool {
-        self.seat(shard).is_some_and(|seat| seat.has_handed_over)
     }
 
     /// Since when every other host that can run a shard is known to have left its devices to this one, if they all are.
@@ -414,7 +413,9 @@ impl Failover {
     }
 
     /// Gives the timings of this host's devices, which a successor must wait out.
-    pub fn set_device_timing(&mut self, DeviceTiming { revert, write_delay }: DeviceTiming) {
+    pub fn set_device_timing(&mut self, DeviceTiming { revert, write_delay, holdover }: DeviceTiming) {
+        self.holdover_s =
+            (!holdover.is_zero() && holdover < HOLDOVER).then(|| holdover.as_secs_f64().ceil() as u16);
         self.device_timing_s = [revert, write_delay].map(|span| span.as_secs_f64().ceil() as u16);
     }
 
@@ -499,7 +500,6 @@ impl Failover {
             (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
         if self.peers.iter().any(|peer| seat.can_hand_over(peer, own, now)) {
             seat.member.release(now);
-            seat.has_handed_over = true;
         }
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
         // Hosts that start together become ready together, but hear of it a little later.
@@ -531,6 +531,7 @@ impl Failover {
                 is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
                 has_working_disk: self.has_working_disk,
                 device_timing_s: [self.device_timing_s[0].max(self.found_revert_s), self.device_timing_s[1]],
+                holdover_s: self.holdover_s,
                 revisions: run_by_both.clone().map(|seat| (seat.home(), seat.revision)).collect(),
             },
             wall: self.wall_clock.own(now),
@@ -584,7 +585,11 @@ impl Failover {
     }
 }
 
-fn device_timing(timing_s: [u16; 2]) -> DeviceTiming {
+fn device_timing(timing_s: [u16; 2], holdover_s: Option<u16>) -> DeviceTiming {
     let [revert, write_delay] = timing_s.map(|s| Duration::from_secs(s.into()));
-    DeviceTiming { revert, write_delay }
+    DeviceTiming {
+        revert,
+        write_delay,
+        holdover: holdover_s.map_or(HOLDOVER, |s| Duration::from_secs(s.into())),
+    }
 }

@@ -34,8 +34,6 @@ pub(crate) struct Seat {
     rival: Option<((Process, u32), Instant)>,
     /// When one was last heard that had lasted for [`RIVAL_LASTS`], and whose host was no longer marking the devices.
     pub rival_at: Option<Instant>,
-    /// Whether the last lease here ended by a handover.
-    pub has_handed_over: bool,
     pub keeps_devices: bool,
     /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
@@ -64,7 +62,6 @@ impl Seat {
             had_waiting_grantor: false,
             rival: None,
             rival_at: None,
-            has_handed_over: false,
             keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
@@ -176,7 +173,6 @@ impl Seat {
                 is_settled: false,
                 is_marking: false,
             });
-            self.has_handed_over = false;
         }
         let stage = self.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut self.told, stage) != stage && stage.is_some() {

@@ -30,7 +30,7 @@ layout! {
 
     struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck };
 
-    struct HostState { is_ready, has_working_disk, device_timing_s, revisions };
+    struct HostState { is_ready, has_working_disk, device_timing_s, holdover_s, revisions };
 
     struct Claim { number, stage };
 
@@ -96,6 +96,8 @@ pub(crate) struct HostState {
     pub has_working_disk: bool,
     /// The revert timer that it gives to devices, and its write delay.
     pub device_timing_s: [u16; 2],
+    /// Its holdover, if that is not the longest.
+    pub holdover_s: Option<u16>,
     /// In its bundle, of each shard that the receiver can run too.
     pub revisions: BTreeMap<HostId, u64>,
 }
@@ -283,6 +285,6 @@ mod tests {
         }
         let lengths =
             [length::<Message>(), length::<Forward>(), length::<RefillNews>(), length::<Fragment>()];
-        assert_eq!(lengths, [184, 4, 2, 7].map(Some));
+        assert_eq!(lengths, [186, 4, 2, 7].map(Some));
     }
 }

@@ -4,7 +4,6 @@ use crate::component::OWN_LEASE;
 use crate::shard::Guard;
 use crate::{Host, Tap};
 use feederwide_failover::Lease;
-use feederwide_model::timings::{HOLDOVER, LONGEST_HOLDOVER};
 use feederwide_model::{DeviceTiming, HostId, Instant};
 use feederwide_supervisor::Terms;
 
@@ -16,7 +15,7 @@ pub(crate) enum Authority {
     /// It keeps up the setpoints that it finds, until then. Its controller has yet to catch up, or no witness answers.
     Renewing { until: Instant },
     /// With standbys, its lease has ended and it knows of no successor. It keeps up what it finds with its own mark.
-    HoldingOver { confirmed_at: Instant, rank: Option<usize> },
+    HoldingOver { confirmed_at: Instant, until: Instant, rank: Option<usize> },
     /// The bus has been switched out, and it releases the devices under the lease that they would have had.
     Releasing { lease: Lease, rank: Option<usize> },
     /// It leaves them alone.
@@ -66,8 +65,8 @@ impl Authority {
                 rank: standbys.and_then(|others| others.rank),
             },
             Self::Renewing { until } => Terms { renew_until: until, ..least },
-            Self::HoldingOver { confirmed_at, rank } => {
-                Terms { renew_until: confirmed_at + HOLDOVER, confirmed_at, is_holdover: true, rank, ..least }
+            Self::HoldingOver { confirmed_at, until, rank } => {
+                Terms { renew_until: until, confirmed_at, is_holdover: true, rank, ..least }
             }
             Self::Releasing { lease, rank } => {
                 Terms { change_until: lease.expires, confirmed_at: lease.confirmed_at(), rank, ..least }
@@ -88,6 +87,7 @@ impl<T: Tap> Host<T> {
         if let Some(holdover) = shard.holdover {
             return Authority::HoldingOver {
                 confirmed_at: holdover.confirmed_at,
+                until: holdover.confirmed_at + self.longest_own_holdover(),
                 rank: failover.rank(shard.home),
             };
         }
@@ -108,7 +108,7 @@ impl<T: Tap> Host<T> {
             renew_until: failover
                 .all_deferred_at(shard.home, now)
                 .unwrap_or(Instant::NEVER)
-                .min(ended + LONGEST_HOLDOVER),
+                .min(ended + failover.others_device_timing(shard.home).longest_holdover()),
             timing: failover.others_device_timing(shard.home),
             rank: failover.rank(shard.home),
         });

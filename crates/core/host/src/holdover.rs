@@ -11,6 +11,7 @@ use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
 use feederwide_model::{Instant, SessionId};
+use std::time::Duration;
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
@@ -33,13 +34,18 @@ impl Shard {
 }
 
 impl<T: Tap> Host<T> {
+    pub(crate) fn longest_own_holdover(&self) -> Duration {
+        self.settings.devices.map_or(HOLDOVER, |timing| timing.holdover)
+    }
+
     /// Leaves a shard's devices if the time is over, or there is a successor, which may be this host.
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
+        let longest = self.longest_own_holdover();
         let shard = &mut self.shards[index];
         let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
         let has_rival = self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
         let has_successor = has_rival || shard.epoch().is_some();
-        let must_leave = has_rival || confirmed_at + HOLDOVER <= now;
+        let must_leave = has_rival || confirmed_at + longest <= now;
         let is_over = has_successor || must_leave || !is_renewing;
         if is_over && is_renewing {
             for &place in &shard.places {

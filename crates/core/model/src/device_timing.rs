@@ -2,6 +2,7 @@
 //!
 //! The real driver and the simulator's model of it both use these.
 
+use crate::timings::{HOLDOVER, LAST_RENEWAL, LONGEST_HOLDOVER};
 use std::time::Duration;
 
 /// Visits for each length of the revert timer, so that one or two can fail.
@@ -17,18 +18,23 @@ pub struct DeviceTiming {
     pub revert: Duration,
     /// A write that got no answer is assumed to be carried out within this time, or never.
     pub write_delay: Duration,
+    /// With standbys: for how long a host that has lost its lease keeps its setpoints up. At most [`HOLDOVER`].
+    // A shorter one ends a dark site's buffers and wide ranges sooner. It is not the default, since a split that outlasts
+    // it drops setpoints before a session has failed. Shorten it where fallbacks are safe and cheap. See journal/dark-sites.md.
+    pub holdover: Duration,
 }
 
 /// With these, a device that is lost just as a forecast arrives has surely fallen back before that session's deadline.
 impl Default for DeviceTiming {
     fn default() -> Self {
-        Self { revert: Duration::from_secs(30), write_delay: Duration::from_secs(10) }
+        Self { revert: Duration::from_secs(30), write_delay: Duration::from_secs(10), holdover: HOLDOVER }
     }
 }
 
 impl DeviceTiming {
     /// Of a host that drives no devices.
-    pub const NONE: Self = Self { revert: Duration::ZERO, write_delay: Duration::ZERO };
+    pub const NONE: Self =
+        Self { revert: Duration::ZERO, write_delay: Duration::ZERO, holdover: Duration::ZERO };
 
     /// The time that a device has for accepting a connection, and for answering each request.
     pub const ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -38,7 +44,21 @@ impl DeviceTiming {
 
     /// The longer of each.
     pub fn max(self, other: Self) -> Self {
-        Self { revert: self.revert.max(other.revert), write_delay: self.write_delay.max(other.write_delay) }
+        Self {
+            revert: self.revert.max(other.revert),
+            write_delay: self.write_delay.max(other.write_delay),
+            holdover: self.holdover.max(other.holdover),
+        }
+    }
+
+    /// [`LAST_RENEWAL`], for this holdover. The inequalities between the three hold at any scale.
+    pub fn last_renewal(self) -> Duration {
+        LAST_RENEWAL.mul_f64(self.holdover.div_duration_f64(HOLDOVER))
+    }
+
+    /// Likewise [`LONGEST_HOLDOVER`].
+    pub fn longest_holdover(self) -> Duration {
+        LONGEST_HOLDOVER.mul_f64(self.holdover.div_duration_f64(HOLDOVER))
     }
 
     /// The wait after a visit that went well.

@@ -575,7 +575,7 @@ impl DeviceVisits {
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);
         let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
-        let may_renew = now < renew_until && self.renewals.allow(self.timer().longest_hold(), terms);
+        let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
         let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
         match needed.or(shedding) {
             Some(change) if Some(change) == done => {

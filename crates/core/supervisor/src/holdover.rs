@@ -4,7 +4,6 @@
 //! whatever the host's clocks showed, and counting them bounds the real time. To make them last, they are made late.
 
 use crate::Terms;
-use feederwide_model::timings::LAST_RENEWAL;
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
@@ -51,9 +50,10 @@ impl Renewals {
         self.unconfirmed.push((now, span));
     }
 
-    /// Whether a renewal that comes within `span` of the last is surely one that a successor waits for.
-    pub fn allow(&self, span: Duration, terms: Terms) -> bool {
+    /// Whether a renewal under this `timer` is surely one that a successor waits for.
+    pub fn allow(&self, timer: DeviceTiming, terms: Terms) -> bool {
         let spans = self.unconfirmed.iter().filter(|&&(at, _)| at >= terms.confirmed_at);
-        !terms.is_holdover || spans.fold(span, |sum, &(_, span)| sum + span) <= LAST_RENEWAL
+        !terms.is_holdover
+            || spans.fold(timer.longest_hold(), |sum, &(_, span)| sum + span) <= timer.last_renewal()
     }
 }

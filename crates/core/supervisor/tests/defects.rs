@@ -7,8 +7,11 @@ use feederwide_model::{
 use feederwide_supervisor::{Contents, DeviceRecord, Failure, Output, Reading, Request, Supervisor, Terms};
 use std::time::Duration;
 
-const TIMING: DeviceTiming =
-    DeviceTiming { revert: Duration::from_secs(30), write_delay: Duration::from_secs(2) };
+const TIMING: DeviceTiming = DeviceTiming {
+    revert: Duration::from_secs(30),
+    write_delay: Duration::from_secs(2),
+    ..DeviceTiming::NONE
+};
 const REGULATOR: Stepper = Stepper {
     id: DeviceId(0),
     kind: StepperKind::Regulator,

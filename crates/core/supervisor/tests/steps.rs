@@ -12,8 +12,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_secs(1);
-const TIMING: DeviceTiming =
-    DeviceTiming { revert: Duration::from_secs(30), write_delay: Duration::from_secs(2) };
+const TIMING: DeviceTiming = DeviceTiming {
+    revert: Duration::from_secs(30),
+    write_delay: Duration::from_secs(2),
+    ..DeviceTiming::NONE
+};
 const TICKS: u32 = 10;
 const FAULTS: u8 = 2;
 

@@ -52,7 +52,11 @@ pub struct Call {
 impl Driver for PlantConfig {
     /// A plant has no queue in which a write could wait.
     fn timing(&self) -> DeviceTiming {
-        DeviceTiming { revert: Duration::from_secs(self.revert_s.into()), write_delay: Duration::ZERO }
+        DeviceTiming {
+            revert: Duration::from_secs(self.revert_s.into()),
+            write_delay: Duration::ZERO,
+            ..DeviceTiming::default()
+        }
     }
 
     fn start(&self, sites: &[Site], requests: Requests, answers: Answers, tasks: &mut JoinSet<()>) {

@@ -2,6 +2,7 @@
 
 use super::{BundleError, CONFIG_FILE, files};
 use anyhow::{Context, Result, ensure};
+use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Site};
 pub use feederwide_sunspec::{Point, Table as PointTable};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub const REVERT_S: RangeInclusive<u16> = 4..=3600;
 
 /// The kernel may go on repeating a frozen node's write for two seconds.
 pub const WRITE_DELAY_S: RangeInclusive<u16> = 2..=300;
+
+/// A host that has not been heard is taken to have the longest.
+pub const HOLDOVER_S: RangeInclusive<u16> = 30..=HOLDOVER.as_secs() as u16;
 
 /// How setpoints reach the equipment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +41,7 @@ struct DevicesTable {
     driver: TableDriver,
     revert_s: Option<u16>,
     write_delay_s: Option<u16>,
+    holdover_s: Option<u16>,
     units: Option<Vec<SunSpecUnit>>,
     #[serde(default)]
     steppers: Vec<StepperUnit>,
@@ -55,15 +60,17 @@ impl TryFrom<DevicesTable> for DevicesConfig {
     type Error = &'static str;
 
     fn try_from(table: DevicesTable) -> Result<Self, Self::Error> {
-        let DevicesTable { driver, revert_s, write_delay_s, units, steppers, meters } = table;
-        let is_bare =
-            revert_s.or(write_delay_s).is_none() && units.is_none() && steppers.len() + meters.len() == 0;
+        let DevicesTable { driver, revert_s, write_delay_s, holdover_s, units, steppers, meters } = table;
+        let is_bare = revert_s.or(write_delay_s).or(holdover_s).is_none()
+            && units.is_none()
+            && steppers.len() + meters.len() == 0;
         match driver {
             TableDriver::Advisory if is_bare => Ok(Self::Advisory {}),
             TableDriver::Advisory => Err("the driver \"advisory\" drives nothing, and takes no other key"),
             TableDriver::Sunspec => Ok(Self::Sunspec(SunSpecConfig {
                 revert_s: revert_s.unwrap_or_else(default_revert_s),
                 write_delay_s: write_delay_s.unwrap_or_else(default_write_delay_s),
+                holdover_s,
                 units: units.ok_or("missing field `units`")?,
                 steppers,
                 meters,
@@ -98,6 +105,7 @@ impl DevicesConfig {
             |name, own, registered| (own != registered).then(|| format!("`{name}`, {own} for {registered}"));
         timer("revert_s", own.revert_s, registered.revert_s)
             .or_else(|| timer("write_delay_s", own.write_delay_s, registered.write_delay_s))
+            .or_else(|| timer("holdover_s", own.holdover_s(), registered.holdover_s()))
             .or_else(|| odd(&own.units, &registered.units).map(|it| format!("device {}", it.device)))
             .or_else(|| odd(&own.steppers, &registered.steppers).map(|it| format!("device {}", it.device)))
             .or_else(|| odd(&own.meters, &registered.meters).map(|it| format!("the meter of bus {}", it.bus)))
@@ -129,6 +137,9 @@ pub struct SunSpecConfig {
     /// The longest that a write can take to be carried out, as in a gateway's queue, after the node has sent it.
     #[serde(default = "default_write_delay_s")]
     pub write_delay_s: u16,
+    /// With standbys, for how long it keeps its setpoints up once it has lost its lease, if not for the longest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holdover_s: Option<u16>,
     /// One for each device of the node.
     pub units: Vec<SunSpecUnit>,
     /// One for each regulator and capacitor that the node commands.
@@ -212,7 +223,7 @@ impl Timers {
     pub fn timing(self) -> DeviceTiming {
         let [revert, write_delay] =
             [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
-        DeviceTiming { revert, write_delay }
+        DeviceTiming { revert, write_delay, holdover: HOLDOVER }
     }
 }
 
@@ -274,6 +285,15 @@ impl SunSpecConfig {
         Timers { revert_s: self.revert_s, write_delay_s: self.write_delay_s }
     }
 
+    fn holdover_s(&self) -> u16 {
+        self.holdover_s.unwrap_or(*HOLDOVER_S.end())
+    }
+
+    /// Those and its holdover, as durations.
+    pub fn timing(&self) -> DeviceTiming {
+        DeviceTiming { holdover: Duration::from_secs(self.holdover_s().into()), ..self.timers().timing() }
+    }
+
     /// Where a device answers.
     pub fn unit_of(&self, device: DeviceId) -> Option<&SunSpecUnit> {
         self.units.iter().find(|unit| unit.device == device)
@@ -287,8 +307,11 @@ impl SunSpecConfig {
     /// A device that is left out would silently ignore the setpoints that its neighbours count on. A unit of a device that
     /// the node does not have is never used, and may wait for a section to be switched in again.
     pub fn check(&self, sites: &[Site]) -> Result<()> {
-        let timers =
-            [("revert_s", self.revert_s, REVERT_S), ("write_delay_s", self.write_delay_s, WRITE_DELAY_S)];
+        let timers = [
+            ("revert_s", self.revert_s, REVERT_S),
+            ("write_delay_s", self.write_delay_s, WRITE_DELAY_S),
+            ("holdover_s", self.holdover_s(), HOLDOVER_S),
+        ];
         for (name, value, range) in timers {
             ensure!(range.contains(&value), "devices.{name} is {value}, and must be in {range:?}");
         }

@@ -2,7 +2,7 @@
 
 use super::sunspec::SunSpec;
 use super::{Answers, Driver, Requests};
-use crate::{SunSpecConfig, Timers, UnitDriver};
+use crate::{SunSpecConfig, UnitDriver};
 use feederwide_model::{DeviceTiming, Site};
 use feederwide_sunspec::Target;
 use std::collections::HashMap;
@@ -18,7 +18,7 @@ pub(super) struct Bundled {
 
 impl Bundled {
     pub fn new(config: SunSpecConfig) -> Self {
-        let timing = Timers { revert_s: config.revert_s, write_delay_s: config.write_delay_s }.timing();
+        let timing = config.timing();
         Self { config, timing, sunspec: SunSpec::new(timing.write_delay) }
     }
 }

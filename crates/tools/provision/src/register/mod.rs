@@ -30,7 +30,7 @@ use std::path::{Path, PathBuf};
 /// Beside the bundles of a fleet that has one. No host is given it.
 pub const REGISTER_FILE: &str = "register.csv";
 
-const COLUMNS: [&str; 19] = [
+const COLUMNS: [&str; 20] = [
     "device",
     "bus",
     "kind",
@@ -43,6 +43,7 @@ const COLUMNS: [&str; 19] = [
     "host",
     "revert_s",
     "write_delay_s",
+    "holdover_s",
     "position",
     "remote",
     "raise",
@@ -66,6 +67,7 @@ pub struct Register {
     /// If any row gives it.
     revert_s: Option<u16>,
     write_delay_s: Option<u16>,
+    holdover_s: Option<u16>,
     is_advisory: bool,
     /// For each thing, its row for all hosts and those for single ones, by the host's name.
     rows: BTreeMap<Thing, BTreeMap<Option<String>, Row>>,

@@ -4,7 +4,9 @@ use super::{COLUMNS, Entry, METER, NO_SERIAL, Register, Row, Thing, UNCHECKED, s
 use feederwide_grid::table::{Cell, Table};
 use feederwide_grid::{Case, InputError, Names};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW};
-use feederwide_node::{Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, UnitDriver, WRITE_DELAY_S};
+use feederwide_node::{
+    HOLDOVER_S, Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, UnitDriver, WRITE_DELAY_S,
+};
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as WordError, StrDeserializer};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -68,10 +70,12 @@ impl Register {
         let mut table = Table::from_reader(path, &bytes[..], COLUMNS, &optional)?;
         let (equipment, mut rows) = (equipment_of(case), BTreeMap::<_, BTreeMap<_, Row>>::new());
         let (mut revert_s, mut write_delay_s, mut is_advisory) = (Shared(None), Shared(None), Shared(None));
+        let mut holdover_s = Shared(None);
         let (mut named, mut unused) = (BTreeSet::new(), Vec::new());
         while let Some(cells) = table.next_row()?.map(Cells) {
             revert_s.note_timer(cells.get("revert_s"), REVERT_S)?;
             write_delay_s.note_timer(cells.get("write_delay_s"), WRITE_DELAY_S)?;
+            holdover_s.note_timer(cells.get("holdover_s"), HOLDOVER_S)?;
             let (number, bus) = (cells.get("bus").row(), BusId(cells.get("bus").integer()?));
             let (thing, entry) = if cells.word("kind")? == METER {
                 if case.network().bus_index(bus).is_none() {
@@ -102,9 +106,11 @@ impl Register {
             }
         }
         drop(table);
-        let (revert_s, write_delay_s) = (revert_s.value(), write_delay_s.value());
+        let [revert_s, write_delay_s, holdover_s] =
+            [revert_s, write_delay_s, holdover_s].map(|it| it.value());
         let (path, is_advisory) = (path.to_owned(), is_advisory.value() == Some(true));
-        let register = Self { path, bytes, revert_s, write_delay_s, is_advisory, rows, named, unused };
+        let register =
+            Self { path, bytes, revert_s, write_delay_s, holdover_s, is_advisory, rows, named, unused };
         register.check_serials()?;
         register.check_is_complete(case)?;
         Ok(register)

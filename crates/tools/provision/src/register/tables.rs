@@ -137,7 +137,8 @@ impl Register {
         }
         let Timers { revert_s, write_delay_s } = self.timers();
         let (units, steppers, meters) = Default::default();
-        let mut table = SunSpecConfig { revert_s, write_delay_s, units, steppers, meters };
+        let mut table =
+            SunSpecConfig { revert_s, write_delay_s, holdover_s: self.holdover_s, units, steppers, meters };
         let own = sites
             .iter()
             .flat_map(|site| site.equipment().map(Thing::Equipment).chain([Thing::Meter(site.bus)]));

@@ -274,6 +274,21 @@ fn a_device_that_is_out_of_reach_as_the_timer_is_lowered_is_waited_out_by_the_lo
     }
 }
 
+#[test]
+fn a_holdover_reaches_every_host_with_a_device_unless_it_is_out_of_range() {
+    let fleet = Fleet::new(true);
+    let with = |holdover_s: u16| {
+        let rows = REGISTER.replace('\n', &format!(",{holdover_s}\n"));
+        rows.replacen(&format!(",{holdover_s}\n"), ",holdover_s\n", 1)
+    };
+    fleet.write(REGISTER_FILE, &with(361));
+    assert_refused(fleet.change_after(Inquiry::default()), "holdover_s");
+    fleet.write(REGISTER_FILE, &with(45));
+    fleet.change();
+    let driving = (0..6).map(|host| fleet.table(host)).filter(|table| !table.units.is_empty());
+    assert_eq!(BTreeSet::from_iter(driving.map(|table| table.timing().holdover.as_secs())), [45].into());
+}
+
 /// As when the row that had it is deleted with its device.
 #[test]
 fn a_timer_does_not_fall_to_its_default_because_no_row_gives_it() {

@@ -84,6 +84,62 @@ fn a_site_that_is_lost_with_its_devices_costs_only_its_neighbours_until_those_ha
     }
 }
 
+/// The middle site is cut off, and alone has its holdover. Every step of the fleet checks the second promise.
+#[test]
+fn a_successor_waits_out_the_longest_holdover_of_its_group() {
+    for (own_s, others_s, restarts, held) in [
+        (30, 30, false, [Some(3), Some(3), None]),
+        (360, 30, false, [Some(3), None, Some(2)]),
+        (360, 30, true, [Some(3), None, Some(2)]),
+        (30, 360, false, [Some(3), None, None]),
+    ] {
+        let mut fleet = with_holdovers(own_s, others_s, 30);
+        fleet.machines[2].is_cut = true;
+        if restarts {
+            fleet.start(first_standby(&fleet, 2));
+        }
+        fleet.run_for(80);
+        fleet.run_session(3);
+        assert_eq!(held_round_the_middle(&fleet), held, "{own_s} s among {others_s} s");
+    }
+}
+
+/// As [`with_a_lonely_site`], with one holdover at the middle machine and another at the rest.
+fn with_holdovers(own_s: u64, others_s: u64, revert_s: u64) -> Fleet {
+    let mut fleet = with_standbys();
+    for machine in 0..5 {
+        let mut config = fleet.config(machine, true);
+        let timing = config.settings.devices.as_mut().unwrap();
+        timing.holdover = Duration::from_secs(if machine == 2 { own_s } else { others_s });
+        timing.revert = Duration::from_secs(revert_s);
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(150);
+    fleet.run_session(2);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet
+}
+
+/// Its neighbours apply the waiting session as soon as they may, and the device must have let go by then.
+#[test]
+fn a_short_holdover_is_waited_out_through_unseen_pauses_and_a_longer_timer() {
+    for (holdover_s, revert_s, pause_s, run_s) in
+        [(30, 30, 5, 24), (60, 30, 5, 24), (30, 120, 20, 9), (100, 60, 10, 47)]
+    {
+        let mut fleet = with_holdovers(holdover_s, holdover_s, revert_s);
+        fleet.machines[2].is_cut = true;
+        fleet.publish(3, fleet.wall());
+        let end = fleet.now() + Duration::from_secs(2 * (holdover_s + revert_s) + 60);
+        while fleet.statuses(1).iter().any(|it| (it.session, it.phase) != (Session(3), Phase::Applied)) {
+            assert!(fleet.now() < end, "{holdover_s} s with {revert_s} s");
+            fleet.pause(2, pause_s);
+            fleet.machines[2].wall_lag_s += pause_s as f64;
+            fleet.run_for(run_s);
+        }
+        assert_eq!(fleet.held([2]), [None]);
+    }
+}
+
 /// Each renewal is put off by a pause that is just too short for the device to revert, and a session is always waiting.
 /// Every step of the fleet checks the second promise.
 fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
