@@ -28,6 +28,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Sessions that fail](missed-sessions.md): their causes, dropping an iterate that leads nowhere, and when a limit is blamed.
 - [A session without a solution](no-solution.md): finding the least excess at bounded prices, so that the right limit is blamed.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, loads that depend on their voltages, and deep or cold feeders.
+- [Unbalanced sessions of a region](unbalanced-sessions.md): stale totals, cold starts that outlasted the session, and news that can wait.
 
 ## Proving them right
 - [The certificate](certificate.md): how votes of fixed size prove the limits and the cost, also behind real substations.

@@ -4,6 +4,7 @@ use crate::{Row, chain, restarted};
 use feederwide_model::*;
 use feederwide_solver::Message;
 use nalgebra::DMatrix;
+use std::time::Duration;
 
 const BUSES: usize = 4;
 const LAST: usize = BUSES - 1;
@@ -98,6 +99,38 @@ fn a_cold_row_feels_a_rating_that_is_near_until_its_limits_have_hardened() {
     row.solvers[1] = restarted(&row.solvers[1]);
     row.solvers[1].set_diameter(None);
     assert!(multiplier(&row.run(1)) < 1e-6);
+}
+
+#[test]
+fn in_the_deepest_trees_cold_limits_are_hard_before_the_farthest_buses_must_vote() {
+    let mut row = row(2.78, false);
+    row.solvers.iter_mut().for_each(|solver| solver.set_diameter(Some(480)));
+    assert!(row.run(15).solvers[1].estimate().unbalanced().unwrap().current_multipliers[0] < 1e-6);
+}
+
+#[test]
+fn a_cold_bus_of_a_deep_tree_keeps_its_rating_even_if_it_has_not_heard_the_source() {
+    let output_mw = |is_deep| {
+        let mut row = row(4.0, is_deep);
+        for _ in 0..200 {
+            row.now = row.now + Duration::from_millis(100);
+            (1..BUSES).for_each(|bus| row.step(bus));
+        }
+        row.output_mw(LAST)
+    };
+    assert!(output_mw(true) > 0.99 && output_mw(false) < 0.7, "{:?}", [true, false].map(output_mw));
+}
+
+/// The last bus pays 60 for its load, and each of two generators saves 18 of that.
+#[test]
+fn a_bus_s_first_message_holds_the_cost_of_the_setpoints_that_it_has_just_found() {
+    let tolerance = |steps| {
+        let mut row = row(1.0, true);
+        (0..steps).for_each(|_| row.step(LAST));
+        row.step(LAST - 1);
+        row.solvers[LAST - 1].money_tolerance()
+    };
+    assert!([1, 5].map(tolerance).iter().all(|one| (one - 0.24).abs() < 0.01), "{}", tolerance(1));
 }
 
 #[test]
