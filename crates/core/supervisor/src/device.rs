@@ -294,15 +294,15 @@ impl DeviceVisits {
         if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }
+        if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
+            let cap_mw = self.reporter.record.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
+            status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
+        }
         // A former host that has not heard of the move visits it twice in this time, and restores its setpoint.
         let may_be_restored = status.state == DeviceState::Released
             && self.lapse.idle_for() < (self.timing.revert + self.former_excess) / 2;
         if self.is_moved && (may_be_restored || status.state == DeviceState::Lapsed) {
             status.state = DeviceState::Unconfirmed;
-        }
-        if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
-            let cap_mw = self.reporter.record.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
-            status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
         }
         status
     }
