@@ -349,7 +349,7 @@ fn a_running_fleet_gets_new_groups_in_two_steps() {
     let (bench, mut hosts) = two_running_feeders("--links lan --failover");
     let zoned = (1..=8).map(|nth| format!("{} zone=mast-{}\n", hosts[0].address_ending_in(nth), nth % 3));
     bench.write("zones.txt", &String::from_iter(zoned));
-    let affected = change(&bench, &hosts, "--regroup --zones zones.txt --plain-http");
+    let affected = change(&bench, &hosts, "--regroup --zones zones.txt");
     assert_eq!(change(&bench, &hosts, "--regroup"), [0; 0]);
     reload(&bench, &hosts, &affected[1..]);
     let line = "change case --bundles bundles --plain-http";

@@ -139,7 +139,7 @@ fn make(args: &Args) -> Result<Exit> {
             })
             .transpose()?;
         let numbering = Numbering::read(dir, &change.remove_devices, register.as_ref()).map_err(bad_input)?;
-        let asks = register.is_some() || args.access.is_given();
+        let asks = register.is_some() || args.access.is_given() || args.regroup || args.finish_regroup;
         let inquiry = if asks { args.inquire(dir)? } else { Inquiry::default() };
         let request = Request { placed, grouping, zoned, register: register.as_ref(), inquiry };
         let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
