@@ -1,11 +1,13 @@
 //! `feederwide check`
 
-use crate::exit::Exit;
+use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
 use crate::scenario::read;
+use feederwide_bench::budget;
 use feederwide_bench::outline::outline;
 use feederwide_channel::Profile;
 use feederwide_grid::UnratedReactance;
+use feederwide_provision::Division;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -18,6 +20,13 @@ pub struct Args {
     // journal/test-networks.md, "What links allow".
     #[arg(long, value_name = "PROFILE")]
     links: Option<Profile>,
+    /// Give a row for each host in this list, as `provision` takes it, with estimates of its data and its load.
+    #[arg(long, value_name = "FILE", conflicts_with = "links")]
+    hosts: Option<PathBuf>,
+    /// Those hosts are to have standbys.
+    // For its gain and when to give it, see `provision --failover` and journal/failover.md.
+    #[arg(long, requires = "hosts")]
+    failover: bool,
     /// How to print the result.
     #[arg(long, value_enum, default_value_t)]
     format: Format,
@@ -40,6 +49,11 @@ may fail as inexact. Set its `i_max_pu`, or let `feederwide change CASE --rate-r
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
     let case = read(&args.case)?;
+    if let Some(list) = &args.hosts {
+        let division = crate::hosts::read(list).and_then(|hosts| Division::new(&case, hosts));
+        let division = division.and_then(|it| if args.failover { it.with_standbys() } else { Ok(it) });
+        return print_hosts(&division.map_err(bad_input)?, args.format);
+    }
     output::print(&outline(&case, args.links), args.format)?;
     if args.links.is_some() && args.format == Format::Table {
         say!("{LEGEND}")?;
@@ -48,6 +62,28 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
         eprintln!("\nwarning: {UNBALANCED_ADVICE}");
     }
     warn_of(case.unrated_reactances());
+    Ok(Exit::Success)
+}
+
+#[derive(serde::Serialize)]
+struct HostRow<'a> {
+    host: &'a str,
+    buses: usize,
+    sees_buses: usize,
+    gb_a_month: f64,
+    capacity_share: f64,
+}
+
+fn print_hosts(division: &Division, format: Format) -> anyhow::Result<Exit> {
+    let row = |(host, bill): (usize, budget::Bill)| HostRow {
+        host: &division.hosts()[host].name,
+        buses: division.buses_of()[host].len(),
+        sees_buses: division.runnable_on()[host].len(),
+        gb_a_month: bill.total_gb(),
+        capacity_share: budget::cores(division, host),
+    };
+    output::print(&Vec::from_iter(budget::bills(division).into_iter().enumerate().map(row)), format)?;
+    eprintln!("\n{}", budget::describe(division).join("\n"));
     Ok(Exit::Success)
 }
 

@@ -162,6 +162,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
     report.extend(describe_zone_losses(&Vec::from_iter(bundles.iter().filter_map(ZonedHost::of))));
+    report.extend(feederwide_bench::budget::describe(&division));
     report.extend(describe_refed_buses(args, &bundles));
     report.extend(numbering.warnings(&names, &[]));
     if let Some(register) = &register {

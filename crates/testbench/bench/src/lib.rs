@@ -2,5 +2,6 @@
 //!
 //! The benchmarks themselves are the Python in `results`, beside this crate, which `scripts/results` runs.
 
+pub mod budget;
 pub mod outline;
 pub mod prediction;
