@@ -29,6 +29,18 @@ fn with_unrated_reactance() -> Bench {
 }
 
 #[test]
+fn check_foresees_a_session_in_which_wasting_power_pays() {
+    let bench = with_unrated_reactance();
+    assert!(!bench.succeed("check case").contains("losses are free or earn money"));
+    bench.edit("case/sessions.csv", |text| {
+        let numbers = text.lines().skip(1).filter_map(|row| row.split(',').next());
+        numbers
+            .fold("session,energy_price,loss_price\n".to_owned(), |rows, session| rows + session + ",-20,0\n")
+    });
+    assert_says(&bench.succeed("check case"), "Its relaxation is inexact");
+}
+
+#[test]
 fn an_unrated_reactance_is_warned_of_then_blamed_then_cured_by_a_rating() {
     let bench = with_unrated_reactance();
     assert_says(&bench.succeed("check case"), "the line that feeds bus 1 (x = 1.0e-4 pu)");
