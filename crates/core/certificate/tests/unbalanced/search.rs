@@ -16,7 +16,11 @@ use rayon::prelude::*;
 const CONSTANT_POWER_TREES: u64 = 24;
 const HARSH_TREES: u64 = 48;
 const TREES: u64 = 50;
-const STEPS: usize = 1500;
+/// A search makes each kind of [`change`] about so often.
+const STEPS_PER_PART: usize = 125;
+/// The limits and the cost are proved without any price, so only these kinds bear on them.
+const PRIMAL_PARTS: &[usize] = &[0, 1, 2, 6, 8, 9, 10, 11];
+const ALL_PARTS: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
 
 fn trees() -> impl ParallelIterator<Item = (FrozenTree, Sampler)> {
     trees_of(|case, _| case)
@@ -80,9 +84,9 @@ fn follow_voltages(tree: &mut FrozenTree, share: f64) {
 }
 
 /// Changes one setpoint, or one part of one bus's estimate.
-fn change(tree: &mut FrozenTree, sampler: &mut Sampler) {
+fn change(tree: &mut FrozenTree, parts: &[usize], sampler: &mut Sampler) {
     let (size, bus) = (sampler.magnitude(1e-4, 1.0), sampler.index(0..tree.estimates.len()));
-    let (own, part) = (&mut tree.estimates[bus], sampler.index(0..12));
+    let (own, part) = (&mut tree.estimates[bus], sampler.pick(parts));
     if part == 11 && !tree.sites[bus].softness.is_default() {
         let reach = Reach::Beyond(sampler.magnitude(1.0, 300.0) as u16);
         return own.declared.0[sampler.index(0..3)] = sampler.pick(&[Reach::Kept, Reach::InMargin, reach]);
@@ -120,20 +124,37 @@ fn change(tree: &mut FrozenTree, sampler: &mut Sampler) {
     }
 }
 
-/// The greatest `score` that was found for a certified tree, if any was certified.
+/// As [`climb_by`], for the primal half. Without prices the lower bound has no multipliers to search for, which takes most of the time.
 fn climb(
+    mut tree: FrozenTree,
+    sampler: &mut Sampler,
+    score: impl Fn(&FrozenTree, Certificate) -> f64,
+) -> Option<f64> {
+    for own in &mut tree.estimates {
+        [&mut own.current_price, &mut own.parent_current_price, &mut own.voltage_price]
+            .into_iter()
+            .for_each(|prices| prices.fill(Complex::ZERO));
+        own.voltage_multipliers.fill(0.0);
+        own.current_multipliers.fill(0.0);
+    }
+    climb_by(PRIMAL_PARTS, tree, sampler, score)
+}
+
+/// The greatest `score` that was found for a certified tree, if any was certified.
+fn climb_by(
+    parts: &[usize],
     mut tree: FrozenTree,
     sampler: &mut Sampler,
     score: impl Fn(&FrozenTree, Certificate) -> f64,
 ) -> Option<f64> {
     let centre = sampler.index(0..tree.estimates.len());
     let mut best = score(&tree, tree.certify_at(centre).ok()?);
-    for _ in 0..STEPS {
-        let mut trial = tree.clone();
-        change(&mut trial, sampler);
-        match trial.certify_at(centre).map(|certificate| score(&trial, certificate)) {
-            Ok(found) if found >= best => (best, tree) = (found, trial),
-            _ => {}
+    for _ in 0..STEPS_PER_PART * parts.len() {
+        let before = (tree.setpoints.clone(), tree.estimates.clone());
+        change(&mut tree, parts, sampler);
+        match tree.certify_at(centre).map(|certificate| score(&tree, certificate)) {
+            Ok(found) if found >= best => best = found,
+            _ => (tree.setpoints, tree.estimates) = before,
         }
     }
     Some(best)
@@ -217,7 +238,7 @@ fn no_search_raises_the_bound_above_the_central_optimum() {
         let above = |tree: &FrozenTree, certificate: Certificate| {
             tree.problem().cost_gap(certificate.bound, feasible.cost + feasible.forgiven)
         };
-        climb(tree, &mut sampler, above).filter(|_| feasible.worst_excess <= 0.0)
+        climb_by(ALL_PARTS, tree, &mut sampler, above).filter(|_| feasible.worst_excess <= 0.0)
     };
     assert_approached(trees().filter_map(overstated).collect(), 1e-7, 1e-4);
     assert_approached(strained_trees().filter_map(overstated).collect(), 1e-7, 1e-3);
