@@ -15,8 +15,10 @@ The cases are `generate --unbalanced --buses 300 --depth 25 --start 18.3 --sessi
 | 9 | line 231: 37.0%; bus 246: 0.046 pu | bus 35: 0.305 pu; line 42: 1,144% | 6,437 | bus 246: 0.074 pu; none | 1,449 |
 | 12 | line 198: 37.5%, 44.0% | line 89: 445.5%; line 122: 16.0% | 8,538 | line 198: 28.0%, 41.0% | 1,280 |
 
-Conflicting limits are missed by the same number of tolerances, so 13.5% and 0.027 pu are one answer, as are 37% and 0.074 pu. In seed 12 the controllers are right and `solve` is not:
+Conflicting limits are missed by the same number of tolerances, so 13.5% and 0.027 pu are one answer, as are 37% and 0.074 pu. In seed 12 the controllers were right and the `solve` of that time was not:
 the exact power flow of their setpoints misses by 28.1%. Between sessions a link now carries 56 bytes a second, as usual, where it carried 2,200 to 2,800. These seeds were used in development.
+
+In lockstep without links, the second sessions of the new seeds 41 to 46 all name the bus and the limit that `solve` names, with excesses within two tolerances of its own.
 
 ## What it took
 
@@ -26,7 +28,12 @@ the exact power flow of their setpoints misses by 28.1%. Between sessions a link
 - **The worst excess crosses the source.** At first each feeder kept its own, as the flag for infeasibility does. The other feeders then ran away one after another, for nothing, since one session covers them all.
 - **Only what stands still is blamed,** and only if it is nearly the tree's worst.
 
+- **Whether silent devices are the cause.** The same prices say what those devices would earn if they could be commanded, and what the whole excess is worth. If the first is more, the reason says so. That is of first order, and no proof.
+
 ## What failed
+
+- **A stake of half the devices' greatest cost.** One false message then left a feasible bus beyond its rating for good, since curtailing cost more than the stake. It is now twice that cost.
+- **One proximal weight for both policies.** With best effort the anchors then never arrived, and a gap that had been proved under 1% stayed at 11%. It has a fifth of the weight now.
 
 - **Pacing such a session as if it were over.** It saved a fifth of the data (1,028 to 1,288 kB), but the delay made the search swing: three of ten sessions named nothing, and one named 24% for 38%.
 - **Settling with hops of 250 ms.** In lockstep, one or two of six sessions named a limit within 50 s. Corners 2.5 times as wide settled four, but overstated by up to 45%. A proximal weight that remembers its peak

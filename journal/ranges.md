@@ -1,8 +1,8 @@
 # A device that cannot be commanded is a range
 
-The limits are proved for everything from 0 to a left-out device's preferred power, and the cost for its fallback. A session that cannot prove
-that in 35 s commits on the expected point, and marks the device. On balanced feeders the mark is rare. On unbalanced ones that sit on their
-voltage limits it is the rule, and that is not mended.
+The limits are proved for everything from 0 to a left-out device's preferred power, and the cost for its fallback. Where the room for that would cost too much, the buses whose
+own limits are at risk say so, with a proved bound, and the session does not wait. [The last section](#exposed-limits) has that design. Those before it describe the first one, which waited 35 s and then marked
+every device. That is now only the last resort.
 
 ## The problem
 
@@ -84,3 +84,48 @@ the outer set's optimum wants much reactive power on the smaller side, the sessi
 
 `p_max_kw` equal to `p_kw` says that only the sun limits an inverter with a curve, so 0 and 0 lifted its cap. Holding every `p_max_kw` would curtail each inverter of every existing
 forecast whenever the sun is above its forecast. So a limit under 1% of the rating always holds, which costs at most one session's dawn.
+
+## Exposed limits
+
+The target has 5% of its devices silent throughout, on unbalanced trees. At binding limits nearly every such session took 40 s, and then proved nothing of the ranges.
+
+### What the 1% compares with
+
+| option | |
+| --- | --- |
+| A central solver that must be safe for the same ranges | Safety would never be given up. But the outside checks put a left-out device at its fallback and keep no room, so to them promise 5 would be broken. |
+| Mark the devices that make the room dear | Every device of a feeder moves its trunk, and so every limit that binds. All would be marked, as before. Dropping a range also changes everybody's room, which takes a crossing. Not built. |
+| **Mark the limits that lack room** | Chosen. A bus decides that for itself, and the solver then has the problem without ranges. All other limits stay proved for all ranges, and the marked ones to a declared excess. |
+
+So the promise of the cost wins where the two conflict, as it did, but far less is given up. An operator who wants the opposite sets margins, which the 1% does not count.
+Room is kept whole or not at all. A share of it would spend the tolerance and still need the mark.
+
+### Why the proof failed, and each change's own gain
+
+Twelve settled trees of 600 unbalanced buses, at 09:00, 12:00, 15:30 and 17:00, with 5% of the devices silent. All twelve were proved at the expected point.
+
+| change | ranges proved |
+| --- | --- |
+| exposure, and nine conditions in the bytes of six | 7 |
+| a phase's disc is no longer shrunk for a bound that it hardly bears on | 9 |
+| the solver's caution grows with the square of the spread | 12 |
+
+- The first guess was that merging conditions made the proof loose. With 60 conditions the two trees that were tried failed just the same. They passed once the tangents' errors in the wider region were switched off.
+- Any coupling at all used to give every phase the smallest radius, so one lateral with a small spread failed its neighbours on other phases.
+- With a fifth silent, widening the discs by 1.5 spreads in place of 2 proved 7 in place of 5. It is now 1.6. Twice the caution proved no more, and exposed a fifth more buses.
+- Of the five left, three had not settled at the expected point either, and two have spreads of 0.1 pu. So beyond 0.07 pu a bus assumes its own devices, and only those.
+
+At noon the room was too dear in all three trees, and 47, 54 and 92 of their 600 buses were exposed. At 09:00 it was 0, 3 and 7.
+
+### Caps that age
+
+A cap that had not been read for 15 minutes turned its inverter to full sun, and with 30% silent such sessions failed as inexact. The cap is now still expected, and only the range grows.
+An inverter that has *never* answered is still solved at full sun, since the outside audit requires that room be made for it. An outside check that puts it at its cap may find the cost over 1%. The two cannot both be met.
+A restart forgets that a cap was read, once it has aged.
+
+A doubtful device used to turn to its other end at 15 s. A session now commits long before, so it turns as soon as its price says so, and stays there. The first version missed the turn twice: the room was given up in the same step, and the price went with it.
+
+## The cost of an unbalanced vote
+
+Allocation and products of matrices with varying sizes led the profile. The primal half now pads everything to three phases, and the lower bound's products skip their zeros.
+On 600 buses a vote takes 22 µs in place of 65, and with ranges 41 in place of 73. Those are single runs on a busy machine. Conditions take 29 bytes in place of 41. What is left is mostly the lower bound's allocations.

@@ -16,8 +16,8 @@
 //! tolerance, the session had a solution after all, and goes on as usual.
 
 /// The stake, and the product of a multiplier and its excess that marks a limit as out of reach, in the
-/// [greatest cost](crate::scale::Scales::greatest_cost) of the tree.
-pub const STAKE: f64 = 0.5;
+/// [greatest cost](crate::scale::Scales::greatest_cost) of the tree. With a stake near 1, a dear solution would pass for none.
+pub const STAKE: f64 = 2.0;
 pub const OUT_OF_REACH: f64 = 3.0;
 
 /// The width of the corners, as a share of the worst excess. Where limits conflict, the result is off by about one width.
