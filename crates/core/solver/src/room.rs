@@ -16,6 +16,8 @@ const PATIENCE_S: f64 = 0.7;
 const FAR_TOO_DEAR: f64 = 5.0;
 /// A limit that binds tries again, once in a session, if the room would take less than this share of the budget.
 const CHEAP: f64 = 0.33;
+/// Room also seems free just after it has been given up, until the devices have answered. So it is taken back only so often in a session.
+const MOST_RETURNS: u8 = 2;
 
 /// A bus without room allows for this many times its estimated spread, which costs nothing.
 const DOUBT: f64 = 1.5;
@@ -46,8 +48,8 @@ pub struct Room {
     pub is_given_up: bool,
     /// How long the other choice has seemed better.
     doubted_s: f64,
-    /// The last session in which it was tried again.
-    retried: Option<Session>,
+    /// The last session in which it was taken back, and how often.
+    returns: (Session, u8),
     /// How far beyond its limits the ranges may take the bus.
     pub exposure: Declaration,
 }
@@ -63,18 +65,18 @@ impl Room {
         elapsed_s: f64,
     ) -> bool {
         let budgets = scales.room_price().max(own.price) / (BUDGET * scales.cost_tolerance());
-        let session = Some(task.forecast.session);
+        let session = task.forecast.session;
+        let returns = if self.returns.0 == session { self.returns.1 } else { 0 };
+        let is_free = || budgets <= 1.0 && exposure(task, 1.0, &worst) == Declaration::default();
         let is_doubted = match self.is_given_up {
-            true => own.price > 0.0 && budgets < CHEAP && self.retried != session,
+            true if returns == 0 && own.price > 0.0 && budgets < CHEAP => true,
+            true => returns < MOST_RETURNS && is_free(),
             false => budgets > 1.0 || own.is_out_of_reach,
         };
         self.doubted_s = if is_doubted { self.doubted_s + elapsed_s } else { 0.0 };
         if is_doubted && (self.doubted_s > PATIENCE_S || budgets > FAR_TOO_DEAR) {
-            self.retried = if self.is_given_up { session } else { self.retried };
+            self.returns = (session, returns + u8::from(self.is_given_up));
             (self.is_given_up, self.doubted_s) = (!self.is_given_up, 0.0);
-        } else if self.is_given_up && budgets <= 1.0 && exposure(task, 1.0, &worst) == Declaration::default()
-        {
-            self.is_given_up = false;
         }
         self.exposure = if self.is_given_up { exposure(task, DOUBT, worst) } else { Declaration::default() };
         is_doubted
