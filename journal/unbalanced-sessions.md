@@ -1,6 +1,6 @@
 # Unbalanced sessions of a region
 
-A region's warm sessions need about 30 hops of solving. Those that failed did so by our own doing: the margin was set by stale totals, and a cold start outlasted its session. Both are mended.
+A region's warm sessions need about 30 hops of solving. Those that failed did so by our own doing: the margin was set by stale totals, the bound was nearly flat, and a cold start outlasted its session.
 Cold evening sessions of the deepest trees are still about as long as the deadline, and the IEEE 8500 is no faster than it was.
 
 *From outside the repository:* the IEEE cases with their devices.
@@ -24,6 +24,13 @@ But a budget of 0.3 gave 1.10% from cold, and no margin 0.14%. The buses took th
 A message carried the totals of its bus's step *before* the last. So a home's first message of a session had the old setpoints against the new sun, or from cold no output at all. Its next change was a
 thousandth of the tree's cost, and so never news. At noon solar pays for most of the load, and a thousand such errors are five times the cost.
 The totals now hold the solution that the message is sent with, and each side answers for its share of the tree. That session is proved at hop 30. The two changes were made together, so we do not know that each is needed.
+
+## A bound that was nearly flat
+
+The first network that we had not developed on (`--buses 3000`, seed 4301) then failed a warm session in `sim`, as unproved. Without any margin its cost was 19.645, the optimum 19.655, and the bound 19.504.
+No constant of the solver moved that, nor did the weights on Kirchhoff's laws or what devices lend. Ten times the stiffness of the legs' currents gave 19.646.
+That stiffness followed only the devices' curvature, and homes that are curtailed have premiums of 70. A leg now gives up at least 0.2 of its premium. Shares of 0.12 and 0.25 both gave 19.6455, and 0.25 changed no gap on four other large
+networks and sixteen small ones. The margin's budget also fell from 0.7 to 0.6, since gaps of 0.78% and 0.88% left little room. What that costs the 8500 was not measured by itself.
 
 ## Cold starts
 

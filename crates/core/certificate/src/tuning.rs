@@ -125,6 +125,9 @@ pub const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
 /// A leg gives up some curvature in its voltage, for curvature in the current that its devices do not explain. It is made
 /// this many times as stiff there as they are: less would waste their curvature, and more would gain little.
 pub const MISMATCH_STIFFNESS: f64 = 2.5;
+/// It gives up at least this share of its premium. Behind a limit that makes power worth less than nothing, losses pay, and
+/// a softer current would leave the form all but flat.
+pub const PREMIUM_SHARE: f64 = 0.2;
 /// The least and the most that it gives up for that, for each unit of its greatest current, in typical prices.
 pub const VOLTAGE_CURVATURE: RangeInclusive<f64> = 0.02..=0.2;
 /// A leg of a three-phase device also gives up this share of the distance from its price to the mean of the device's legs.
