@@ -21,6 +21,15 @@ Each cell has the slow hops from the centre, and then the mean and the most link
 
 We expected to pay for hops with links, and the mean fell instead, because a small lateral now always stays with its parent. Hosts are also more even: 92 to 132 buses in the last column, against 97 to 291.
 
+**Sessions.** We ran `generate --buses 12000 --sessions 3 --start 11.5 --seed 7311`, a new seed, once with each cut in `sim --layout real`, on 1,000 hosts without standbys.
+
+| cut | the cold session | the two warm ones | GB a month: mean, busiest |
+| --- | --- | --- | --- |
+| runs | failed, with its cost unproved | 11.2 and 11.7 s | 7.8, 30 |
+| least depth | 11.3 s | 3.6 and 3.4 s | 8.5, 38 |
+
+So the bill rose by a tenth, although fewer links cross.
+
 **What went wrong.** At first each host took the nearest subtree. That used up the small ones, so a stretch of a main line often met a half-full host and was split.
 
 **Where it is not used.** A host's buses now lie along a line, and not in a compact area. So the runs stay unless five hops are saved, or 500 buses leave the fullest host.
@@ -34,3 +43,4 @@ So it was not built. Only the pace counts slow hops, for one more number in each
 
 `check --hosts` and `provision` predict a host's data from its links to other hosts, its peers and the buses whose records it copies. The rates were fitted to 420 to 840 buses on seven hosts, on `field`, without faults.
 A test holds each host within a factor of two of the simulator. The rates of unbalanced copies, forecasts and monitoring, and the capacity of a core, are estimates.
+Every link counts alike, so the busiest hosts of a large tree are underestimated: in the run above, one link carried 1,494 kB a session, and the rate is 55.

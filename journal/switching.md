@@ -92,3 +92,9 @@ that feeder's breaker would have stopped all the others. Its witnesses now come 
 
 Unbalanced lines became switchable by moving a line's cells as text, and not as three numbers. Reversing a regulator is refused: its taps are in the forecasts, at a bus that
 it would no longer feed.
+
+## A change in a large fleet
+
+The aim was 5 s for one device among a million buses, and it is missed by far. We made the work on keys, sites and comparisons parallel, and handled each bus once where its four copies had been.
+At 120,000 buses with standbys, on four threads of a busy machine, that took a change from 14.6 to 13.1 core-seconds, and from 27 s to between 15 and 17. The profile is flat, with nothing over 6%.
+What is left is reading the case three times and every bundle once. To avoid that, `change` needs an index by which it reads only the tree that it touches.
