@@ -6,7 +6,7 @@
 
 use crate::shard::Guard;
 use crate::{Host, Tap};
-use feederwide_controller::{CopiedVote, Records, Slot, StandbyCopy, VoteId};
+use feederwide_controller::{CopiedVote, InnerLinks, Records, Slot, StandbyCopy, VoteId};
 use feederwide_failover::Copied;
 use feederwide_model::timings::HOST_HEARTBEAT;
 use feederwide_model::{Instant, SessionId};
@@ -62,8 +62,9 @@ impl<T: Tap> Host<T> {
         }
     }
 
+    /// Sweeps soon find an iterate again. Over slow links that could take the rest of the session.
     fn copies_iterates(&self) -> bool {
-        true
+        self.settings.inner_links == InnerLinks::Datagrams
     }
 
     /// The copy of this vote of the bus at `place`, unless the standbys have it.
