@@ -55,7 +55,7 @@ pub struct Vote<S, V> {
     /// Whether it is the centre's vote, and so a decision to commit.
     pub is_decision: bool,
     /// What the next bus inward is told. The centre has none. Nor has a standby's copy of a vote, which can therefore
-    /// be applied, but not offered again.
+    /// be applied, but not offered again. The same goes for the record of a vote that stays in its process.
     pub summary: Option<S>,
 }
 
@@ -281,6 +281,10 @@ impl<S: Clone, V> Votes<S, V> {
         assert_eq!(vote.slot, self.next_slot(vote.session), "no vote overwrites another of its session");
         if vote.session != self.session() {
             self.cast = Vec::new();
+        }
+        // Only the latest is ever offered.
+        if let Some(former) = self.cast.last_mut() {
+            former.summary = None;
         }
         self.cast.reserve_exact(1);
         self.cast.push(vote);

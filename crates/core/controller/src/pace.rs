@@ -99,11 +99,10 @@ impl Pace {
     /// For a link with `slack` hops to spare, and `height` hops out to the farthest bus beyond it.
     pub fn vote_latency_budget(self, slack: u16, height: u16) -> Duration {
         let spare = f64::from(slack) / (SHARES * f64::from(height.max(1)));
-        if spare < LEAST_VOTE_LATENCY_BUDGET {
-            Duration::ZERO
-        } else {
-            self.min_delays(spare.min(MOST_VOTE_LATENCY_BUDGET))
-        }
+        let shared =
+            if spare < LEAST_VOTE_LATENCY_BUDGET { 0.0 } else { spare.min(MOST_VOTE_LATENCY_BUDGET) };
+        // A vote with slack waits for the next block's wave anyway.
+        self.min_delays(shared).max(self.sweep_interval.min(self.min_delay * slack.into()))
     }
 
     pub fn joining_latency_budget(self) -> Duration {

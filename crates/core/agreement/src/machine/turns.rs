@@ -48,6 +48,11 @@ impl<P: Payload> Agreement<P> {
             && peer.offered_vote.as_ref().is_some_and(|offered| Some(offered.vote) != used())
     }
 
+    /// Whether its votes go to a bus that stops whenever its process does.
+    pub fn votes_within_process(&self) -> bool {
+        self.has_instant_links && self.inward().is_some_and(|port| self.peers[port].is_in_shard)
+    }
+
     /// The age of the newest session, if that is known.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         Some(self.start?.age(now))

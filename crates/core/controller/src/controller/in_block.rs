@@ -178,8 +178,9 @@ impl Controller {
             Action::Save { ticket, slot: Slot::Vote(_), .. } => Some(*ticket),
             _ => None,
         });
-        let stays = || self.inward().is_some_and(|port| self.links[port].is_direct());
-        let Some(ticket) = saved_vote.filter(|_| stays()) else { return wake };
+        let Some(ticket) = saved_vote.filter(|_| self.voting.agreement.votes_within_process()) else {
+            return wake;
+        };
         self.on_done(ticket);
         self.vote_if_due(now, out)
     }

@@ -259,7 +259,11 @@ impl Voting {
         for output in outputs {
             match output {
                 Output::Tell(port) => self.peers[port].needs_telling = true,
-                Output::Save { receipt, slot, record } => {
+                Output::Save { receipt, slot, mut record } => {
+                    // The summary is most of a record. After a restart, the whole block can vote anew in one wave.
+                    if self.agreement.votes_within_process() {
+                        record.drop_summary();
+                    }
                     let slot = Slot::numbered(slot.into()).expect("the agreement's slots come first");
                     let record = records.seal(slot, &record);
                     out.push(Action::Save {
