@@ -165,7 +165,7 @@ impl Solver {
         self.spread = Spread { exposure: self.spread.exposure, ..spread };
     }
 
-    /// Whether the bus keeps that [room](crate::room).
+    /// Whether the bus keeps that room.
     pub fn keeps_room(&self) -> bool {
         of_any_kind!(&self.iterate, iterate => !iterate.room.is_given_up)
     }
@@ -348,7 +348,7 @@ impl Solver {
         self.missed_for > HOPELESS_AFTER && self.is_infeasible()
     }
 
-    /// If the tree's limits cannot all be kept: its [worst excess](crate::nearest_miss) so far, in tolerances.
+    /// If the tree's limits cannot all be kept: its worst excess so far, in tolerances.
     pub fn miss(&self) -> Option<f64> {
         of_any_kind!(&self.iterate, iterate => iterate.scales.miss())
     }
