@@ -32,7 +32,8 @@ In lockstep without links, the second sessions of the new seeds 41 to 46 all nam
 
 ## What failed
 
-- **A stake of half the devices' greatest cost.** One false message then left a feasible bus beyond its rating for good, since curtailing cost more than the stake. It is now twice that cost.
+- **A false miss that latched.** One false message left a feasible balanced bus beyond its rating for good. The first guess was that curtailing cost more than the stake, which was raised from half the devices' greatest cost to twice.
+  That did not mend it. The loosened rating had been restated as if the subproblem expanded the current about the true one, so it lay too far out.
 - **One proximal weight for both policies.** With best effort the anchors then never arrived, and a gap that had been proved under 1% stayed at 11%. It has a fifth of the weight now.
 
 - **Pacing such a session as if it were over.** It saved a fifth of the data (1,028 to 1,288 kB), but the delay made the search swing: three of ten sessions named nothing, and one named 24% for 38%.

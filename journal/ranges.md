@@ -117,6 +117,8 @@ Twelve settled trees of 600 unbalanced buses, at 09:00, 12:00, 15:30 and 17:00, 
 
 At noon the room was too dear in all three trees, and 47, 54 and 92 of their 600 buses were exposed. At 09:00 it was 0, 3 and 7.
 
+The declared bounds are generous, since that costs nothing and spares a second vote. With 4 of 25 sites dark on 3,000 buses, 1,615 buses declared up to 0.174 pu, and the plant saw 0.004. Nothing checks that they are tight.
+
 ### Caps that age
 
 A cap that had not been read for 15 minutes turned its inverter to full sun, and with 30% silent such sessions failed as inexact. The cap is now still expected, and only the range grows.
