@@ -66,6 +66,13 @@ Pacing alone does not reach the budget, and the last row shows its price. Votes 
 
 A heartbeat was three copies, since single ones would make some link of a large network seem down every half a minute. It is now one, and an end that misses it asks again.
 
+Letting votes use their slack brought R from 308 to 262 kB. Saving inner votes without their summaries brought its records from 1,177 to 576 kB for a host and period.
+The unbalanced solver and certificate changed between those runs too.
+
+## A vote that overtook its iterate
+Seed 930163 in the real layout. A slow disk gets one iterate at a time, so a new session's had to wait. A vote used to wait behind it, and an inner one no longer did.
+It now waits for the disk whenever an iterate is overdue. The script is `vote-before-its-iterate`.
+
 ## A check that was misled
 The simulator ordered the events of one instant by their buses. A sweep says and hears several iterates in one instant, so 71 of 200 seeds seemed to take in a replaced one.
 In the real layout, a machine's events now stay in the order in which they happened. The check itself is unchanged.

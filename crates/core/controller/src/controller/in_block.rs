@@ -178,9 +178,10 @@ impl Controller {
             Action::Save { ticket, slot: Slot::Vote(_), .. } => Some(*ticket),
             _ => None,
         });
-        let Some(ticket) = saved_vote.filter(|_| self.voting.agreement.votes_within_process()) else {
-            return wake;
-        };
+        // The session's iterate is written before its first vote counts, and a slow disk may still have the last one.
+        let may_pass_on =
+            self.voting.agreement.votes_within_process() && self.checkpoint_due.is_none_or(|due| now < due);
+        let Some(ticket) = saved_vote.filter(|_| may_pass_on) else { return wake };
         self.on_done(ticket);
         self.vote_if_due(now, out)
     }

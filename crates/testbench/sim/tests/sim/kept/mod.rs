@@ -157,6 +157,16 @@ fn known_issue_a_new_copy_releases_what_the_former_has_just_applied() {
     }
 }
 
+/// A host with a slow disk wakes from a pause to three forecasts.
+#[test]
+fn no_vote_is_passed_on_inside_a_block_before_its_iterate_is_written() {
+    let options = with_witnesses(2, Profile::Bursty, 2, 930163);
+    assert_recovers(
+        "vote-before-its-iterate",
+        Options { layout: feederwide_channel::LinkLayout::Real, ..options },
+    );
+}
+
 fn with_witnesses(period_s: u64, links: Profile, machines: usize, seed: u64) -> Options {
     let (period, machines) = (Duration::from_secs(period_s), Some(machines));
     Options { period, links, seed, machines, witnesses: true, ..Options::default() }
