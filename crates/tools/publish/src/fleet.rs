@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
-/// A longer body is sent as gzip. A shorter one costs little more than its connection, and stays readable at a broker.
+/// A shorter body is not packed. It costs little more than its connection, and stays readable at a broker.
 const PLAIN_BYTES_MAX: usize = 12 << 10;
 
 /// The hosts that forecasts go to.
@@ -134,9 +134,18 @@ impl Fleet {
                 host.name,
                 body.len()
             );
-            Ok(if body.len() > PLAIN_BYTES_MAX { packing::pack(&body) } else { body })
+            Ok(body)
         };
         let bodies = self.hosts.par_iter().map(body).collect::<Result<_>>()?;
         Ok(Batch { id: MessageId::of(topic, whole), bodies })
+    }
+}
+
+impl Batch {
+    /// With its long bodies as gzip.
+    pub fn packed(mut self) -> Self {
+        let long = self.bodies.par_iter_mut().filter(|body| body.len() > PLAIN_BYTES_MAX);
+        long.for_each(|body| *body = packing::pack(body));
+        self
     }
 }

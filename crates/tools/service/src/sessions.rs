@@ -202,7 +202,7 @@ fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Resu
     let batches = [&issue.forecast]
         .into_iter()
         .chain(&issue.provisional)
-        .map(|whole| fleet.cut(whole))
+        .map(|whole| Ok(fleet.cut(whole)?.packed()))
         .collect::<Result<Vec<_>>>()?;
     let outcomes = route.deliver(fleet, &batches, Duration::from_secs_f64(wait_s))?;
     let missed =
