@@ -29,7 +29,7 @@ The totals now hold the solution that the message is sent with, and each side an
 
 The first network that we had not developed on (`--buses 3000`, seed 4301) then failed a warm session in `sim`, as unproved. Without any margin its cost was 19.645, the optimum 19.655, and the bound 19.504.
 No constant of the solver moved that, nor did the weights on Kirchhoff's laws or what devices lend. Ten times the stiffness of the legs' currents gave 19.646.
-That stiffness followed only the devices' curvature, and homes that are curtailed have premiums of 70. A leg now gives up at least 0.2 of its premium. Shares of 0.12 and 0.25 both gave 19.6455, and 0.25 changed no gap on four other large
+That stiffness followed only the devices' curvature, and homes that are curtailed have premiums of 70. A leg now gives up at least 0.2 of a negative premium. (With positive ones too, a sagging feeder under best effort lost its bound.) Shares of 0.12 and 0.25 both gave 19.6455, and 0.25 changed no gap on four other large
 networks and sixteen small ones. The margin's budget also fell from 0.7 to 0.6, since gaps of 0.78% and 0.88% left little room. What that costs the 8500 was not measured by itself.
 
 ## Cold starts
@@ -72,6 +72,18 @@ Those runs also left out news under three times the least. What ships only delay
 
 A step itself fell from 55 to 41 µs on the European feeder, and from 39 to 33 µs on a region, in the development profile and under load: LU factors that pass over zeros, ratios by phase, and tighter packing. They were not measured apart.
 A higher level of optimisation gained under 10%. Closing the loops is still a fifth of the time, copying 7% and packing 10%.
+
+## On new networks
+
+In lock step, eight regions between 11:00 and 14:00 (`--buses 3000 --depth 200`, seeds 4401 to 4408, waves 60 hops apart) were all proved at hop 180 from cold, and at the first wave when warm. These are from `sim`, one run each:
+
+| network | links | cold | warm |
+| --- | --- | --- | --- |
+| region of 3,000 buses, 300 deep, at 12.2, seed 4311 | `bursty`, all slow | 46.8 s | 35.2 s |
+| the same | `bursty`, real layout | 8.7 s | 2.4 s |
+| at 12.5, seed 4301, before the bound was mended | `bursty`, all slow | 46.0 s | failed |
+| at 18.6, seed 4302, likewise | `bursty`, all slow | **failed** | 42.3 s |
+| European, noon | `field` | 47.6 s | 21.7 and 24.1 s |
 
 ## Full sweeps diverge on the 8500
 

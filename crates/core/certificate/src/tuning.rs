@@ -125,7 +125,7 @@ pub const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
 /// A leg gives up some curvature in its voltage, for curvature in the current that its devices do not explain. It is made
 /// this many times as stiff there as they are: less would waste their curvature, and more would gain little.
 pub const MISMATCH_STIFFNESS: f64 = 2.5;
-/// It gives up at least this share of its premium. Behind a limit that makes power worth less than nothing, losses pay, and
+/// It gives up at least this share of a negative premium. Behind a limit that makes power worth less than nothing, losses pay, and
 /// a softer current would leave the form all but flat.
 pub const PREMIUM_SHARE: f64 = 0.2;
 /// The least and the most that it gives up for that, for each unit of its greatest current, in typical prices.
