@@ -77,5 +77,10 @@ It now waits for the disk whenever an iterate is overdue. The script is `vote-be
 The simulator ordered the events of one instant by their buses. A sweep says and hears several iterates in one instant, so 71 of 200 seeds seemed to take in a replaced one.
 In the real layout, a machine's events now stay in the order in which they happened. The check itself is unchanged.
 
+## How far from the roofline
+On real processes (2,100 buses, seven hosts with standbys, `field` between them), a hard cold session took 4.1 ms a controller, with 32 votes, and left 87 kB a controller. The goals for a warm period are 0.9 ms
+and 25 kB; no warm period of 300 s was measured. In a heap profile of the first version, a controller itself had 6.4 kB, the agreement's view of its neighbours 3.7 kB, and its
+host's copy of its records 16 kB. A host keeps every vote's record in memory, so a hard session sets the peak.
+
 ## With every link slow
 A profile of 600 buses, 200 deep, is flat: `memmove` has 5%, and no other function over 2.4%. Only fewer steps, votes and datagrams would bring that to a third, and nothing here does.

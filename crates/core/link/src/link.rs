@@ -269,7 +269,7 @@ impl Link {
         }
     }
 
-    /// Whether the neighbour has been heard within [`SILENCE`].
+    /// Whether the neighbour has been heard within [`SILENCE`](crate::SILENCE).
     #[inline]
     pub fn is_up(&self, now: Instant) -> bool {
         match &self.end {
