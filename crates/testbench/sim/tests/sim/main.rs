@@ -8,6 +8,7 @@ mod calm;
 mod client_mistakes;
 mod cost;
 mod curves;
+mod dark;
 mod delivery;
 mod devices;
 mod failover;

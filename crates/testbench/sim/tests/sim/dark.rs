@@ -1,0 +1,103 @@
+//! A site or device that falls silent costs only the devices next to it.
+
+use crate::{on_machines, passed, script, unchecked};
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::{Policy, Session};
+use feederwide_sim::{Options, Trial};
+use std::collections::BTreeSet;
+
+const MACHINES: usize = 14;
+
+fn feeder(sessions: usize) -> Case {
+    without_caps(sessions).with_solar_fallback(0.0015)
+}
+
+fn without_caps(sessions: usize) -> Case {
+    generate(&Recipe { buses: 70, depth: 14, sessions, start_hour: 8.0, ..Recipe::default() }).unwrap()
+}
+
+/// The buses with a device that lacks the setpoint of `session` at its deadline.
+fn unserved(case: &Case, options: &Options, trial: &Trial, session: u32) -> BTreeSet<usize> {
+    let due_s = options.period.as_secs_f64() * f64::from(session - 1) + 60.0;
+    let told = trial.record.setpoints.iter().filter(|row| row.session == Session(session));
+    let told =
+        BTreeSet::from_iter(told.filter(|row| row.time_s.is_some_and(|s| s <= due_s)).map(|row| row.device));
+    let devices = case.network().devices().iter();
+    devices.filter(|(_, device)| !told.contains(&device.id)).map(|&(bus, _)| bus).collect()
+}
+
+/// Runs a fault of these `machines`. No session may lose a device that is not at or next to one of their buses, and the last none.
+fn assert_costs_only_neighbours(sessions: usize, machines: &[usize], keys: &str, kind: &str) {
+    let case = feeder(sessions);
+    let options =
+        on_machines(MACHINES, &script(&format!("who = {{ machines = {machines:?} }}; {keys}"), kind));
+    let (machine_of, trial) = (options.machine_of(&case).unwrap(), passed(&case, &options));
+    let is_near = |bus: usize| {
+        let mut near = case.network().links(bus).iter().map(|&(other, _)| other).chain([bus]);
+        near.any(|bus| machines.contains(&machine_of[bus]))
+    };
+    for session in 1..=sessions {
+        let mut lost = unserved(&case, &options, &trial, session as u32);
+        lost.retain(|&bus| session == sessions || !is_near(bus));
+        assert_eq!(lost, [].into(), "session {session}, {machines:?}, {keys}, {kind}");
+    }
+}
+
+#[test]
+fn a_site_may_go_dark_at_any_moment_of_a_session() {
+    let case = feeder(3);
+    let centre = on_machines(MACHINES, "").machine_of(&case).unwrap()[case.network().trees()[0].centre];
+    for (machine, kind) in [(centre, "'site_dead'"), ((centre + 1) % MACHINES, "'site_cut_off'")] {
+        for after_s in [0.0, 0.3, 0.6, 0.9, 1.2, 1.5, 1.8, 2.1] {
+            assert_costs_only_neighbours(
+                3,
+                &[machine],
+                &format!("session = 2; after_s = {after_s}; for_s = 200"),
+                kind,
+            );
+        }
+    }
+}
+
+#[test]
+fn a_site_that_flaps_rejoins_in_the_next_session() {
+    for (kind, for_s, gap_s) in [("'site_dead'", 37, 19), ("'site_cut_off'", 29, 23)] {
+        let keys =
+            format!("session = 1; after_s = 240; for_s = {for_s}; flaps = {{ times = 9, gap_s = {gap_s} }}");
+        assert_costs_only_neighbours(4, &[5], &keys, kind);
+    }
+}
+
+/// It returns well before a forecast, as that arrives, or so that it is handed its shards then.
+#[test]
+fn so_does_a_region_that_returns_with_old_disks() {
+    for for_s in [400, 484, 489, 500] {
+        let keys = format!("session = 1; after_s = 100; for_s = {for_s}");
+        assert_costs_only_neighbours(4, &[3, 4, 5, 6], &keys, "'site_dead', disk = 'old'");
+    }
+}
+
+#[test]
+fn devices_that_are_lost_in_a_session_delay_no_bus_beyond_their_neighbours() {
+    for after_s in [0.0, 0.3, 0.8] {
+        let keys = format!("session = 2; after_s = {after_s}; for_s = 400");
+        assert_costs_only_neighbours(4, &[5], &keys, "'unreachable'");
+    }
+}
+
+#[test]
+fn a_dark_region_that_cannot_keep_its_limits_is_blamed_and_with_best_effort_breaks_only_its_own() {
+    let case = without_caps(3);
+    let fault =
+        script("who = { machines = [3, 4, 5, 6] }; session = 1; after_s = 100; for_s = 400", "'site_dead'");
+    let options = on_machines(MACHINES, &fault);
+    let reason = unchecked(&case, &options).1.sessions.remove(1).reason.unwrap_or_default();
+    assert!(reason.contains("for want of devices that are out of reach"), "{reason}");
+
+    let machine_of = options.machine_of(&case).unwrap();
+    let record = passed(&case, &Options { policy: Policy::BestEffort, ..options }).record;
+    let exceeding = record.exceeded.iter().map(|row| case.network().bus_index(row.violation.bus).unwrap());
+    let machines = BTreeSet::from_iter(exceeding.map(|bus| machine_of[bus]));
+    assert!(!machines.is_empty() && machines.is_subset(&[3, 4, 5, 6].into()), "{machines:?}");
+}
