@@ -74,9 +74,6 @@ impl Devices {
             (Doubt::Higher | Doubt::Lower, true) => limited_mw,
             (Doubt::CaseCap, _) => capped_mw,
         };
-        // Room for a range may be given up, and a site that is alive would go on using it.
-        let held = state.held.filter(|_| device.kind == DeviceKind::Solar);
-        let p = held.map_or(p, |held| p.max(held.extremes(device, forecast)[1].p));
         let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
         LeftOut {
