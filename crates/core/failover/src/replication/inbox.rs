@@ -17,7 +17,7 @@ pub(crate) struct Inbox {
     /// The epoch and the beginning of the stream that it follows.
     stream: (Epoch, u32),
     image: Image,
-    /// What earlier streams left, of the records that this one has not brought yet.
+    /// What earlier streams left, of the buses that this one has not come to yet.
     earlier: BTreeMap<RecordKey, Vec<u8>>,
     /// The number of the first fragment that is missing.
     next: u32,
@@ -51,7 +51,7 @@ impl Inbox {
                 let parts = std::mem::replace(&mut self.waiting, later).into_values();
                 let frame = Vec::from_iter(parts.flat_map(|(_, part)| part.bytes));
                 self.image.read_frame(&frame, |key, record| {
-                    self.earlier.remove(&key);
+                    self.earlier.extract_if((key.0, 0)..=(key.0, u32::MAX), |_, _| true).for_each(drop);
                     tell(key, record);
                 });
             }

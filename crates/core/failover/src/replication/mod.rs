@@ -139,8 +139,8 @@ mod tests {
                 deliver(&mut outbox, batch);
             }
             held_back.into_iter().for_each(|batch| deliver(&mut outbox, batch));
-            let copied = inbox.take_records(Epoch(2));
-            prop_assert!(saved.iter().all(|(key, record)| record.is_empty() || copied.get(key) == Some(record)));
+            saved.retain(|_, record| !record.is_empty());
+            prop_assert_eq!(inbox.take_records(Epoch(2)), saved);
         }
     }
 }
