@@ -22,7 +22,7 @@ Only the last was built. The others were set aside for the reasons given, withou
 The first tags are the positions that store 5 had. So its frozen types are written straight into the tagged form, and depend on nothing that is in use. They live in the daemon, since only a disk can hold an old record.
 That paid at once: the commit lost two fields and votes changed three while this was written, and none of that touched the frozen types. Only merging the devices' records needed a new conversion.
 
-The solver's state is some 15 nested types, and can be computed again. It stays one string of postcard bytes, and a bus that cannot read it starts cold.
+The solver's state is some 15 nested types, and can be computed again. It stays one string of postcard bytes, and a bus that cannot read it starts cold. It has since gained five fields, each of which silently made every upgraded bus start cold, until the tests of the releases showed it. The upgrade now writes zeros for them.
 
 **Cost.** On 300 buses and 12 machines with standbys, the release before and the code with tags and negotiation, which also had other changes:
 

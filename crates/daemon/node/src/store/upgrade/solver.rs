@@ -1,4 +1,4 @@
-//! The shape of the solver's state in stores 4 and 5. It is still saved in that form, so only its extent matters here.
+//! The shape of the solver's state in stores 4 and 5. It is written again with zero for each number that it has gained since.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ pub struct Balanced {
 #[derive(Serialize, Deserialize)]
 pub struct Unbalanced<Vector> {
     phases: u64,
-    ends: Vec<LineEnd<u64, Vec<u8>, Vector>>,
+    ends: Vec<LineEnd<u64, UnbalancedMessage, Vector>>,
     point: [Vector; 2],
     setpoints: Vec<[f64; 2]>,
     limits: [Limits; 6],
@@ -56,8 +56,9 @@ struct Damping<Prices> {
 
 #[derive(Serialize, Deserialize)]
 struct Progress {
-    scales: ([f64; 13], bool, [f64; 5]),
-    outlay: [f64; 2],
+    totals: [([f64; 6], Gained<f64>); 2],
+    scales: (f64, bool, [f64; 5], Gained<[f64; 2]>),
+    outlay: ([f64; 2], Gained<f64>),
     residual: f64,
     declared: [Reach; 3],
 }
@@ -69,5 +70,27 @@ enum Reach {
     Beyond(u16),
 }
 
-type BalancedMessage = ([f32; 17], bool);
+/// Takes no bytes when it is read, and is written as zero.
+#[derive(Serialize, Deserialize)]
+struct Gained<T: Default> {
+    #[serde(skip_deserializing)]
+    zero: T,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(from = "Vec<u8>")]
+struct UnbalancedMessage(Vec<u8>);
+
+/// After its first byte come the numbers of the scales. They have gained the price of room, and the nearest miss.
+impl From<Vec<u8>> for UnbalancedMessage {
+    fn from(mut bytes: Vec<u8>) -> Self {
+        for numbers_before in [8, 6] {
+            let at = bytes.len().min(1 + 4 * numbers_before);
+            bytes.splice(at..at, 0_f32.to_le_bytes());
+        }
+        Self(bytes)
+    }
+}
+
+type BalancedMessage = ([f32; 15], Gained<f32>, [f32; 2], Gained<f32>, bool);
 type Limits = [(f64, Option<f64>, bool); 3];

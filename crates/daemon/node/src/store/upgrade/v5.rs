@@ -188,7 +188,12 @@ impl Tagged for Summary {
 pub struct SolverBytes(#[serde(skip)] Option<Value>);
 
 impl From<Solver<Forecast>> for SolverBytes {
-    fn from(solver: Solver<Forecast>) -> Self {
+    fn from((iterate, forecast, age_s): Solver<Forecast>) -> Self {
+        let with_costs =
+            |Forecast { session, energy_price, loss_price, load, phase_loads, ranges, jump_factor }| {
+                (session, energy_price, loss_price, load, phase_loads, ranges, Vec::<()>::new(), jump_factor)
+            };
+        let solver = (iterate, forecast.map(with_costs), age_s);
         Self(postcard::to_allocvec(&solver).ok().map(Value::Bytes))
     }
 }
