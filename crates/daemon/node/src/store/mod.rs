@@ -31,12 +31,12 @@ const THREAD_LIVES: &str = "the store's thread runs as long as the store";
 /// How soon after the last sync a record may bring about another.
 fn least_gap(slot: Slot) -> Duration {
     match slot {
-        // A neighbour or a client waits for these.
-        Slot::Vote(_) | Slot::Forecasts => Duration::ZERO,
+        // A neighbour or a client waits for these, or nothing else knows what they hold.
+        Slot::Vote(_) | Slot::Forecasts | Slot::Devices | Slot::Followed | Slot::Host => Duration::ZERO,
         // It can be computed again.
         Slot::Iterate => Duration::from_millis(500),
         // Devices answer one by one in a changeover.
-        _ => Duration::from_millis(40),
+        Slot::Commit => Duration::from_millis(40),
     }
 }
 
