@@ -59,3 +59,25 @@ for two sessions, before hosts solved their buses in sweeps. It was taken on a l
 
 So the simulator was left as it is, and the gain has to come from fewer solves and votes. Its memory is another matter: trees now run in parts of 40,000 buses. Spread groups join all
 trees through their hosts, so an exact division does not exist. Each part has groups of its own, which are less spread than the fleet's, and so err on the hard side.
+
+## First measurements
+These are at 7b6d1f54, on seeds that nothing was developed on, with `--failover --links bursty`. The largest is a tenth of the full region, and its largest tree has 4,000 buses.
+Small fleets flatter, so they do not show that the full one is served.
+
+| buses, trees, hosts | `--start`, `--seed` | faults | layout | tree-sessions | served | of those, under a mark | last device told: median, p99 | GB a month |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12,000, 10, 100 | 11.5, 7106 | `outages`, with 10 of sites | real | 120 | all 58,767 | 69% | 1.1 s, 32.1 s | 11.8 |
+| 12,000, 10, 100 | 18.25, 7107 | `area-sites` | slow | 40 | all 18,470 | 26% | 11.3 s, 32.7 s | 29.4 |
+| 6,000, 3, 50 | 12.5, 7105 | `outages` | real | 9 | all 6,920 | 46% | 4.5 s, 34.0 s | 11.6 |
+| 3,000, 1, 25 | 12, 7103 | `area-sites` | real | 4 | all 4,523 | 100% | 5.8 s, 12.0 s | 16.0 |
+| the same | | | slow | 4 | all 4,523 | 71% | 19.2 s, 35.5 s | 39.5 |
+| 3,000, 1, 25 | 18.4, 7104 | `area-devices` | real | 4 | all 2,845 | 77% | 2.7 s, 15.4 s | 14.4 |
+
+**The marks are the weak point.** A commit is marked if some limit is not proved for all that its left-out devices may do, and 62 of the first row's 120 were. With 4 of 25 sites dark, 1,615 of 3,000 buses
+declared their upper voltage limits exposed, by up to 0.174 pu. The plant passed a limit by 0.004 pu in that session.
+
+**The region hides one cost.** No reachable device was ever left out beside a dark site. Its devices are all at meters, and a meter's only neighbour is a pole or a transformer, which has none.
+
+In the first row 11 of the 120 sessions were decided after more than 10 s. That hour took 884 core-seconds and 2.1 GB, or 6 ms for a bus and session, on a loaded machine.
+With every link slow it was 25 ms. `verify` found no broken promise in the two runs of 3,000 buses in the real layout. The others had only the simulator's own checks, which found none.
+The million buses have not been simulated, so the memory of that and the size of its report are not measured.
