@@ -4,7 +4,9 @@ use crate::exit::{Exit, bad_input};
 use crate::fleet_access::FleetAccess;
 use anyhow::{Context, Result};
 use feederwide_client::{Client, ask_all};
-use feederwide_node::DrainState;
+use feederwide_model::HostId;
+use feederwide_node::{DrainState, NodeStatus};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 /// A session that has not ended by now is stuck, and is not waited for.
@@ -49,12 +51,25 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
         std::thread::sleep(Duration::from_millis(500));
     }
     let status = ask_all(client, |own| async move { own.status().await })?.remove(0).context(host.clone())?;
-    if let down @ 1.. = status.failover.map_or(0, |failover| failover.hosts_down.len()) {
+    // A host that has been drained may be stopped at any moment.
+    let others = route.clients.iter().zip(fleet.names()).filter(|(_, name)| name != host);
+    let others =
+        ask_all(others.map(|(other, _)| other.clone()), |other| async move { other.status().await })?;
+    let drained = others.iter().flatten().filter(|other| {
+        other.drain != DrainState::InService && !groups_of(other).is_disjoint(&groups_of(&status))
+    });
+    let unheard = status.failover.as_ref().map_or(0, |failover| failover.hosts_down.len());
+    if let down @ 1.. = unheard + drained.count() {
         say!(
-            "{host} runs no bus, but {down} other hosts of its groups are down. Stopping it may cost those their majority."
+            "{host} runs no bus, but {down} other hosts of its groups are down or drained. Stopping it may cost those their majority."
         )?;
         return Ok(Exit::CheckFailed);
     }
     say!("{host} is drained, and may be stopped. It stays so after a restart, until you give --undo.")?;
     Ok(Exit::Success)
+}
+
+/// The groups that a host is a member of, by their homes.
+fn groups_of(status: &NodeStatus) -> BTreeSet<HostId> {
+    status.failover.iter().flat_map(|failover| &failover.shards).map(|shard| shard.home).collect()
 }

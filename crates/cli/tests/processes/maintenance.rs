@@ -100,4 +100,20 @@ fn a_drained_host_can_be_stopped_with_no_device_falling_back() {
     // No successor marks a device that is handed back, and no holder waits for that.
     bench.succeed("order hand-back bundles --device 0");
     bench.succeed(&drain);
+
+    assert_says(&bench.exits(&format!("drain bundles {}", hosts[2].name()), 1), "down or drained");
+}
+
+#[test]
+fn the_buses_at_and_next_to_a_dark_site_are_not_said_to_apply_a_session() {
+    let chain = Chain::provision("--links lan --failover");
+    let Chain { bench, hosts, inverters } = &chain;
+    hosts
+        .iter()
+        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
+    start_all(hosts);
+    chain.run_session(1, &[0, 1, 2]);
+    hosts[2].kill();
+    inverters.set_mood(1, "gone");
+    assert_says(&bench.succeed(&format!("{} --outcome", publish(bench, 2))), "1 of 3 buses apply it");
 }

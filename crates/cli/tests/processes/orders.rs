@@ -4,6 +4,7 @@ use crate::broker::Broker;
 use crate::host::{Host, start_all};
 use crate::inverters::{Chain, Inverters, Seen, write_case};
 use crate::support::{Bench, assert_says, wait_until};
+use rustix::process::Signal;
 
 /// The lower of a device's setpoint and its limit.
 fn most_kw(seen: &Seen) -> f64 {
@@ -81,6 +82,7 @@ fn a_hand_back_leaves_no_setpoint_cap_or_curve() {
     };
     assert!(inverters.look().iter().all(is_free), "{:?}", inverters.look());
     bench.succeed("order lift bundles --all --memory elsewhere");
+    assert_says(&bench.exits("order status bundles", 1), "may have been lifted from elsewhere");
     wait_until("all have been read since", || {
         (1..=4).all(|bus| host.bus(bus)["devices"][0]["step_kw"].is_number())
     });
@@ -136,4 +138,19 @@ fn a_bad_order_is_refused_with_its_cause() {
         host.post_to("/v1/orders", "application/json", r#"{"orders":[{"number":1,"action":"cap_export"}]}"#);
     assert!(status == 422 && answer.contains("either kw or percent"), "{answer}");
     assert_eq!(crate::support::curl(&["--data", r#"{"orders":[]}"#, &host.url("/v1/orders")]).0, 401);
+}
+
+#[test]
+#[should_panic(expected = "the new device is not capped")]
+fn known_issue_a_device_that_is_added_lacks_the_orders_until_they_are_delivered_again() {
+    let (bench, host) = Bench::with_one_node(1);
+    bench.output("order cap bundles --kind solar --kw 0 --wait-s 1");
+    let row = "device=9000,bus=1,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200";
+    bench.succeed(&format!("change case --bundles bundles --add-device {row}"));
+    let before = host.status()["bundle_revision"].clone();
+    host.signal(Signal::HUP);
+    wait_until("it has reloaded", || host.status()["bundle_revision"] != before);
+    let report = host.get("/v1/orders");
+    let is_capped = report["devices"].as_array().unwrap().iter().any(|one| one["device"] == 9000);
+    assert!(is_capped, "the new device is not capped");
 }

@@ -38,14 +38,14 @@ impl Target {
     fn under(mut self, restraint: Option<Restraint>) -> Self {
         let device = &mut self.device;
         match restraint {
-            Some(Restraint::Cap(cap)) if device.kind == DeviceKind::Solar => {
+            Some(Restraint::Cap(cap) | Restraint::CapOnly(cap)) if device.kind == DeviceKind::Solar => {
                 device.fallback_mw = device.fallback_mw.into_iter().chain(cap.export_mw).reduce(f64::min);
             }
             Some(Restraint::HandBack) => {
                 (device.fallback_mw, device.control) = (None, ControlMode::Fixed);
                 device.q_per_p.get_or_insert(0.0);
             }
-            Some(Restraint::Cap(_)) | None => {}
+            Some(Restraint::Cap(_) | Restraint::CapOnly(_)) | None => {}
         }
         self
     }

@@ -227,6 +227,8 @@ impl DeviceVisits {
     }
 
     pub fn assign(&mut self, goal: Goal, is_met: bool) {
+        // A hand-back meets a goal too, but says nothing of what the device holds.
+        let is_released = is_met && goal == Goal::Release;
         let (goal, is_met) = self.restrained.admit(goal, is_met);
         self.is_moved &= goal == Goal::Release && !is_met;
         if self.is_moved {
@@ -237,7 +239,7 @@ impl DeviceVisits {
         let has_lapsed =
             goal == Goal::Release && self.reporter.status.state == DeviceState::Lapsed && is_idle;
         self.progress = if is_met || has_lapsed { Progress::Met } else { Progress::Unmet };
-        if is_met && goal == Goal::Release {
+        if is_released {
             self.lapse.shut_formers_out();
             self.may_hold = None;
         }
@@ -363,7 +365,8 @@ impl DeviceVisits {
     fn next_use_in_holdover(&self, now: Instant, terms: Terms) -> Option<Instant> {
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
-        (now < self.own_until).then_some(if has_own_marks(self.timing, self.rank) { due } else { now })
+        let can_wait = has_own_marks(self.timing, self.rank) && !self.is_order_open(now);
+        (now < self.own_until).then_some(if can_wait { due } else { now })
     }
 
     fn take_reading(
@@ -766,7 +769,7 @@ impl DeviceVisits {
         self.reporter.record.limits = Some(self.counted_on().capability);
         let unfit = self.fitness.problem();
         let condition =
-            if unfit.is_some() || self.ability.learnt.seen.is_some() || self.restrained.hands_back() {
+            if unfit.is_some() || self.ability.learnt.seen.is_some() || self.restrained.bars_setpoints() {
                 DeviceCondition::OutOfReach
             } else {
                 DeviceCondition::Ready(self.counted_on())

@@ -13,8 +13,20 @@ const ENDED_MAX: usize = 6;
 pub enum Restraint {
     /// Its real power stays within this, with or without a setpoint.
     Cap(Cap),
+    /// It is handed back, so it gets no setpoint, but it stays within this.
+    CapOnly(Cap),
     /// It gets no setpoint, and keeps no fallback cap or curve of ours.
     HandBack,
+}
+
+impl Restraint {
+    /// The bounds that it sets, if any.
+    pub fn cap(self) -> Option<Cap> {
+        match self {
+            Self::Cap(cap) | Self::CapOnly(cap) => Some(cap),
+            Self::HandBack => None,
+        }
+    }
 }
 
 /// Bounds on real power, in MW. They enclose 0.
@@ -109,10 +121,13 @@ impl DeviceOrders {
         self.0.iter().filter(move |(_, order)| time < order.until).map(|(&number, &order)| (number, order))
     }
 
-    /// The tightest cap holds, and any cap comes before a hand-back.
+    /// The tightest cap holds, also for a device that is handed back.
     pub fn restraint(&self, time: UnixTime) -> Option<Restraint> {
         let cap = self.in_force(time).filter_map(|(_, order)| order.cap).reduce(Cap::and);
-        self.in_force(time).next().map(|_| cap.map_or(Restraint::HandBack, Restraint::Cap))
+        if self.in_force(time).any(|(_, order)| order.cap.is_none()) {
+            return Some(cap.map_or(Restraint::HandBack, Restraint::CapOnly));
+        }
+        cap.map(Restraint::Cap)
     }
 }
 
@@ -166,12 +181,12 @@ mod tests {
             orders.add(number, order(mw, until_s), at(100.0));
         }
         let old = orders.clone();
-        assert_eq!(old.restraint(at(100.0)), Some(Restraint::Cap(cap(0.0))));
+        assert_eq!(old.restraint(at(100.0)), Some(Restraint::CapOnly(cap(0.0))));
         for number in (10..50).chain([1]) {
             orders.add(number, order(Some(0.0), 0.0), at(100.0));
         }
         orders.merge(&old, at(100.0));
-        let expected = [Some(Restraint::Cap(cap(0.5))), Some(Restraint::HandBack), None];
+        let expected = [Some(Restraint::CapOnly(cap(0.5))), Some(Restraint::HandBack), None];
         assert_eq!([100.0, 200.0, 300.0].map(|time_s| orders.restraint(at(time_s))), expected);
         assert_eq!(orders.0.len(), 2 + ENDED_MAX);
     }

@@ -56,6 +56,8 @@ pub enum SessionOutcome {
     Failed,
     /// It is committed, but its setpoints are not in force.
     Committed,
+    /// It is committed, and gives the bus no setpoints, since a device there or next to it lingers.
+    Buffering,
     /// Its setpoints are in force.
     Applied,
 }
@@ -63,13 +65,13 @@ pub enum SessionOutcome {
 impl SessionOutcome {
     /// Whether it is not worth asking again.
     pub fn is_final(self) -> bool {
-        matches!(self, Self::InDoubt | Self::Failed | Self::Applied)
+        matches!(self, Self::InDoubt | Self::Failed | Self::Buffering | Self::Applied)
     }
 
     fn at(bus: &BusStatus, issued_unix_ms: u64) -> Self {
         match bus.phase {
             _ if bus.committed().is_some_and(|applied| applied.issued_unix_ms == issued_unix_ms) => {
-                Self::Applied
+                if bus.applied.is_some() { Self::Applied } else { Self::Buffering }
             }
             _ if bus.issued_unix_ms != issued_unix_ms => Self::Unknown,
             Phase::Released | Phase::LocalControl | Phase::Applied => Self::Committed,

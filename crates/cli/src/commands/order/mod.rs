@@ -129,7 +129,18 @@ pub fn run(command: &Command) -> Result<Exit> {
     outcome.print(&orders())?;
     delivery.out.iter().try_for_each(|path| outcome.write(path))?;
     let is_for_nothing = entries.iter().any(|order| !order.is_lifted) && outcome.is_empty();
-    Ok(if outcome.is_complete() && !is_for_nothing { Exit::Success } else { Exit::CheckFailed })
+    let listed = known.iter().filter(|order| entries.is_empty() && order.is_in_force(now_unix_s()));
+    let unheld = Vec::from_iter(listed.map(|order| order.number).filter(|&number| !outcome.has(number)));
+    for number in &unheld {
+        say!(
+            "Order {number} holds for none of these hosts' devices. It may have been lifted from elsewhere."
+        )?;
+    }
+    Ok(if outcome.is_complete() && !is_for_nothing && unheld.is_empty() {
+        Exit::Success
+    } else {
+        Exit::CheckFailed
+    })
 }
 
 /// A book that fails stops no order.

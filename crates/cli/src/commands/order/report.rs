@@ -84,6 +84,11 @@ impl<'a> Outcome<'a> {
         self.devices.is_empty()
     }
 
+    /// Whether some device is under the order with this number.
+    pub fn has(&self, number: u64) -> bool {
+        self.devices.iter().any(|(_, device)| device.orders.contains(&number))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.silent.is_empty()
             && self.errors.is_empty()

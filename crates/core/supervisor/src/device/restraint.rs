@@ -16,6 +16,9 @@ use std::time::Duration;
 /// For this long after an order, a device that has not complied is read every second.
 const CLOSE_WATCH: Duration = Duration::from_secs(60);
 
+/// A fallback cap is rounded down to a register's step, which is at most this share of the rating.
+const COARSEST_CAP_SHARE: f64 = 0.01;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Restrained {
     wanted: Option<Restraint>,
@@ -30,11 +33,15 @@ pub(super) struct Restrained {
 
 impl Restrained {
     fn cap(&self) -> Option<Cap> {
-        if let Some(Restraint::Cap(cap)) = self.wanted { Some(cap) } else { None }
+        self.wanted?.cap()
     }
 
     pub fn hands_back(&self) -> bool {
         self.wanted == Some(Restraint::HandBack)
+    }
+
+    pub fn bars_setpoints(&self) -> bool {
+        matches!(self.wanted, Some(Restraint::HandBack | Restraint::CapOnly(_)))
     }
 
     pub fn narrow(&self, able: Capability) -> Capability {
@@ -43,7 +50,7 @@ impl Restrained {
 
     /// The goal that takes the place of the controller's, and whether it is met.
     pub fn admit(&mut self, goal: Goal, is_met: bool) -> (Goal, bool) {
-        self.has_lost_setpoint = self.hands_back() && matches!(goal, Goal::Hold(..));
+        self.has_lost_setpoint = self.bars_setpoints() && matches!(goal, Goal::Hold(..));
         if self.has_lost_setpoint { (Goal::Release, true) } else { (goal, is_met) }
     }
 }
@@ -56,8 +63,9 @@ impl DeviceVisits {
         }
         self.restrained = Restrained { wanted, since: now, is_read_back: false, ..self.restrained };
         (self.needs_reading, self.judge) = (true, Judge::default());
-        if self.restrained.hands_back() && self.goal != Goal::Release {
-            self.assign(if matches!(self.goal, Goal::Hold(..)) { self.goal } else { Goal::Release }, true);
+        if self.restrained.bars_setpoints() && self.goal != Goal::Release {
+            self.assign(if matches!(self.goal, Goal::Hold(..)) { self.goal } else { Goal::Release }, false);
+            self.progress = Progress::Met;
         }
         // What now differs from the goal is nobody else's doing.
         if self.progress == Progress::Held && matches!(self.goal, Goal::Hold(..) | Goal::Release) {
@@ -107,7 +115,9 @@ impl DeviceVisits {
     /// Whether the orders leave room for a change that the goal needs.
     pub(super) fn orders_allow(&self, change: Change) -> bool {
         match self.restrained.wanted {
-            Some(Restraint::Cap(_)) => matches!(change, Change::Claim(_) | Change::Hold(..)),
+            Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
+                matches!(change, Change::Claim(_) | Change::Hold(..))
+            }
             Some(Restraint::HandBack) => false,
             None => true,
         }
@@ -132,7 +142,11 @@ impl DeviceVisits {
         let renew_until = turn.terms.renew_until.min(turn.now + READING_LASTS);
         let change = match self.restrained.wanted {
             _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
-            Some(Restraint::Cap(_)) => self.change_for_cap(reading, is_permitted, done, turn),
+            // A successor that cannot read the device proves its sessions for the fallback cap that it was last told of.
+            _ if turn.terms.is_holdover && self.would_raise_fallback(reading) => None,
+            Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
+                self.change_for_cap(reading, is_permitted, done, turn)
+            }
             Some(Restraint::HandBack) if self.reporter.record.is_handed_back => None,
             Some(Restraint::HandBack) if reading.contents.is_in_force => Some(Change::Release),
             Some(Restraint::HandBack) => Some(Change::Fallback),
@@ -146,6 +160,16 @@ impl DeviceVisits {
             self.write(change, reading, self.permitted_until.unwrap_or(renew_until), turn);
         }
         true
+    }
+
+    /// Whether a write for the orders could leave an inverter with a higher fallback cap than it has.
+    fn would_raise_fallback(&self, reading: &Reading) -> bool {
+        let raises = |cap: Cap| {
+            let wanted_mw = [cap.export_mw, self.device.fallback_mw].into_iter().flatten().reduce(f64::min);
+            let step_mw = COARSEST_CAP_SHARE * self.device.s_max_mva;
+            wanted_mw.zip(reading.cap_mw).is_some_and(|(wanted_mw, kept_mw)| wanted_mw > kept_mw + step_mw)
+        };
+        self.device.kind == DeviceKind::Solar && self.restrained.cap().is_none_or(raises)
     }
 
     fn change_for_cap(
@@ -198,11 +222,16 @@ impl DeviceVisits {
         (done.is_none() && self.renewals.due(turn.terms) <= turn.now).then_some(Change::Renew)
     }
 
+    /// Whether it has yet to comply with a recent order.
+    pub(super) fn is_order_open(&self, now: Instant) -> bool {
+        now < self.restrained.since + CLOSE_WATCH
+            && self.order_status().is_some_and(|status| status.compliance < Compliance::Unmeasured)
+    }
+
     /// When the orders need the next reading.
     pub(super) fn restraint_due(&self, turn: &Turn) -> Option<Instant> {
-        let is_open = self.order_status()?.compliance < Compliance::Unmeasured;
-        let watch = (is_open && turn.now < self.restrained.since + CLOSE_WATCH)
-            .then_some(turn.now + super::CLOSEST_WATCH);
+        self.restrained.wanted?;
+        let watch = self.is_order_open(turn.now).then_some(turn.now + super::CLOSEST_WATCH);
         watch.or(Some(self.renewals.due(turn.terms)).filter(|&due| due > turn.now))
     }
 

@@ -207,7 +207,7 @@ paths:
                       type: object
                       properties:
                         tree: { type: [integer, "null"] }
-                        outcome: { type: string, enum: [unknown, in_doubt, failed, committed, applied] }
+                        outcome: { type: string, enum: [unknown, in_doubt, failed, committed, buffering, applied] }
                         cause: { type: [string, "null"] }
                         buses: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, and 401 without a token." }

@@ -163,3 +163,76 @@ fn a_drawn_cap_holds_through_drawn_faults_and_sessions_and_leaves_nothing_behind
         assert!((0..5).all(|bus| held_kw(&mut fleet, bus) > Some(5.0)), "{what}: it is still capped");
     }
 }
+
+#[test]
+fn a_hand_back_that_a_dark_site_has_not_heard_does_not_count_as_its_release() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(15);
+    for machine in [0, 1, 3, 4] {
+        fleet.rig.order(machine, 1, &[DeviceId(2)], DeviceOrder { cap: None, until: FOR_GOOD });
+    }
+    fleet.run_for(60);
+    fleet.publish(3, fleet.wall());
+    fleet.run_for(60);
+    assert_eq!(held_round_the_middle(&fleet), [Some(3), None, Some(2)]);
+}
+
+#[test]
+fn a_site_that_is_cut_off_raises_no_fallback_cap_that_its_standby_counts_on() {
+    for hands_back in [true, false] {
+        let mut fleet = Fleet::new(sunny_chain(), &[0, 1, 2, 3, 4], true);
+        let kept_kw = if hands_back { 10.0 } else { 2.0 };
+        if !hands_back {
+            cap(&mut fleet, 1, &[2], kept_kw, FOR_GOOD);
+            cap(&mut fleet, 2, &[2], 20.0, FOR_GOOD);
+        }
+        fleet.run_session(1);
+        [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+        fleet.machines[2].is_cut = true;
+        fleet.run_for(15);
+        give(
+            &mut fleet,
+            1,
+            &[2],
+            DeviceOrder { cap: None, until: if hands_back { FOR_GOOD } else { LIFTED } },
+        );
+        fleet.run_for(60);
+        let cap_mw = fleet.rig.ask_device(DeviceId(2), Request::Read).unwrap().unwrap().cap_mw.unwrap();
+        assert!(cap_mw * 1e3 < kept_kw + 0.1, "without a setpoint it gives {cap_mw} MW");
+    }
+}
+
+/// Five inverters with 40 kW of sun, and fallback caps of 10 kW.
+fn sunny_chain() -> Case {
+    let case = chains(&[5])
+        .with_each_bus(|spec| spec.devices.iter_mut().for_each(|device| device.kind = DeviceKind::Solar));
+    let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
+    crate::changed(case, 1..=4, |all| all.ranges.iter_mut().for_each(sunny)).with_solar_fallback(0.01)
+}
+
+#[test]
+fn a_cap_does_not_bring_a_device_that_is_handed_back_into_a_session() {
+    let mut fleet = with_standbys();
+    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: FOR_GOOD });
+    cap(&mut fleet, 2, &[2], 30.0, FOR_GOOD);
+    fleet.run_for(2);
+    fleet.publish(2, fleet.wall());
+    watch(&mut fleet, 40, &[2], 0.0, "handed back under a cap");
+    assert_eq!(fleet.held([0, 1, 3, 4]), [Some(2)]);
+    cap(&mut fleet, 2, &[2], 30.0, LIFTED);
+    fleet.run_for(2);
+    assert_eq!(held_kw(&mut fleet, 2), None);
+}
+
+#[test]
+fn a_host_that_holds_over_does_not_wait_for_its_next_renewal_to_cap_a_device() {
+    for wait_s in [12, 20, 28, 36] {
+        let mut fleet = with_standbys();
+        cut_all(&mut fleet, true);
+        fleet.run_for(wait_s);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(2);
+        assert!(is_within(&mut fleet, 2, 1.0), "{wait_s} s after the cut");
+    }
+}
