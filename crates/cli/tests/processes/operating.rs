@@ -92,10 +92,13 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
 
 #[test]
 fn a_node_with_many_buses_has_no_series_for_each() {
-    let host = Bench::generated("--buses 300 --depth 10 --sessions 1").one_host();
-    host.start();
-    let metrics = host.metrics();
-    assert!(metrics.len() < 70 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");
+    let [metrics, of_more] = [300, 400].map(|buses| {
+        let host = Bench::generated(&format!("--buses {buses} --depth 10 --sessions 1")).one_host();
+        host.start();
+        host.metrics()
+    });
+    assert!(metrics.len() < 75 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");
+    assert_eq!(metrics.len(), of_more.len());
 }
 
 #[test]

@@ -8,6 +8,7 @@ import http.client
 import json
 import sys
 import time
+import zlib
 
 import jsonschema
 import openapi_spec_validator
@@ -57,6 +58,22 @@ def post(status, body, kind="application/json", credential=token, path="/v1/fore
                   headers={"Content-Type": kind, "Authorization": f"Bearer {credential}"})
 
 
+def expect_stream(status, path, headers):
+    """It never ends, so only its first line is read."""
+    connection = http.client.HTTPConnection(address, timeout=30)
+    connection.request("GET", path, headers=headers)
+    answer = connection.getresponse()
+    assert str(answer.status) == status, f"{path} gave {answer.status}, not {status}"
+    if status == "200":
+        assert answer.headers.get_content_type() in spec["paths"][path]["get"]["responses"][status]["content"]
+        unpacker, text = zlib.decompressobj(16 + zlib.MAX_WBITS), b""
+        while b"\n" not in text and (packed := answer.read1()):
+            text += unpacker.decompress(packed)
+        assert isinstance(json.loads(text.splitlines()[0]), dict)
+    connection.close()
+    untried.discard((status, "get", path))
+
+
 spec = yaml.safe_load(send("GET", "/v1/openapi.yaml")[2])
 openapi_spec_validator.validate(spec)
 untried = {(status, method, path) for path, methods in spec["paths"].items() for method, operation in methods.items()
@@ -93,6 +110,8 @@ for path in ["/v1/orders", "/v1/buses", "/v1/account.csv"]:
 expect("200", "get", "/v1/briefing", "/v1/briefing?issued_unix_ms=1", headers=reader)
 post("200", "", path="/v1/drain", credential=covered_token, to=covered_address)
 expect("200", "delete", "/v1/drain", headers=reader)
+expect_stream("200", "/v1/summaries", reader)
+expect_stream("401", "/v1/summaries", {})
 assert not untried, f"described, but never seen: {untried}"
 
 # The metrics have a series for every variant, which shows whether the description has them all.
