@@ -15,4 +15,4 @@ Likewise, when a cap of 0 expired under one of 5 kW, the site raised a fallback 
 
 **Not checked.** A holder may raise the cap in the seconds between a cut and the end of its lease, and its copy then reaches no standby.
 
-**Test.** `a_site_that_is_cut_off_raises_no_fallback_cap_that_its_standby_counts_on`.
+**Test.** `a_site_that_is_cut_off_hands_no_inverter_back_since_its_standby_counts_on_the_fallback_cap`. Its devices take no fallback cap from an order, so the looser cap has no test.

@@ -154,3 +154,20 @@ fn known_issue_a_device_that_is_added_lacks_the_orders_until_they_are_delivered_
     let is_capped = report["devices"].as_array().unwrap().iter().any(|one| one["device"] == 9000);
     assert!(is_capped, "the new device is not capped");
 }
+
+#[test]
+fn a_cap_that_has_run_out_at_a_site_without_a_majority_is_not_said_to_hold() {
+    let chain = Chain::provision("--links lan --failover");
+    let Chain { bench, hosts, inverters } = &chain;
+    hosts
+        .iter()
+        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
+    start_all(hosts);
+    chain.run_session(1, &[0, 1, 2]);
+    bench.succeed("order cap bundles --kw 0 --device 1");
+    hosts[..2].iter().for_each(Host::kill);
+    hosts[2].signal(Signal::STOP);
+    wait_until("its timer has run out", || most_kw(&inverters.look()[1]) > 0.0);
+    hosts[2].signal(Signal::CONT);
+    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "0 of 1 devices have complied");
+}

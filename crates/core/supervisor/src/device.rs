@@ -292,7 +292,7 @@ impl DeviceVisits {
     pub fn status(&self, now: Instant) -> DeviceStatus {
         let shed_mw = self.shed_read.filter(|_| self.reporter.status.state == DeviceState::Following);
         let shed_kw = shed_mw.map(|cap_mw| cap_mw * KW_PER_MW);
-        let mut status = DeviceStatus { shed_kw, order: self.order_status(), ..self.reporter.status(now) };
+        let mut status = DeviceStatus { shed_kw, order: self.order_status(now), ..self.reporter.status(now) };
         if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }

@@ -225,7 +225,7 @@ impl DeviceVisits {
     /// Whether it has yet to comply with a recent order.
     pub(super) fn is_order_open(&self, now: Instant) -> bool {
         now < self.restrained.since + CLOSE_WATCH
-            && self.order_status().is_some_and(|status| status.compliance < Compliance::Unmeasured)
+            && self.order_status(now).is_some_and(|status| status.compliance < Compliance::Unmeasured)
     }
 
     /// When the orders need the next reading.
@@ -235,14 +235,16 @@ impl DeviceVisits {
         watch.or(Some(self.renewals.due(turn.terms)).filter(|&due| due > turn.now))
     }
 
-    pub fn order_status(&self) -> Option<OrderStatus> {
+    pub fn order_status(&self, now: Instant) -> Option<OrderStatus> {
         let (status, record) = (&self.reporter.status, &self.reporter.record);
         let cap = self.restrained.wanted.map(|_| self.restrained.cap())?;
         let is_failing = matches!(self.stage, super::Stage::Retrying { .. })
             || (status.problem.is_some() && status.p_kw.is_none());
+        // A host that holds over visits no more once it has missed a renewal, and the cap may have run out since.
+        let is_stale = self.read_at + self.timing.revert < now && self.restrained.is_read_back;
         let compliance = match (cap, status.p_kw) {
             (None, _) if record.is_handed_back => Compliance::Complied,
-            _ if is_failing => Compliance::Unreachable,
+            _ if is_failing || is_stale => Compliance::Unreachable,
             _ if !self.restrained.is_read_back => Compliance::Pending,
             (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
             (_, Some(_)) => Compliance::Exceeding,

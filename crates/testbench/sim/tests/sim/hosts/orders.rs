@@ -179,28 +179,17 @@ fn a_hand_back_that_a_dark_site_has_not_heard_does_not_count_as_its_release() {
 }
 
 #[test]
-fn a_site_that_is_cut_off_raises_no_fallback_cap_that_its_standby_counts_on() {
-    for hands_back in [true, false] {
-        let mut fleet = Fleet::new(sunny_chain(), &[0, 1, 2, 3, 4], true);
-        let kept_kw = if hands_back { 10.0 } else { 2.0 };
-        if !hands_back {
-            cap(&mut fleet, 1, &[2], kept_kw, FOR_GOOD);
-            cap(&mut fleet, 2, &[2], 20.0, FOR_GOOD);
-        }
-        fleet.run_session(1);
-        [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
-        fleet.machines[2].is_cut = true;
-        fleet.run_for(15);
-        give(
-            &mut fleet,
-            1,
-            &[2],
-            DeviceOrder { cap: None, until: if hands_back { FOR_GOOD } else { LIFTED } },
-        );
-        fleet.run_for(60);
-        let cap_mw = fleet.rig.ask_device(DeviceId(2), Request::Read).unwrap().unwrap().cap_mw.unwrap();
-        assert!(cap_mw * 1e3 < kept_kw + 0.1, "without a setpoint it gives {cap_mw} MW");
-    }
+fn a_site_that_is_cut_off_hands_no_inverter_back_since_its_standby_counts_on_the_fallback_cap() {
+    let mut fleet = Fleet::new(sunny_chain(), &[0, 1, 2, 3, 4], true);
+    fleet.run_session(1);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(8);
+    give(&mut fleet, 1, &[0, 2], DeviceOrder { cap: None, until: FOR_GOOD });
+    fleet.run_for(2);
+    assert_eq!((fleet.held([0]), fleet.held([2])), (vec![None], vec![Some(1)]), "nothing is written to it");
+    fleet.run_for(60);
+    assert_eq!(fleet.held([2]), [None], "its timer has taken it to its fallback");
 }
 
 /// Five inverters with 40 kW of sun, and fallback caps of 10 kW.
