@@ -5,7 +5,7 @@ Found on seven real hosts with standbys, by comparing what the commands said wit
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | With two sites dark, `publish --outcome` said that 21 of 21 buses applied a session. Twelve did. | A buffer's part in the commit counted as applied. | The outcome `buffering`, which is final and is not counted. | `the_buses_at_and_next_to_a_dark_site_are_not_said_to_apply_a_session` |
-| `drain` said of four hosts in turn that each might be stopped. Stopping them stopped every bus. | It counted only the hosts that were down already. | It counts the drained ones of its groups too. | `a_drained_host_can_be_stopped_with_no_device_falling_back` |
+| `drain` said of four hosts in turn that each might be stopped. Stopping them stopped every bus. | It counted only the hosts that were down already. | It counts the drained ones of its groups too. | `a_host_is_not_said_to_be_spare_while_another_of_its_groups_is_drained` |
 | A battery that had been handed back followed sessions again, and showed `complied`. | Any cap, such as a loose one on the whole fleet, replaced the hand-back. | Both hold: it is parked, and left out. | `a_cap_does_not_bring_a_device_that_is_handed_back_into_a_session` |
 | `order status` listed a cap of 0, said that all had complied, and exited with 0. The devices gave 2.3 kW. | That cap had been lifted from another folder, and they complied with a second order. | It names a listed order that no device has, and exits with 1. | `a_hand_back_leaves_no_setpoint_cap_or_curve` |
 | A site that was cut off took a cap only after 16 s. | A host that holds over visits a device only to renew it. | An order that is not yet met is a reason to visit too. | `a_host_that_holds_over_does_not_wait_for_its_next_renewal_to_cap_a_device` |

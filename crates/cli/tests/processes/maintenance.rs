@@ -100,8 +100,15 @@ fn a_drained_host_can_be_stopped_with_no_device_falling_back() {
     // No successor marks a device that is handed back, and no holder waits for that.
     bench.succeed("order hand-back bundles --device 0");
     bench.succeed(&drain);
+}
 
-    assert_says(&bench.exits(&format!("drain bundles {}", hosts[2].name()), 1), "down or drained");
+#[test]
+fn a_host_is_not_said_to_be_spare_while_another_of_its_groups_is_drained() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(5, "--links lan --failover");
+    let drain = |host: usize| format!("drain bundles {}", hosts[host].name());
+    assert_says(&bench.succeed(&drain(1)), "may be stopped");
+    assert_says(&bench.exits(&drain(3), 1), "down or drained");
 }
 
 #[test]
