@@ -81,3 +81,7 @@ declared their upper voltage limits exposed, by up to 0.174 pu. The plant passed
 In the first row 11 of the 120 sessions were decided after more than 10 s. That hour took 884 core-seconds and 2.1 GB, or 6 ms for a bus and session, on a loaded machine.
 With every link slow it was 25 ms. `verify` found no broken promise in the two runs of 3,000 buses in the real layout. The others had only the simulator's own checks, which found none.
 The million buses have not been simulated, so the memory of that and the size of its report are not measured.
+
+**The largest tree is much slower.** One tree of 40,000 buses on 334 hosts ran three sessions at f060a5a4, in the real layout, with `--start 12 --seed 7108` and `area-sites.toml`. It served 44,417 of 44,418 reachable devices, and one was late, at 61.8 s.
+But all three commits were marked as assumed, and came only after 42.5, 45.9 and 46.3 s, the first with no site dark. Why they came so late was not traced.
+A machine used 15.2 GB a month, and the busiest 67. The run took 2,640 core-seconds and 8.3 GB, which is 22 ms for a bus and session.
