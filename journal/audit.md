@@ -324,3 +324,31 @@ At 9f4e943 a pause of 0.8 s between the same two writes cost 0.033 pu meanwhile.
 
 Neither had an X17. Trials as a new user would make them found eight more bugs in the new code or beside it, all mended: three wrong answers (a left-out battery that was measured outside its range, `beyond_limit` behind a tap,
 and a stray quote in a table), two healthy batteries that were not used, a lost timer in the register, a wait that doubled without a trial, and a folder for the publisher's memory that stopped sessions.
+
+## The outside audit after blocks, streams of copies and dark sites
+
+All in the dev profile. During the round, 136 threads were runnable on 32 cores on average and 381 at most, with up to 35% steal.
+
+| commit | what was run | result |
+| --- | --- | --- |
+| ca420b7a | both sets of reproductions | 78 of 84, and 31 of 32. S1 and S11 are new: `publish` sent gzip unasked. H6 to H8 cannot run, even as adapted to the earlier wire 6 |
+| 6668ee07 | the round, seed 2790800, 32 at a time | 117 of 123. Of 56 rows, 28 kept, 8 broken and 20 unclear, 16 of those by the one scenario that could not start. No X17 |
+| 54e31d58 | S1, S11 and the two gales below, once | all pass |
+| bafc2df5 | the storm and `by_the_book` below, once; adapted `changeover_restart`, both ways; an adapted upgrade there and back from f51b563a and 16700070 | all pass |
+| acbf660a | 30 scenarios; the reproductions for devices and storage; the second set | 29 of 30; 29 of 29; 31 of 32 |
+
+| failed | what its record shows |
+| --- | --- |
+| `changeover_restart`, twice | As before. With standbys it also misses a commit that the log has |
+| `gale 2790811 fvc 3 400` | The gzip |
+| `by_the_book 2790829 fmc 6` | The broker's log has 2 s between the publisher's connection and its login. `publish` gave up with 3, and no host got the forecast |
+| `storm 2790804 fcm` | After a takeover a device was written 0.55 s after its bus's tag, and the rig judged it in between |
+| `gale 2790809 fmtcpa 3 1500` | The rig lagged by 1.63 s. Five devices fell back with no fault, X4 came 127 times, a calm session left a device out, and a fallback took 17 s to void the proof. With a lag of 0.35 s it had none of these. This size failed under load in the last audit too |
+| `by_the_book 2790931 b`, at acbf660a | Two rebooted hosts applied each session only at the next forecast. It was first taken for a lost vote, as the status says. Both had their monotonic clocks set 49 days ahead, and the rig does not shift the absolute deadline of the store's new `recv_timeout`. Cut to five rounds it fails again, and passes on the build before the redesign. With the gap slept through in steps of 2 ms, the whole scenario passes |
+
+### The second reading of the tests
+- **The fault tests no longer ran what the daemon runs.** They use datagrams inside a host, and the model check has no turns. With direct links forced, 229 of the 231 host scenarios and kept scripts ended as before (scripts without shared hosts were left alone). One set-up no longer held, and one expected failure did not fail.
+- **The property of the copies had become a test for a subset.** When equality was demanded again, a dropped vote was found to come back. That is mended.
+- `verify` takes an exposure on trust, lets one bus's exposure excuse the plant at another, and accepts a needless buffer.
+- Device meters in the sweeps lie for 12 s in 144, and not in 24. The old workload passed only through a bug.
+- The tests that a diverged iterate blames no limit had been deleted. One is back.
