@@ -26,6 +26,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A gap is slept through in such steps. A timed wait would have an absolute deadline, which never comes under a shifted clock.
+const GAP_STEP: Duration = Duration::from_millis(2);
 const THREAD_LIVES: &str = "the store's thread runs as long as the store";
 
 /// How soon after the last sync a record may bring about another.
@@ -153,9 +155,8 @@ fn commit_groups(
     while woken.recv().is_ok() {
         let mut group = Batch::default();
         gather(&mut group);
-        while let Some(left) = group.gap.and_then(|gap| gap.checked_sub(began.elapsed()))
-            && woken.recv_timeout(left).is_ok()
-        {
+        while let Some(left) = group.gap.and_then(|gap| gap.checked_sub(began.elapsed())) {
+            thread::sleep(left.min(GAP_STEP));
             gather(&mut group);
         }
         while progress.synced < group.written {

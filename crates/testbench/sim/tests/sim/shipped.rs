@@ -61,9 +61,12 @@ fn a_host_that_is_replaced_while_it_runs_costs_no_session() {
 
 #[test]
 #[should_panic(expected = "a former copy costs a session")]
-fn known_issue_a_former_copy_that_is_heard_again_can_make_a_session_late() {
+fn known_issue_a_former_copy_that_is_heard_again_can_cost_a_session() {
     let run = |seed| endings(&chains(&[6]), &Options { seed, ..replacing_a_host("heard_after_s = 250") });
-    assert_eq!(Vec::from_iter((1..=16).map(run)), [[Applied; 4]; 16], "a former copy costs a session");
+    let all = Vec::from_iter((1..=16).flat_map(run));
+    let late = all.iter().filter(|&&ending| ending != Applied).count();
+    assert!(late <= 4, "it has become worse: {all:?}");
+    assert_eq!(late, 0, "a former copy costs a session");
 }
 
 #[test]
