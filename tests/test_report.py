@@ -402,3 +402,22 @@ def test_a_commit_on_an_assumed_point_is_marked(command, visit, tmp_path):
     page = visit(record, 2)
     expect(page.locator("#story")).to_contain_text("For 1 of them, the limits were proved only at an assumed power.")
     assert "1 device only assumed" in cells(page, "table")[1][-1]
+
+
+def test_it_gives_each_plant_s_loss_and_what_the_rule_cost(command, tmp_path, visit):
+    case = tmp_path / "case"
+    command("generate", case, "--buses", "120", "--depth", "20", "--start", "12", "--sessions", "3", "--seed", "4511")
+    buses, lost = pd.read_csv(case / "buses.csv", dtype=str), {}
+    for rule in ("least_cost", "proportional"):
+        buses.assign(fairness=buses.parent.isna().map({True: rule})).to_csv(case / "buses.csv", index=False)
+        command("sim", case, "--out", tmp_path / rule)
+        command("report", case, tmp_path / rule)
+        lost[rule] = pd.read_csv(tmp_path / rule / "curtailment.csv")
+    page = visit(tmp_path / "proportional", 1)
+    story = page.locator("#fairness-story").inner_text()
+    worst, otherwise = map(float, re.findall(r"([\d.]+)% of its sun", story))
+    assert worst == pytest.approx(lost["proportional"].curtailed_percent.max(), abs=0.1)
+    assert otherwise == pytest.approx(lost["least_cost"].curtailed_percent.max(), abs=5)
+    assert worst < otherwise
+    assert float(re.search(r"The rule cost (\d+\.?\d*)", story)[1]) > 0
+    expect(page.locator("#fairness tbody tr")).to_have_count((pd.read_csv(case / "devices.csv").kind == "solar").sum())

@@ -139,8 +139,8 @@ fn nodes_keep_batteries_within_what_their_readings_allow() {
     bench.succeed("run case --out record --links lan --processes 2 --period-s 5");
     bench.succeed("verify case record --min-delay-ms 0 --share 1");
     let readings = Record::read(&bench.path("record")).unwrap().charges;
-    assert!(readings.iter().all(|row| (row.soc - 0.5).abs() < 0.02));
-    assert!(readings.iter().any(|row| row.soc > 0.501));
+    assert!(readings.iter().all(|row| (row.soc.unwrap() - 0.5).abs() < 0.02));
+    assert!(readings.iter().any(|row| row.soc > Some(0.501)));
 }
 
 #[test]

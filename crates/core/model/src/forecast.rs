@@ -1,6 +1,6 @@
 //! What a bus is told about one session.
 
-use crate::{Connection, Session};
+use crate::{Connection, Device, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -60,8 +60,8 @@ pub struct Forecast {
     pub phase_loads: Vec<PhaseLoad>,
     /// One range for each of [`Site::devices`](crate::Site::devices), in the same order.
     pub ranges: Vec<DeviceRange>,
-    /// For devices by their places among those, the [`cost_p`](crate::Device::cost_p) that replaces their own in this session.
-    pub costs: BTreeMap<usize, f64>,
+    /// For devices by their places among those, what replaces their own costs in this session.
+    pub costs: BTreeMap<usize, Offer>,
     /// If loads that can [jump](crate::Jumps) are above what the limits allow for, how many times their peaks they count as.
     pub jump_factor: Option<f64>,
 }
@@ -80,4 +80,27 @@ pub struct DeviceRange {
     pub p_min: f64,
     /// The greatest injection.
     pub p_max: f64,
+}
+
+/// What replaces a device's own costs in one session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    /// In place of [`Device::cost_p`].
+    pub cost_p: Option<f64>,
+    /// In place of [`Device::cost_pp`], and likewise at least 0.
+    pub cost_pp: Option<f64>,
+}
+
+impl Offer {
+    /// Nothing if it replaces nothing.
+    pub fn if_any(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+
+    /// The `device` at these costs.
+    pub fn of(self, device: Device) -> Device {
+        let (cost_p, cost_pp) =
+            (self.cost_p.unwrap_or(device.cost_p), self.cost_pp.unwrap_or(device.cost_pp));
+        Device { cost_p, cost_pp, ..device }
+    }
 }

@@ -1,18 +1,20 @@
-//! The batteries of one bus while a run goes on, since each forecast must say how full they are.
+//! The batteries and solar plants of one bus while a run goes on. Each forecast rests on how full the first are, and on
+//! what the second have lost.
 
 use crate::device::{Mode, Unit};
+use feederwide_grid::fairness::{Loss, Rule};
 use feederwide_grid::{Case, Storage};
 use feederwide_lookahead::Offers;
-use feederwide_model::{Forecast, Session};
+use feederwide_model::{DeviceKind, Forecast, Session};
 use feederwide_record::ChargeRow;
 
-/// How full a store is as a session begins, and what it offers its energy at.
+/// What a device offers its energy at as a session begins, and how full it is if it is a store.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreReading {
     /// Its position among its bus's devices.
     nth: usize,
     /// With its charge then.
-    pub storage: Storage,
+    pub storage: Option<Storage>,
     /// For the record.
     pub row: ChargeRow,
 }
@@ -20,29 +22,34 @@ pub struct StoreReading {
 impl StoreReading {
     /// Changes its bus's forecast as a publisher and a node would.
     pub fn pose(&self, forecast: &mut Forecast, is_provisional: bool) {
-        let storage = if is_provisional { self.storage.ahead() } else { self.storage };
-        forecast.ranges[self.nth] = storage.narrow(forecast.ranges[self.nth]);
-        forecast.costs.extend(self.row.cost_p.map(|cost_p| (self.nth, cost_p)));
+        if let Some(storage) = self.storage {
+            let storage = if is_provisional { storage.ahead() } else { storage };
+            forecast.ranges[self.nth] = storage.narrow(forecast.ranges[self.nth]);
+        }
+        forecast.costs.extend(self.row.offer.if_any().map(|offer| (self.nth, offer)));
     }
 }
 
-/// Follows the orders given to a bus's batteries. Times are in seconds, on any one clock.
+/// Follows the orders given to a bus's devices. Times are in seconds, on any one clock.
 #[derive(Clone, Debug)]
 pub struct Meter {
     bus: usize,
     /// Each with its position among the bus's devices.
-    batteries: Vec<(usize, Unit)>,
+    units: Vec<(usize, Unit)>,
     /// The time of the first call, at which the batteries are as full as the case says.
     origin_s: Option<f64>,
 }
 
 impl Meter {
-    /// For those devices of the bus with this index that have a capacity.
+    /// For those devices of the bus with this index that have a capacity, or fall under a rule of fairness.
     pub fn new(case: &Case, bus: usize) -> Self {
         let devices = case.network().devices_at(bus).enumerate();
-        let batteries = devices.filter(|&(_, device)| case.storage(device).is_some());
-        let batteries = batteries.map(|(nth, device)| (nth, Unit::of(case, device, None))).collect();
-        Self { bus, batteries, origin_s: None }
+        let is_plant = |device: usize| case.network().devices()[device].1.kind == DeviceKind::Solar;
+        let has_rule = case.rule_at(bus) != Rule::LeastCost;
+        let units =
+            devices.filter(|&(_, device)| case.storage(device).is_some() || has_rule && is_plant(device));
+        let units = units.map(|(nth, device)| (nth, Unit::of(case, device, None))).collect();
+        Self { bus, units, origin_s: None }
     }
 
     /// The device at this position among the bus's own takes up a mode.
@@ -54,24 +61,28 @@ impl Meter {
         }
     }
 
-    /// A session begins. Returns each store's reading, with the offer that follows from it.
+    /// A session begins. Returns each store's reading, and each offer.
     pub fn read(&mut self, time_s: f64, case: &Case, offers: &Offers, session: Session) -> Vec<StoreReading> {
         let first = case.network().devices_at(self.bus).start;
         let read = |&mut (nth, ref mut unit): &mut (usize, Unit)| {
-            let index = first + nth;
+            let (index, soc) = (first + nth, unit.store.map(|store| store.charge.soc));
+            let storage = case.storage(index).zip(soc).map(|(storage, soc)| storage.at(soc));
+            let (device, offer) =
+                (&case.network().devices()[index].1, offers.of(case, session, index, storage));
+            if storage.is_none() && session > Session(1) {
+                let before = case.conditions(Session(session.0 - 1)).ranges[index];
+                offers.count(device.id, Loss::in_session(device, before, unit.output.p));
+            }
             unit.set_range(case.conditions(session).ranges[index]);
-            let soc = unit.store?.charge.soc;
-            let storage = case.storage(index)?.at(soc);
-            let (device, cost_p) =
-                (case.network().devices()[index].1.id, offers.of(case, session, index, storage));
-            Some(StoreReading { nth, storage, row: ChargeRow { session, device, soc, cost_p } })
+            let row = ChargeRow { session, device: device.id, soc, offer };
+            (soc.is_some() || offer.if_any().is_some()).then_some(StoreReading { nth, storage, row })
         };
         self.advance(time_s).iter_mut().filter_map(read).collect()
     }
 
     fn advance(&mut self, time_s: f64) -> &mut [(usize, Unit)] {
         let since_s = time_s - *self.origin_s.get_or_insert(time_s);
-        self.batteries.iter_mut().for_each(|(_, unit)| unit.advance(since_s));
-        &mut self.batteries
+        self.units.iter_mut().for_each(|(_, unit)| unit.advance(since_s));
+        &mut self.units
     }
 }

@@ -6,6 +6,7 @@ function chooseTree(tree, position) {
   view.tree = tree;
   showRows("table", TABLE, tree.sessions, (_, position) => chooseSession(position));
   showTakeovers(tree, chooseSession);
+  showFairness(tree);
   return chooseSession(position);
 }
 

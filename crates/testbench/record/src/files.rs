@@ -7,7 +7,7 @@ use crate::{
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
-use feederwide_model::{BusId, DeviceId, KW_PER_MW, Session, Setpoint, Violation};
+use feederwide_model::{BusId, DeviceId, KW_PER_MW, Offer, Session, Setpoint, Violation};
 use std::borrow::Cow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
@@ -64,7 +64,7 @@ const ASSUMED: Format<10> = (
 );
 const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
-const CHARGES: Format<4> = ("charges.csv", ["session", "device", "soc", "cost_p"]);
+const CHARGES: Format<5> = ("charges.csv", ["session", "device", "soc", "cost_p", "cost_pp"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
 pub(crate) const MACHINES: Format<2> = ("machines.csv", ["bus", "machine"]);
 
@@ -152,9 +152,9 @@ impl Sink for Files {
                 let file = self.optional(if matches!(row, Row::Exposed(_)) { EXPOSED } else { EXCEEDED })?;
                 writeln!(file, "{session},{},{},{}", violation.bus, violation.limit, violation.excess())
             }
-            Row::Charge(ChargeRow { session, device, soc, cost_p }) => {
-                let cost_p = cost_p.map(|cost_p| cost_p.to_string()).unwrap_or_default();
-                writeln!(self.optional(CHARGES)?, "{session},{device},{soc},{cost_p}")
+            Row::Charge(ChargeRow { session, device, soc, offer }) => {
+                let [soc, cost_p, cost_pp] = [soc, offer.cost_p, offer.cost_pp].map(OrEmpty);
+                writeln!(self.optional(CHARGES)?, "{session},{device},{soc},{cost_p},{cost_pp}")
             }
             Row::Position(PositionRow { time_s, session, device, position }) => {
                 let time = OrEmpty(time_s.map(Seconds));
@@ -242,14 +242,17 @@ pub(crate) fn read_optional<const N: usize, T>(
 pub(crate) fn read_charges(folder: &Path) -> Result<Vec<ChargeRow>, InputError> {
     let (path, mut rows) = (folder.join(CHARGES.0), Vec::new());
     if path.exists() {
-        let mut table = Table::open_with_optional(&path, CHARGES.1, &["cost_p"])?;
-        while let Some([session, device, soc, cost_p]) = table.next_row()? {
+        let mut table = Table::open_with_optional(&path, CHARGES.1, &CHARGES.1[3..])?;
+        while let Some([session, device, soc, cost_p, cost_pp]) = table.next_row()? {
             let (session, device) = (Session(session.integer()?), DeviceId(device.integer()?));
             rows.push(ChargeRow {
                 session,
                 device,
-                soc: soc.share()?,
-                cost_p: cost_p.optional(Cell::number)?,
+                soc: soc.optional(Cell::share)?,
+                offer: Offer {
+                    cost_p: cost_p.optional(Cell::number)?,
+                    cost_pp: cost_pp.optional(Cell::non_negative)?,
+                },
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use feederwide_controller::EventKind;
 use feederwide_model::{
-    BusId, Device, DeviceId, InjectionRange, Position, Power, Session, Setpoint, Violation,
+    BusId, Device, DeviceId, InjectionRange, Offer, Position, Power, Session, Setpoint, Violation,
 };
 use std::io;
 
@@ -159,17 +159,17 @@ pub struct ExceededRow {
     pub violation: Violation,
 }
 
-/// A row of `charges.csv`: how full a battery was when a session began.
+/// A row of `charges.csv`: how full a store was when a session began, and what a device offered its energy at.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ChargeRow {
     /// The session.
     pub session: Session,
-    /// The battery.
+    /// The store, or the solar plant.
     pub device: DeviceId,
-    /// Its state of charge.
-    pub soc: f64,
-    /// The offer that was planned from that, if the case has an outlook.
-    pub cost_p: Option<f64>,
+    /// A store's state of charge.
+    pub soc: Option<f64>,
+    /// What was planned for it, from an outlook or by a rule of fairness.
+    pub offer: Offer,
 }
 
 /// A row of `positions.csv`: the position of a stepper in a committed session, or one step towards that.

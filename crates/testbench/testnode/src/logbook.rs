@@ -40,7 +40,7 @@ pub enum Happening {
     Steered(BusId, DeviceId, Mode),
     /// A simulated stepper of this bus took a step for this session, and now stands here.
     Moved(BusId, DeviceId, Session, Position),
-    /// A simulated battery gave its state of charge for a forecast.
+    /// A simulated battery gave its state of charge for a forecast, or a solar plant got an offer.
     Metered {
         /// Its bus.
         bus: BusId,
@@ -49,9 +49,11 @@ pub enum Happening {
         /// The battery.
         device: DeviceId,
         /// The reading.
-        soc: f64,
+        soc: Option<f64>,
         /// The offer that was planned from it.
         cost_p: Option<f64>,
+        /// Likewise.
+        cost_pp: Option<f64>,
     },
     /// With standbys: this host gained the lease of these buses, and started their controllers or, without supply, their release.
     LeaseGained(Vec<BusId>, HostId),

@@ -1,8 +1,9 @@
 //! The optima of many sessions of a case, as tables.
 
 use crate::{Stalled, optimum, violation};
+use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress};
-use feederwide_grid::{Case, Problem, Tree};
+use feederwide_grid::{Case, Problem, SESSIONS_AN_HOUR, Tree};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -67,15 +68,29 @@ pub fn solve_sessions(
         Some(session) => return Err(SolveError::UnknownSession(session)),
         None => case.sessions().collect(),
     };
-    let trees = case.network().trees().iter();
-    let jobs: Vec<_> = trees.flat_map(|tree| sessions.iter().map(move |&session| (tree, session))).collect();
-    let counter = JobCounter::new(progress, jobs.len());
-    let solved = jobs.into_par_iter().map(|(tree, session)| {
-        let solved = solve(case, tree, session)?;
-        counter.count()?;
-        Ok(solved)
-    });
-    let (rows, setpoints): (_, Vec<Vec<_>>) = solved.collect::<Result<_, SolveError>>()?;
+    let (trees, mut losses) = (case.network().trees(), Losses::default());
+    let (counter, mut solved) = (JobCounter::new(progress, trees.len() * sessions.len()), Vec::new());
+    // Under that rule, each session's costs follow from the optima before it.
+    let is_evened = trees.iter().any(|tree| case.rule_at(tree.buses.start) == Rule::Evened);
+    for together in sessions.chunks(if is_evened { 1 } else { usize::MAX }) {
+        let each = together.par_iter().map(|&session| {
+            let mut conditions = case.conditions(session).clone();
+            conditions.costs.extend(losses.offers(case, &conditions));
+            let of_tree = |(place, tree): (usize, &Tree)| {
+                let own = solve(&Problem::new(case.network(), tree, &conditions), tree.source, session)?;
+                Ok(counter.count().map(|()| (place, own))?)
+            };
+            trees.par_iter().enumerate().map(of_tree).collect()
+        });
+        for (place, (row, setpoints, lost)) in
+            each.collect::<Result<Vec<Vec<_>>, SolveError>>()?.into_iter().flatten()
+        {
+            lost.into_iter().for_each(|(device, loss)| losses.add(device, SESSIONS_AN_HOUR.recip(), loss));
+            solved.push((place, (row, setpoints)));
+        }
+    }
+    solved.sort_by_key(|&(place, _)| place);
+    let (rows, setpoints): (_, Vec<Vec<_>>) = solved.into_iter().map(|(_, own)| own).unzip();
     Ok((rows, setpoints.concat()))
 }
 
@@ -87,14 +102,11 @@ fn why_infeasible(problem: &Problem) -> String {
     }
 }
 
-fn solve(
-    case: &Case,
-    tree: &Tree,
-    session: Session,
-) -> Result<(OptimumRow, Vec<OptimalSetpoint>), SolveError> {
-    let (source, problem) = (tree.source, case.problem(tree, session));
+type Solved = (OptimumRow, Vec<OptimalSetpoint>, Vec<(DeviceId, Loss)>);
+
+fn solve(problem: &Problem, source: BusId, session: Session) -> Result<Solved, SolveError> {
     let started = Instant::now();
-    let optimum = optimum(&problem).map_err(|stalled| SolveError::Stalled(source, session, stalled))?;
+    let optimum = optimum(problem).map_err(|stalled| SolveError::Stalled(source, session, stalled))?;
     let row = OptimumRow {
         source,
         session,
@@ -104,17 +116,18 @@ fn solve(
         cost: optimum.as_ref().map(|optimum| optimum.cost),
         solve_s: started.elapsed().as_secs_f64(),
         reason: match &optimum {
-            None => Some(why_infeasible(&problem)),
+            None => Some(why_infeasible(problem)),
             Some(_) if !problem.is_best_effort() => None,
             Some(optimum) => problem.violations(&optimum.setpoints).first().map(Violation::to_string),
         },
     };
-    let setpoints = problem.devices().zip(optimum.into_iter().flat_map(|optimum| optimum.setpoints));
+    let powers = optimum.map(|optimum| optimum.setpoints).unwrap_or_default();
+    let setpoints = problem.devices().zip(powers.iter().copied());
     let setpoints = setpoints.map(|((_, device, _), Power { p, q })| OptimalSetpoint {
         session,
         device: device.id,
         p_kw: KW_PER_MW * p,
         q_kvar: KW_PER_MW * q,
     });
-    Ok((row, setpoints.collect()))
+    Ok((row, setpoints.collect(), Loss::of_each(problem, powers)))
 }

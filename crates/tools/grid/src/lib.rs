@@ -21,6 +21,7 @@
 
 mod assess;
 mod case;
+pub mod fairness;
 mod flow;
 pub mod generate;
 mod network;

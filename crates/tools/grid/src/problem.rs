@@ -153,11 +153,11 @@ impl<'a> Problem<'a> {
         pairs.map(move |((bus, device), range)| (bus - source, device, *range))
     }
 
-    /// Each device at this session's `cost_p`, with its bus and its range.
+    /// Each device at this session's costs, with its bus and its range.
     pub fn priced_devices(&self) -> impl ExactSizeIterator<Item = (usize, Device, DeviceRange)> + use<'a> {
         let costs = &self.conditions.costs;
         self.devices().zip(self.tree.devices.clone()).map(|((bus, device, range), index)| {
-            (bus, Device { cost_p: costs.get(&index).copied().unwrap_or(device.cost_p), ..*device }, range)
+            (bus, costs.get(&index).map_or(*device, |offer| offer.of(*device)), range)
         })
     }
 

@@ -5,20 +5,20 @@
 //! `docs/study/lookahead.md` is the manual, and `journal/lookahead.md` has what was tried.
 
 mod losses;
+mod offers;
 mod room;
 mod table;
 mod worth;
 
+pub use offers::Offers;
 pub use table::{plan_table, pose};
 
 use feederwide_grid::{Case, Conditions, SESSIONS_AN_HOUR, Storage};
-use feederwide_model::Session;
 use losses::Losses;
 use room::{Below, Needs, Room};
 use std::collections::BTreeMap;
 use std::iter::successors;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, OnceLock};
 use worth::{Market, Step};
 
 /// For how many hours an error of the outlook lasts: in its loads and its sun, and in its price.
@@ -117,32 +117,13 @@ impl Planner {
                     self.lines[place].room.narrow(market, needs[place], storage);
                 }
             }
+            if let Some([first, _]) = case.rule_at(bus).prices(*energy_price, day.loss_price, 0.0) {
+                markets.iter_mut().for_each(|market| market.curtails_above.1 = first);
+            }
             Step { hours: span.end.min(end) - span.start, markets }
         };
         let steps = Vec::from_iter(day.stretches.iter().take_while(|own| own.span.start < end).map(step));
         worth::offer(&device, storage, &steps) + 2.0 * device.cost_pp * p_ref
-    }
-}
-
-/// The offers of a case's own sessions, for a run of it.
-#[derive(Default)]
-pub struct Offers {
-    planner: OnceLock<Option<Planner>>,
-    latest: Mutex<Option<(Session, Arc<Day>)>>,
-}
-
-impl Offers {
-    /// As [`Planner::offer`]. Nothing unless the case has an outlook, or if its forecast has a `cost_p` for the device.
-    pub fn of(&self, case: &Case, session: Session, device: usize, storage: Storage) -> Option<f64> {
-        let conditions = Some(case.conditions(session)).filter(|own| !own.costs.contains_key(&device))?;
-        let planner = self.planner.get_or_init(|| Planner::new(case)).as_ref()?;
-        let day = {
-            let mut latest = self.latest.lock().expect("nothing panics while it is held");
-            latest.take_if(|(of, _)| *of != session);
-            let hour = f64::from(session.0 - 1) / SESSIONS_AN_HOUR;
-            latest.get_or_insert_with(|| (session, planner.day(case, hour, conditions).into())).1.clone()
-        };
-        Some(planner.offer(case, &day, device, storage, storage.narrow(conditions.ranges[device]).p_ref))
     }
 }
 

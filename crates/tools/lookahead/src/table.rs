@@ -1,14 +1,25 @@
 //! Offers for the rows of a forecast that is about to be published.
 
 use crate::Planner;
+use feederwide_grid::fairness::Losses;
 use feederwide_grid::{Case, Conditions, Storage};
-use feederwide_model::{Charge, DeviceRange, KW_PER_MW};
+use feederwide_model::{Charge, DeviceRange, KW_PER_MW, Offer};
 use feederwide_node::{Row, Submission};
 
-/// Gives an offer to each store whose row has a `soc` and no `cost_p`. The table is for the session that begins at this `hour` of the day.
-pub fn plan_table(case: &Case, hour: f64, table: &mut Submission) {
+/// Gives an offer to each store whose row has a `soc` and no `cost_p`, and to each solar plant under a rule of fairness.
+///
+/// The table is for the session that begins at this `hour` of the day.
+pub fn plan_table(case: &Case, hour: f64, losses: &Losses, table: &mut Submission) {
+    let forecast = conditions(case, table);
+    let offers = losses.offers(case, &forecast);
+    for row in table.rows.iter_mut().filter(|row| row.cost_p.or(row.cost_pp).is_none()) {
+        if let Some(&offer) = row.device.and_then(|device| offers.get(&case.network().device_index(device)?))
+        {
+            pose(row, None, offer);
+        }
+    }
     let Some(planner) = Planner::new(case) else { return };
-    let day = planner.day(case, hour, &conditions(case, table));
+    let day = planner.day(case, hour, &forecast);
     for row in &mut table.rows {
         let Some(index) = row.device.and_then(|device| case.network().device_index(device)) else { continue };
         let Some((listed, soc)) = case.storage(index).zip(row.soc) else { continue };
@@ -16,13 +27,14 @@ pub fn plan_table(case: &Case, hour: f64, table: &mut Submission) {
         let storage = Storage { charge: Charge { capacity_mwh, soc }, ..listed };
         let offer = || planner.offer(case, &day, index, storage, storage.narrow(range(row)).p_ref);
         let cost_p = row.cost_p.unwrap_or_else(offer);
-        pose(row, storage, Some(cost_p));
+        pose(row, Some(storage), Offer { cost_p: Some(cost_p), cost_pp: None });
     }
 }
 
-/// Gives a store's row of a forecast its offer, and what its charge allows.
-pub fn pose(row: &mut Row, storage: Storage, cost_p: Option<f64>) {
-    row.cost_p = cost_p.or(row.cost_p);
+/// Gives a device's row of a forecast its offer, and a store's what its charge allows.
+pub fn pose(row: &mut Row, storage: Option<Storage>, offer: Offer) {
+    (row.cost_p, row.cost_pp) = (offer.cost_p.or(row.cost_p), offer.cost_pp.or(row.cost_pp));
+    let Some(storage) = storage else { return };
     if storage.due_hour.is_none() {
         return row.set_charge(storage.charge);
     }

@@ -5,6 +5,7 @@ use crate::Settings;
 use crate::ledger::open_database;
 use anyhow::{Result, ensure};
 use feederwide_client::ask_all;
+use feederwide_grid::fairness::{Loss, Losses};
 use feederwide_model::DeviceId;
 use feederwide_node::{ACCOUNT_COLUMNS, packing};
 use feederwide_publish::{Fleet, Route, now_unix_s};
@@ -35,7 +36,8 @@ const FILE: &str = "archive.db";
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS hours (host TEXT NOT NULL, unix_s INTEGER NOT NULL, account BLOB NOT NULL, UNIQUE (host, unix_s));
     CREATE INDEX IF NOT EXISTS by_time ON hours (unix_s);
-    CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;";
+    CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS losses (device INTEGER PRIMARY KEY, available_kwh REAL NOT NULL, curtailed_kwh REAL NOT NULL);";
 
 /// A row with the [`ACCOUNT_COLUMNS`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,19 +115,57 @@ fn store(archive: &mut Connection, host: &str, span: &Range<i64>, rows: &[Row]) 
     let transaction = archive.transaction()?;
     for hour_s in span.clone().step_by(HOUR_S as usize) {
         let mut csv = csv::Writer::from_writer(Vec::new());
-        rows.iter()
-            .filter(|row| row.unix_s / HOUR_S * HOUR_S == hour_s)
-            .try_for_each(|row| csv.serialize(row))?;
-        transaction.execute(
-            "INSERT OR REPLACE INTO hours VALUES (?, ?, ?)",
-            params![host, hour_s, packing::pack(&csv.into_inner()?)],
-        )?;
+        let own = rows.iter().filter(|row| row.unix_s / HOUR_S * HOUR_S == hour_s);
+        own.clone().try_for_each(|row| csv.serialize(row))?;
+        let packed = packing::pack(&csv.into_inner()?);
+        // The other copy of the service may have been first.
+        if transaction
+            .execute("INSERT OR IGNORE INTO hours VALUES (?, ?, ?)", params![host, hour_s, packed])?
+            > 0
+        {
+            count_losses(&transaction, own)?;
+        }
     }
     for device in BTreeSet::from_iter(rows.iter().map(|row| row.device)) {
         transaction
             .execute("INSERT OR IGNORE INTO places VALUES (?, ?)", params![device.0.cast_signed(), host])?;
     }
     Ok(transaction.commit()?)
+}
+
+/// Adds the `rows` of one hour to what each solar plant has lost.
+fn count_losses<'a>(archive: &Connection, rows: impl Iterator<Item = &'a Row>) -> Result<()> {
+    let mut losses = BTreeMap::<DeviceId, Loss>::new();
+    for row in rows.filter(|row| row.kind == "solar") {
+        let available_kwh =
+            row.available_kw.unwrap_or(0.0) * f64::from(row.seconds.unwrap_or(0)) / HOUR_S as f64;
+        let [available_kwh, curtailed_kwh] = [available_kwh, row.curtailed_kwh.unwrap_or(0.0)]
+            .map(|kwh| if kwh.is_finite() { kwh.max(0.0) } else { 0.0 });
+        let own = losses.entry(row.device).or_default();
+        *own = own.and(1.0, Loss { available_kwh, curtailed_kwh });
+    }
+    let add = "INSERT INTO losses VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET available_kwh = ?4 * available_kwh + ?2, curtailed_kwh = ?4 * curtailed_kwh + ?3";
+    for (device, loss) in losses {
+        archive.prepare_cached(add)?.execute(params![
+            device.0.cast_signed(),
+            loss.available_kwh,
+            loss.curtailed_kwh,
+            Losses::left_after(1.0)
+        ])?;
+    }
+    Ok(())
+}
+
+/// What each solar plant has lost, by the archive in `memory`.
+pub(crate) fn losses(memory: &Path) -> Result<Losses> {
+    let (archive, mut losses) = (open_database(memory, FILE, SCHEMA)?, Losses::default());
+    for row in
+        archive.prepare("SELECT * FROM losses")?.query_map([], |row| <(i64, f64, f64)>::try_from(row))?
+    {
+        let (device, available_kwh, curtailed_kwh) = row?;
+        losses.add(DeviceId(device.cast_unsigned()), 0.0, Loss { available_kwh, curtailed_kwh });
+    }
+    Ok(losses)
 }
 
 /// What is wanted of the history.
@@ -253,5 +293,22 @@ impl Question {
             }
         }
         Ok(rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_hour_that_both_copies_archive_counts_once_towards_a_plant_s_loss() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut archive = open_database(folder.path(), FILE, SCHEMA).unwrap();
+        for (hour_s, curtailed_kwh) in [(0, 0), (HOUR_S, 1), (HOUR_S, 1)] {
+            let csv = format!("{ACCOUNT_COLUMNS}\n{hour_s},7,1,solar,session,900,1,4,0,0,{curtailed_kwh},1");
+            store(&mut archive, "a", &(hour_s..hour_s + HOUR_S), &rows_of(csv.as_bytes()).unwrap()).unwrap();
+        }
+        let share = losses(folder.path()).unwrap().share_of(DeviceId(7));
+        assert!((0.5..0.501).contains(&share), "{share}");
     }
 }

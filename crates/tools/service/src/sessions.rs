@@ -1,7 +1,7 @@
 //! The loop: one session in each period, from its table to its outcome.
 
 use crate::ledger::{Issue, Ledger};
-use crate::{Service, Settings, tables};
+use crate::{Service, Settings, history, tables};
 use anyhow::{Context, Result, anyhow};
 use feederwide_client::ask_all;
 use feederwide_grid::Case;
@@ -170,9 +170,13 @@ impl Occasion<'_> {
         match self.settings.case.as_deref().map(Case::read_for_planning) {
             Some(Ok(Some(case))) => {
                 let since_midnight = Zoned::now().time().duration_since(Time::midnight());
-                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, table);
+                let losses = history::losses(&self.settings.memory).unwrap_or_else(|error| {
+                    log!("warning: what solar plants have lost so far is not counted: {error:#}");
+                    Default::default()
+                });
+                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, &losses, table);
             }
-            Some(Err(error)) => log!("warning: batteries and cars keep their fixed costs: {error}"),
+            Some(Err(error)) => log!("warning: the devices keep their fixed costs: {error}"),
             _ => {}
         }
         for note in self.fleet.complete(table, path, self.settings.case.as_deref())? {

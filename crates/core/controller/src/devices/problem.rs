@@ -48,7 +48,7 @@ impl Devices {
         let (mut narrowed, mut resolutions, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut parts = Vec::new();
         for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
-            device.cost_p = forecast.costs.get(&place).copied().unwrap_or(device.cost_p);
+            *device = forecast.costs.get(&place).map_or(*device, |offer| offer.of(*device));
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = self.states[place].resolution().filter(|_| !self.is_buffer).and_then(|resolution| {
                 let (device, range) = resolution.confine(*device, *range)?;

@@ -18,7 +18,8 @@ use feederwide_agreement::{Commit, CommitRecord, CostGap, Failure, Reason, Stanc
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_model::{
     BusId, Capability, Connection, DeviceId, DeviceKind, DeviceRange, Edition, Epoch, Fingerprint, Forecast,
-    HostId, InjectionRange, Limit, PhaseLoad, Power, Session, SessionId, Setpoint, UnixTime, Violation,
+    HostId, InjectionRange, Limit, Offer, PhaseLoad, Power, Session, SessionId, Setpoint, UnixTime,
+    Violation,
 };
 use feederwide_solver::{Method, Solver};
 
@@ -106,6 +107,8 @@ tagged! {
     struct Forecast { 0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor, 7 costs };
 
     struct PhaseLoad { 0 connection, 1 load, 2 p_exponent, 3 q_exponent, 4 capacitor_mvar, 5 tap_pu };
+
+    struct Offer { 0 cost_p, 1 cost_pp };
 
     struct DeviceRange { 0 p_ref, 1 p_min, 2 p_max };
 }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 /// The columns that are read, with those that every body must have first.
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 16] = [
     "bus",
     "p_kw",
     "session",
@@ -18,6 +18,7 @@ const COLUMNS: [&str; 15] = [
     "p_min_kw",
     "p_max_kw",
     "cost_p",
+    "cost_pp",
     "capacity_kwh",
     "soc",
     "connection",
@@ -88,8 +89,20 @@ fn rows(body: &[u8], mut posted: Session) -> Result<Vec<(u64, Row)>> {
 
 /// Only the form of each cell is checked here. Its value is checked afterwards, as for a JSON body.
 fn row(cells: [Cell<'_>; COLUMNS.len()], posted: &mut Session) -> Result<Row> {
-    let [bus, p_kw, session, device, q_kvar, p_min_kw, p_max_kw, cost_p, capacity_kwh, soc, unbalanced @ ..] =
-        cells;
+    let [
+        bus,
+        p_kw,
+        session,
+        device,
+        q_kvar,
+        p_min_kw,
+        p_max_kw,
+        cost_p,
+        cost_pp,
+        capacity_kwh,
+        soc,
+        unbalanced @ ..,
+    ] = cells;
     let [connection, capacitor_kvar, tap_pu, p_exponent, q_exponent] = unbalanced;
     let session = optional(session)?.map_or(*posted, Session);
     if *posted == Session(0) {
@@ -104,6 +117,7 @@ fn row(cells: [Cell<'_>; COLUMNS.len()], posted: &mut Session) -> Result<Row> {
         p_min_kw: optional(p_min_kw)?,
         p_max_kw: optional(p_max_kw)?,
         cost_p: optional(cost_p)?,
+        cost_pp: optional(cost_pp)?,
         capacity_kwh: optional(capacity_kwh)?,
         soc: optional(soc)?,
         connection: optional(connection)?,

@@ -12,8 +12,8 @@ pub(crate) use intake::{Given, Intake, NotTaken};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Edition, Fingerprint, Forecast, KW_PER_MW, Peaks,
-    PhaseLoad, Phases, Power, Session, Site, UnixTime,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Edition, Fingerprint, Forecast, KW_PER_MW, Offer,
+    Peaks, PhaseLoad, Phases, Power, Session, Site, UnixTime,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,6 +124,9 @@ pub struct Row {
     /// The device's `cost_p` in this session, in place of its case's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cost_p: Option<f64>,
+    /// Likewise its `cost_pp`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cost_pp: Option<f64>,
     /// A battery's usable energy from empty to full. With `soc`, it narrows the range to what the battery can keep up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_kwh: Option<f64>,
@@ -178,13 +181,21 @@ impl RowsWanted {
 }
 
 impl Row {
+    fn offer(&self) -> Result<Offer> {
+        let checked =
+            |name, cost: Option<f64>| cost.map(|_| within(name, cost, Forecast::LARGEST)).transpose();
+        ensure!(self.cost_pp.is_none_or(|cost| cost >= 0.0), "cost_pp must be at least 0");
+        Ok(Offer { cost_p: checked("cost_p", self.cost_p)?, cost_pp: checked("cost_pp", self.cost_pp)? })
+    }
+
     /// The rows that give `site` this forecast.
     pub fn all_of<'a>(site: &'a Site, forecast: &'a Forecast) -> impl Iterator<Item = Self> + 'a {
         let kw = |mw: f64| mw * KW_PER_MW;
         let bus = site.bus;
         let ranges = site.devices.iter().zip(forecast.ranges.iter().enumerate()).map(
             move |(device, (place, range))| Self {
-                cost_p: forecast.costs.get(&place).copied(),
+                cost_p: forecast.costs.get(&place).and_then(|offer| offer.cost_p),
+                cost_pp: forecast.costs.get(&place).and_then(|offer| offer.cost_pp),
                 bus,
                 device: Some(device.id),
                 p_kw: kw(range.p_ref),
@@ -392,7 +403,7 @@ struct Draft<'a> {
     load: Option<Power>,
     phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
-    costs: BTreeMap<usize, f64>,
+    costs: BTreeMap<usize, Offer>,
 }
 
 impl<'a> Draft<'a> {
@@ -408,7 +419,11 @@ impl<'a> Draft<'a> {
 
     fn add(&mut self, row: &Row, kind: ForecastKind) -> Result<()> {
         let (bus, phases) = (row.bus, self.wanted.phases.as_ref());
-        ensure!(row.cost_p.is_none() || row.device.is_some(), "cost_p is only for the row of a device");
+        let offer = row.offer()?.if_any();
+        ensure!(
+            offer.is_none() || row.device.is_some(),
+            "cost_p and cost_pp are only for the row of a device"
+        );
         if let Some(phases) = phases.filter(|_| row.device.is_none()) {
             return self.add_phase_load(phases, row);
         }
@@ -424,9 +439,7 @@ impl<'a> Draft<'a> {
                 self.ranges[index].replace(row.range(kind)?).is_none(),
                 "device {device} has a row already"
             );
-            if row.cost_p.is_some() {
-                self.costs.insert(index, within("cost_p", row.cost_p, Forecast::LARGEST)?);
-            }
+            self.costs.extend(offer.map(|offer| (index, offer)));
         } else {
             ensure!(self.load.replace(row.load()?).is_none(), "bus {bus} has a load row already");
         }

@@ -323,6 +323,7 @@ components:
         p_min_kw: { type: number }
         p_max_kw: { type: number }
         cost_p: { type: number, description: "The device's cost_p in this session, in place of its case's." }
+        cost_pp: { type: number, minimum: 0, description: "Likewise its cost_pp." }
         capacity_kwh: { type: number, exclusiveMinimum: 0, description: "A battery's usable energy. With soc, it narrows the range." }
         soc: { type: number, minimum: 0, maximum: 1, description: "Its state of charge when the forecast was issued. Without it, a battery that has a capacity in the case gets no real power." }
         connection: { type: string, pattern: "^([1-9]|[1-9]{2}0?|123|1231)$", description: "Where the load is, at a bus with phases, which may have any number of load rows." }

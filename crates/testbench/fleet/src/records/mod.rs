@@ -8,6 +8,7 @@ mod tests;
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::EventKind;
 use feederwide_grid::Case;
+use feederwide_model::Offer;
 use feederwide_plant::{Mode, Plant, PowerCut, Totals};
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
@@ -137,9 +138,10 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             Happening::Moved(bus, device, session, to) => {
                 (from_ref(bus), What::Moved(*device, *session, *to))
             }
-            &Happening::Metered { ref bus, session, device, soc, cost_p } => {
-                (from_ref(bus), What::Metered(ChargeRow { session, device, soc, cost_p }))
-            }
+            &Happening::Metered { ref bus, session, device, soc, cost_p, cost_pp } => (
+                from_ref(bus),
+                What::Metered(ChargeRow { session, device, soc, offer: Offer { cost_p, cost_pp } }),
+            ),
             Happening::Disturbed(buses, Disturbance::Crash) => (&buses[..], What::Crash),
             Happening::Disturbed(buses, Disturbance::Restart) => (&buses[..], What::Restart),
             Happening::Disturbed(buses, Disturbance::Pause) => (&buses[..], What::Pause),

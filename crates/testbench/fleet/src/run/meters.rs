@@ -2,7 +2,7 @@
 
 use feederwide_grid::Case;
 use feederwide_lookahead::Offers;
-use feederwide_model::{DeviceId, Session};
+use feederwide_model::{DeviceId, Offer, Session};
 use feederwide_node::{Submission, unix_micros};
 use feederwide_plant::{Meter, StoreReading};
 use feederwide_record::ChargeRow;
@@ -38,9 +38,16 @@ impl<'a> Meters<'a> {
         let now_s = unix_micros() as f64 / 1e6;
         for (site, meter) in self.case.sites().iter().zip(&mut self.meters) {
             for reading in meter.read(now_s, self.case, &self.offers, session) {
-                let ChargeRow { device, soc, cost_p, .. } = reading.row;
+                let ChargeRow { device, soc, offer: Offer { cost_p, cost_pp }, .. } = reading.row;
                 self.readings.insert((session, device), reading);
-                self.logbook.note(Happening::Metered { bus: site.bus, session, device, soc, cost_p });
+                self.logbook.note(Happening::Metered {
+                    bus: site.bus,
+                    session,
+                    device,
+                    soc,
+                    cost_p,
+                    cost_pp,
+                });
             }
         }
         self.logbook.flush();
@@ -50,7 +57,7 @@ impl<'a> Meters<'a> {
     pub fn add_readings(&self, forecast: &mut Submission, session: Session) {
         for row in &mut forecast.rows {
             if let Some(reading) = row.device.and_then(|device| self.readings.get(&(session, device))) {
-                feederwide_lookahead::pose(row, reading.storage, reading.row.cost_p);
+                feederwide_lookahead::pose(row, reading.storage, reading.row.offer);
             }
         }
     }

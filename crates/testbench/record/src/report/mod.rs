@@ -12,6 +12,7 @@
 
 mod cues;
 mod drawn;
+mod fairness;
 mod frame;
 mod takeovers;
 
@@ -20,6 +21,7 @@ pub use cues::{Control, Cue, DeviceEnd, Replay, Stage};
 use crate::files::{MACHINES, as_issued, read_charges, read_optional};
 use crate::verify::{History, as_posed, judge_folder};
 use crate::{Allowances, COMPARISON, EXCURSIONS, Served, SessionRow, Verdict, VerifyError};
+use fairness::Sharing;
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{BusId, DeviceKind, HostId, Session, tolerance};
@@ -37,6 +39,7 @@ const PAGE: Page = Page {
         include_str!("../../page/words.js"),
         include_str!("../../page/takeovers.js"),
         include_str!("../../page/devices.js"),
+        include_str!("../../page/fairness.js"),
         include_str!("../../page/sessions.js"),
         include_str!("../../page/map.js"),
         include_str!("../../page/depth.js"),
@@ -66,7 +69,7 @@ pub enum Error {
     Write(PathBuf, #[source] std::io::Error),
 }
 
-/// Writes `report.html` into the folder of a record of `case`. What the devices did comes from a `replay` of it.
+/// Writes `report.html` and `curtailment.csv` into the folder of a record of `case`. What the devices did comes from a `replay` of it.
 ///
 /// It draws the trees of these `sources`. Without any, it draws all, or of a large case the most troubled.
 pub fn write(
@@ -78,10 +81,12 @@ pub fn write(
     replay: Replay,
     progress: Progress,
 ) -> Result<Report, Error> {
-    let (verdict, html) =
+    let (verdict, html, curtailment) =
         render(case, folder, allowances, title, drawn::named(case, sources)?, replay, progress)?;
     let path = folder.join("report.html");
-    std::fs::write(&path, html).map_err(|error| Error::Write(path.clone(), error))?;
+    for (path, text) in [(folder.join("curtailment.csv"), curtailment), (path.clone(), html)] {
+        std::fs::write(&path, text).map_err(|error| Error::Write(path, error))?;
+    }
     Ok(Report { path, verdict })
 }
 
@@ -93,7 +98,7 @@ fn render(
     named: Vec<usize>,
     replay: Replay,
     progress: Progress,
-) -> Result<(Verdict, String), VerifyError> {
+) -> Result<(Verdict, String, String), VerifyError> {
     let case = &*as_issued(case, folder)?;
     let posed = as_posed(case, &read_charges(folder)?, allowances)?;
     // Verifying, the replay and the frames each count as a third of the work.
@@ -107,6 +112,8 @@ fn render(
         (0..histories.len()).map(|place| Some(&drawn.network().trees()[places.binary_search(&place).ok()?])),
     );
     let ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
+    let sharing =
+        &Vec::from_iter(case.network().trees().iter().map(|tree| Sharing::of(case, &posed, tree, &ends)));
     let counter = JobCounter::new(&drawing, case.sessions().len());
     let frames = Vec::from_iter(case.sessions()).into_par_iter().zip(ends).map(|(session, devices)| {
         let frame = Frame::of(case, &histories, shown, session, &devices);
@@ -133,13 +140,14 @@ fn render(
         takeovers,
         trees,
         other_trees,
+        sharing,
         comparison: read_comparison(folder)?,
         exceeded: declared_excesses(&histories, drawn),
         breaches: verdict.breaches.iter().map(ToString::to_string).collect(),
         frames: frames.iter().map(|frame| frame.packed.as_str()).collect(),
     };
     let html = PAGE.render(&data);
-    Ok((verdict, html))
+    Ok((verdict, html, Sharing::table(sharing)))
 }
 
 fn trees<'a>(
@@ -221,6 +229,7 @@ struct Data<'a> {
     /// Those that are drawn. All the indices of buses and devices count only these.
     trees: Vec<TreeData<'a>>,
     other_trees: Vec<TreeData<'a>>,
+    sharing: &'a [Sharing],
     comparison: Vec<(String, Vec<f64>)>,
     /// Each declared excess, with the index of its bus and in words.
     exceeded: Vec<(Session, usize, String)>,

@@ -150,14 +150,16 @@ pub(crate) fn as_posed<'a>(
     if allowances.best_effort {
         posed = Cow::Owned(case.clone().under(Policy::BestEffort));
     }
-    for &ChargeRow { session, device, soc, cost_p } in readings {
-        let index = case.network().device_index(device).filter(|_| case.has_session(session));
-        let Some((index, storage)) = index.and_then(|index| Some((index, case.storage(index)?))) else {
+    for &ChargeRow { session, device, soc, offer } in readings {
+        let fits =
+            |&index: &usize| case.has_session(session) && case.storage(index).is_some() == soc.is_some();
+        let Some(index) = case.network().device_index(device).filter(fits) else {
             return Err(VerifyError::Foreign(format!(
-                "device {device} has no capacity in session {session}"
+                "device {device} has no such reading in session {session}"
             )));
         };
-        posed.to_mut().pose(session, index, storage.at(soc), cost_p);
+        let storage = case.storage(index).zip(soc).map(|(storage, soc)| storage.at(soc));
+        posed.to_mut().pose(session, index, storage, offer);
     }
     Ok(posed)
 }

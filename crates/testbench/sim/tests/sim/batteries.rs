@@ -70,7 +70,7 @@ fn verify_objects_to_charging_a_full_battery() {
     let case = with_small_batteries();
     let mut record = record_of(&case, &Options::default());
     assert_eq!(breaches(&case, &record), []);
-    record.charges.iter_mut().for_each(|row| row.soc = 1.0);
+    record.charges.iter_mut().for_each(|row| row.soc = Some(1.0));
     let breaches = breaches(&case, &record);
     assert!(breaches[0].promise == Promise::Converged && breaches[0].detail.contains("outside its range"));
 }

@@ -83,7 +83,7 @@ impl Day {
 
 fn soc(record: &Record, device: u64, hour: u32) -> f64 {
     let wanted = (DeviceId(device), Session(12 * hour + 1));
-    record.charges.iter().find(|row| (row.device, row.session) == wanted).unwrap().soc
+    record.charges.iter().find(|row| (row.device, row.session) == wanted).unwrap().soc.unwrap()
 }
 
 #[test]
@@ -135,13 +135,15 @@ fn cars_share_a_line_wait_for_cheap_energy_and_are_full_in_time() {
 #[test]
 fn an_outlook_and_a_session_s_own_costs_are_written_with_their_case() {
     let mut case = Day::with_a_late_peak().case().unwrap();
-    case.conditions_mut(Session(2)).costs.insert(0, -7.5);
+    case.conditions_mut(Session(2))
+        .costs
+        .insert(0, feederwide_model::Offer { cost_p: Some(-7.5), cost_pp: None });
     let folder = tempfile::tempdir().unwrap();
     case.write(folder.path()).unwrap();
     assert_eq!(Case::read(folder.path()).unwrap(), case);
     let record = record_of(&case, &Options::default());
     let [planned, given] =
-        [0, 1].map(|session| record.charges[session].soc - record.charges[session + 1].soc);
+        [0, 1].map(|session| record.charges[session].soc.unwrap() - record.charges[session + 1].soc.unwrap());
     assert!(planned < 0.0 && given > 0.0, "the forecast's own cost makes it discharge");
 }
 

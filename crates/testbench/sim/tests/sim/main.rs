@@ -12,6 +12,7 @@ mod dark;
 mod delivery;
 mod devices;
 mod failover;
+mod fairness;
 mod hosts;
 mod kept;
 mod lookahead;

@@ -3,6 +3,7 @@
 mod change;
 mod coordinates;
 mod differences;
+mod fairness;
 mod jumps;
 mod limits;
 mod margins;
@@ -25,9 +26,10 @@ pub use reactances::UnratedReactance;
 pub use storage::{SESSIONS_AN_HOUR, Storage};
 pub use switches::Switch;
 
+use crate::fairness::Rule;
 use crate::{BusSpec, Network, Problem, Tree};
 use feederwide_model::{
-    BusId, Charge, DeviceId, DeviceRange, Forecast, PhaseLoad, Position, Power, Session, Site,
+    BusId, Charge, DeviceId, DeviceRange, Forecast, Offer, PhaseLoad, Position, Power, Session, Site,
 };
 use provisional::Provisional;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,8 +50,8 @@ const SESSIONS: Layout<3> = ("sessions.csv", ["session", "energy_price", "loss_p
 const FORECAST: Layout<7> =
     ("forecast.csv", ["session", "bus", "device", "p_kw", "q_kvar", "p_min_kw", "p_max_kw"]);
 
-/// An optional column of [`FORECAST`].
-const COST: &str = "cost_p";
+/// Optional columns of [`FORECAST`].
+const COSTS: [&str; 2] = ["cost_p", "cost_pp"];
 
 /// Optional, with the columns of [`FORECAST`].
 const PROVISIONAL: &str = "provisional.csv";
@@ -67,8 +69,8 @@ pub struct Conditions {
     pub phase_loads: BTreeMap<usize, Vec<PhaseLoad>>,
     /// What each device may inject, by device index.
     pub ranges: Vec<DeviceRange>,
-    /// By device index, the `cost_p` that replaces a device's own.
-    pub costs: BTreeMap<usize, f64>,
+    /// By device index, what replaces a device's own costs.
+    pub costs: BTreeMap<usize, Offer>,
     /// Where steppers stand, unless that is where the network has them. No forecast says so: their buses choose.
     pub positions: BTreeMap<DeviceId, Position>,
     /// By bus index, the [`Forecast::jump_factor`], if there is one. [`Case::with_jump_factor`] works it out.
@@ -111,6 +113,8 @@ pub struct Case {
     unsupplied_parents: BTreeMap<BusId, BusId>,
     differs_in: Option<String>,
     referrals: BTreeMap<BusId, f64>,
+    /// By source, the rules other than that of the least cost.
+    rules: BTreeMap<BusId, Rule>,
 }
 
 impl Case {
@@ -153,16 +157,17 @@ impl Case {
 
     /// Narrows a store's range in a session to what its charge then allows, and that in the provisional forecast sent with it.
     /// Both get its offer, if it has one.
-    pub fn pose(&mut self, session: Session, device: usize, now: Storage, cost_p: Option<f64>) {
-        let pose = |conditions: &mut Conditions, storage: Storage| {
-            conditions.ranges[device] = storage.narrow(conditions.ranges[device]);
-            conditions.costs.extend(cost_p.map(|cost_p| (device, cost_p)));
+    pub fn pose(&mut self, session: Session, device: usize, now: Option<Storage>, offer: Offer) {
+        let pose = |conditions: &mut Conditions, storage: Option<Storage>| {
+            let range = &mut conditions.ranges[device];
+            *range = storage.map_or(*range, |storage| storage.narrow(*range));
+            conditions.costs.extend(offer.if_any().map(|offer| (device, offer)));
         };
         pose(self.conditions_mut(session), now);
         // The first session has no period before it, so its own provisional forecast has the same reading.
         let first = if session == Session(1) { session } else { Session(session.0 + 1) };
         for (_, provisional) in self.provisional.range_mut(first..=Session(session.0 + 1)) {
-            pose(&mut provisional.conditions, now.ahead());
+            pose(&mut provisional.conditions, now.map(Storage::ahead));
         }
     }
 

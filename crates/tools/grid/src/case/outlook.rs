@@ -2,7 +2,7 @@
 
 use super::read::{complete, open, read_forecast_row};
 use super::write::{number, write_if_any};
-use super::{COST, Case, Conditions, FORECAST, PHASE_LOAD_COLUMNS};
+use super::{COSTS, Case, Conditions, FORECAST, PHASE_LOAD_COLUMNS};
 use feederwide_model::Forecast;
 use feederwide_table::{InputError, Table};
 use std::io;
@@ -18,9 +18,9 @@ impl Case {
         &self.outlook
     }
 
-    /// Reads a case with its outlook and without its sessions. Nothing if it has no outlook.
+    /// Reads a case with its outlook and without its sessions. Nothing if it has neither an outlook nor a rule of fairness.
     pub fn read_for_planning(folder: &Path) -> Result<Option<Self>, InputError> {
-        if !folder.join(OUTLOOK).exists() {
+        if !folder.join(OUTLOOK).exists() && super::fairness::read(folder)?.is_empty() {
             return Ok(None);
         }
         let case = Self::read_without_sessions(folder)?;
@@ -34,7 +34,7 @@ impl Case {
         let mut hours =
             vec![self.unread(&Conditions { energy_price: f64::NAN, ..Conditions::default() }); HOURS];
         let required = [&[PRICE, "hour"], &FORECAST.1[1..]].concat();
-        let mut table: Table<14> = open(path, &required, &[&PHASE_LOAD_COLUMNS[..], &[COST]].concat())?;
+        let mut table: Table<15> = open(path, &required, &[&PHASE_LOAD_COLUMNS[..], &COSTS].concat())?;
         while let Some([price, row @ ..]) = table.next_row()? {
             let [hour, bus, ..] = row;
             let own =

@@ -35,6 +35,7 @@ impl Case {
             outlook: self.outlook.iter().map(part).collect(),
             coordinates: self.coordinates.clone(),
             differs_in: self.differs_in.clone(),
+            rules: self.rules.clone(),
             referrals: self.referrals.clone(),
             ..Self::default()
         }

@@ -4,14 +4,14 @@ use super::outlook::OUTLOOK;
 use super::phases::{read_connection, read_spec};
 use super::switches::{SWITCHES, read_switches, unsupplied};
 use super::{
-    BUSES, CONNECTION, COST, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
+    BUSES, CONNECTION, COSTS, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
 };
 use crate::table::{Cell, InputError, Table};
 use crate::transaction::hold_still;
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{
-    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Forecast, KW_PER_MW, Line,
+    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Forecast, KW_PER_MW, Line, Offer,
     PhaseLoad, Power, Session,
 };
 use std::collections::{BTreeMap, HashMap};
@@ -64,6 +64,7 @@ impl Case {
             charges: placed.collect(),
             storage: case.read_storage(folder)?,
             differs_in: super::differences::read(folder)?,
+            rules: super::fairness::read(folder)?,
             referrals: read_referred(&folder.join(BUSES.0))?,
             ..case
         };
@@ -73,7 +74,7 @@ impl Case {
     /// The rows of a file like `forecast.csv`, with the prices of each of its sessions. What has no row is left [`UNREAD`].
     fn read_rows(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {
         let mut sessions: Vec<Conditions> = self.conditions.iter().map(|own| self.unread(own)).collect();
-        let mut table: Table<13> = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &[COST]].concat())?;
+        let mut table: Table<14> = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &COSTS].concat())?;
         while let Some(row @ [session, bus, ..]) = table.next_row()? {
             if !self.unsupplied.contains(&BusId(bus.integer()?)) {
                 let conditions = sessions.get_mut(session.integer::<usize>()?.wrapping_sub(1));
@@ -348,17 +349,31 @@ fn lacks_row(path: &Path, session: Session) -> impl Fn(DeviceId) -> InputError {
 }
 
 pub(super) fn read_forecast_row(
-    row: [Cell; 13],
+    row: [Cell; 14],
     network: &Network,
     conditions: &mut Conditions,
 ) -> Result<(), InputError> {
-    let [_, bus, device, p, q, p_min, p_max, connection, capacitor, tap, p_exponent, q_exponent, cost_p] =
-        row;
+    let [
+        _,
+        bus,
+        device,
+        p,
+        q,
+        p_min,
+        p_max,
+        connection,
+        capacitor,
+        tap,
+        p_exponent,
+        q_exponent,
+        cost_p,
+        cost_pp,
+    ] = row;
     let most_kw = Forecast::LARGEST * KW_PER_MW;
     let megawatts = |cell: Cell| cell.within(-most_kw..=most_kw).map(|kw| kw / KW_PER_MW);
     let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
     if device.is_empty() {
-        expect_blank(&[p_min, p_max, cost_p], "a fixed load")?;
+        expect_blank(&[p_min, p_max, cost_p, cost_pp], "a fixed load")?;
         let load = Power { p: megawatts(p)?, q: megawatts(q)? };
         let wiring = network.sites()[at].wiring.as_ref();
         if let Some((wiring, connection)) =
@@ -397,7 +412,8 @@ pub(super) fn read_forecast_row(
         return Err(p_min.error(format_args!("which is above p_max_kw, {}", p_max.text()?)));
     }
     let cost_p = cost_p.optional(|cell| cell.within(-Forecast::LARGEST..=Forecast::LARGEST))?;
-    conditions.costs.extend(cost_p.map(|cost_p| (index, cost_p)));
+    let cost_pp = cost_pp.optional(|cell| cell.within(0.0..=Forecast::LARGEST))?;
+    conditions.costs.extend(Offer { cost_p, cost_pp }.if_any().map(|offer| (index, offer)));
     let earlier = std::mem::replace(&mut conditions.ranges[index], range);
     if earlier.p_ref.is_nan() { Ok(()) } else { Err(device.error("which is repeated in this session")) }
 }

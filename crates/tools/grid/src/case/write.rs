@@ -3,7 +3,7 @@
 use super::outlook::OUTLOOK;
 use super::storage::STORAGE;
 use super::{
-    BUSES, CONNECTION, COST, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
+    BUSES, CONNECTION, COSTS, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, phases,
 };
 use super::{coordinates::COORDINATES, limits::LIMITS, steppers::STEPPERS, switches::SWITCHES};
@@ -71,8 +71,14 @@ impl Case {
     }
 
     fn write_files(&self, folder: &Path) -> io::Result<()> {
-        let buses = self.network.specs().into_iter().map(bus_row);
-        write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), buses)?;
+        let mut columns = self.columns(&BUSES.1, &PHASE_COLUMNS);
+        let count = columns.len();
+        columns.extend((!self.rules.is_empty()).then_some(super::fairness::COLUMN));
+        let buses = self.network.specs().into_iter().map(|spec| {
+            let rule = self.rules.get(&spec.bus).map(ToString::to_string);
+            bus_row(spec).into_iter().take(count).chain(rule).collect()
+        });
+        write_file(folder, (BUSES.0, columns), buses)?;
         self.write_devices(folder)?;
         self.write_coordinates(folder)?;
         self.write_limits(folder)?;
@@ -105,8 +111,11 @@ impl Case {
 
     fn forecast_columns(&self) -> Vec<&'static str> {
         let mut all = self.conditions.iter().chain(self.provisional.values().map(|own| &own.conditions));
-        let cost = all.any(|own| !own.costs.is_empty()).then_some(COST);
-        self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).into_iter().chain(cost).collect()
+        let costs = all.any(|own| !own.costs.is_empty()).then_some(COSTS);
+        self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS)
+            .into_iter()
+            .chain(costs.into_iter().flatten())
+            .collect()
     }
 
     pub(super) fn columns(&self, common: &[&'static str], unbalanced: &[&'static str]) -> Vec<&'static str> {
@@ -172,9 +181,9 @@ impl Case {
         for ((bus, device), (index, range)) in devices.filter(|((bus, _), _)| wanted(*bus)) {
             let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
             let mut row = row![session, self.sites()[*bus].bus, device.id, p_ref, "", p_min, p_max];
-            if let Some(&cost_p) = conditions.costs.get(&index) {
+            if let Some(offer) = conditions.costs.get(&index) {
                 row.resize(self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).len(), String::new());
-                row.push(number(cost_p));
+                row.extend([offer.cost_p, offer.cost_pp].map(optional));
             }
             rows.push(row);
         }
