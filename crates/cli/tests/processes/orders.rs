@@ -141,18 +141,37 @@ fn a_bad_order_is_refused_with_its_cause() {
 }
 
 #[test]
-#[should_panic(expected = "the new device is not capped")]
-fn known_issue_a_device_that_is_added_lacks_the_orders_until_they_are_delivered_again() {
+fn a_device_that_is_added_is_under_the_orders_for_its_fleet_tree_and_subtree() {
     let (bench, host) = Bench::with_one_node(1);
-    bench.output("order cap bundles --kind solar --kw 0 --wait-s 1");
-    let row = "device=9000,bus=1,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200";
-    bench.succeed(&format!("change case --bundles bundles --add-device {row}"));
-    let before = host.status()["bundle_revision"].clone();
-    host.signal(Signal::HUP);
-    wait_until("it has reloaded", || host.status()["bundle_revision"] != before);
-    let report = host.get("/v1/orders");
-    let is_capped = report["devices"].as_array().unwrap().iter().any(|one| one["device"] == 9000);
-    assert!(is_capped, "the new device is not capped");
+    for scope in ["--kind solar", "--tree 1 --case case", "--below 1 --case case", "--kind battery"] {
+        bench.output(&format!("order cap bundles --kw 0 --wait-s 1 {scope}"));
+    }
+    for (device, is_restarted) in [(9000, false), (9001, true)] {
+        let row =
+            format!("device={device},bus=1,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200");
+        bench.succeed(&format!("change case --bundles bundles --add-device {row}"));
+        let before = host.status()["bundle_revision"].clone();
+        if is_restarted {
+            host.kill();
+            host.start();
+        } else {
+            host.signal(Signal::HUP);
+        }
+        wait_until("it has the bundle", || host.status()["bundle_revision"] != before);
+        let report = host.get("/v1/orders");
+        let own = report["devices"].as_array().unwrap().iter().find(|one| one["device"] == device);
+        assert_eq!(own.expect("the new device is not capped")["orders"].as_array().unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn the_devices_of_a_silent_host_are_counted_and_listed() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar", "battery", "solar"].into_iter());
+    bench.one_host();
+    let said = bench.exits("order cap bundles --kind solar --kw 0 --wait-s 1 --out who.csv", 1);
+    assert_says(&said, "0 of 2 devices have complied");
+    assert_eq!(bench.read("who.csv").matches("not_driven").count(), 2);
 }
 
 #[test]

@@ -342,6 +342,13 @@ impl Failover {
         }
     }
 
+    /// Whether a shard runs here, and every other host that can run it has acknowledged all the copies so far.
+    pub fn has_copied_all(&self, shard: HostId, now: Instant) -> bool {
+        let running = self.seat(shard).and_then(|seat| seat.running.as_ref());
+        running.is_some_and(|running| running.stream.due() == Instant::NEVER)
+            && self.other_candidates(shard).all(|peer| peer.is_heard(now) && peer.outbox.backlog(shard) == 0)
+    }
+
     /// Says whether all of a shard's controllers are between sessions. Only then is it handed back to its home.
     pub fn set_settled(&mut self, shard: HostId, is_settled: bool) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {

@@ -150,6 +150,7 @@ impl<T: Tap> Host<T> {
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
         self.share_out_devices(&former_sites, now.instant, out);
+        self.share_out_orders(&former_sites, now.instant, out);
         if has_other_buses {
             self.adopt_strays(now.instant, out);
         }

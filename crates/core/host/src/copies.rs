@@ -30,7 +30,9 @@ impl Strays {
     fn admit(&mut self, buses: &[Bus], shard: HostId, key @ (bus, slot): RecordKey, bytes: usize) -> bool {
         if let Ok(place) = buses.binary_search_by_key(&bus, |bus| bus.config.site.bus) {
             let config = &buses[place].config;
+            let is_first = || buses[..place].iter().all(|earlier| earlier.config.home != shard);
             return config.home == shard
+                && (slot != Slot::Orders.number() || is_first())
                 && Some(bytes) <= Slot::numbered(slot).and_then(|slot| room_for(&config.site, slot));
         }
         let room = self.0.entry(shard).or_default();
@@ -51,6 +53,7 @@ fn room_for(site: &Site, slot: Slot) -> Option<usize> {
         Slot::Commit | Slot::Iterate => Some(16_384 + 4096 * parts),
         Slot::Vote(_) => Some(1536 + 256 * parts),
         Slot::Devices => Some(1536 + 1024 * parts),
+        Slot::Orders => Some(1 << 20),
         _ => None,
     }
 }
@@ -77,8 +80,10 @@ impl<T: Tap> Host<T> {
         };
         let Some(slot) = Slot::numbered(key.1) else { return };
         let record = Records::of_bus(key.0).restore(slot, record).into();
-        if slot == Slot::Devices {
-            return self.store_devices(place, &record, now, out);
+        match slot {
+            Slot::Devices => return self.store_devices(place, &record, now, out),
+            Slot::Orders => return self.store_orders(place, &record, now, out),
+            _ => {}
         }
         // That comes before the votes. This host's own may be from a session that the holder has found to be void.
         if slot == Slot::Commit {

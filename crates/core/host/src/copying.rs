@@ -48,7 +48,11 @@ impl<T: Tap> Host<T> {
         if is_vote && copy.vote.as_ref().is_some_and(stays) {
             return;
         }
-        let by = if is_urgent || slot == Slot::Devices { now } else { now + HOST_HEARTBEAT };
+        let by = if is_urgent || matches!(slot, Slot::Devices | Slot::Orders) {
+            now
+        } else {
+            now + HOST_HEARTBEAT
+        };
         self.review_due = self.review_due.min(by);
         let mut copies = vec![(place, slot, copy)];
         while let Some((place, slot, copy)) = copies.pop() {

@@ -74,7 +74,6 @@ pub(crate) fn recall(
             config.site.devices.get(position).is_none_or(|it| record.is_of(it, named))
         };
         let Some(mut record) = all.get(&id).filter(is_of_it).cloned() else { continue };
-        record.orders = Default::default();
         let age = visited.age_of(&record, config.revision, now);
         // The settings cannot show that one without a serial has been replaced by another.
         record.age_by(if named.is_some_and(String::is_empty) { Duration::MAX } else { age });

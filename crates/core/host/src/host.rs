@@ -6,6 +6,7 @@ use crate::clocks::ClockWatch;
 use crate::copies::Strays;
 use crate::device_records::{DeviceRecords, SavedDevices};
 use crate::disk::Disk;
+use crate::orders::Orders;
 use crate::other_hosts::OtherHosts;
 use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
@@ -43,6 +44,7 @@ pub struct Host<T = ()> {
     pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
+    pub(crate) orders: Orders,
     pub(crate) devices: DeviceRecords,
     /// The buses that have a write of those pending.
     pub(crate) saving_devices: Vec<BusId>,
@@ -96,6 +98,7 @@ impl<T: Tap> Host<T> {
         let other_hosts = Vec::from_iter(
             saved.iter_mut().filter_map(|(&bus, records)| Some((bus, records.remove(&Slot::Host)?))),
         );
+        let orders = Orders::open(&mut saved, now);
         // A bus that has been switched out may have an older record of a device that has moved since.
         let numbers = BTreeSet::from_iter(config.buses.iter().map(|bus| bus.site.bus));
         let (own, former): (Vec<_>, Vec<_>) = saved.keys().partition(|bus| numbers.contains(bus));
@@ -118,6 +121,7 @@ impl<T: Tap> Host<T> {
             strays: Strays::default(),
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
+            orders,
             devices,
             saving_devices: Vec::new(),
             other_hosts: None,
@@ -143,7 +147,8 @@ impl<T: Tap> Host<T> {
     /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
         if sender_of(datagram).is_some() {
-            let is_of_devices = |(_, slot)| slot == Slot::Devices.number();
+            let is_of_devices =
+                |(_, slot)| matches!(Slot::numbered(slot), Some(Slot::Devices | Slot::Orders));
             let forward = self.failover.on_datagram(datagram, is_of_devices, now);
             self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;

@@ -23,7 +23,7 @@
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `drain` | emptying it for maintenance |
-//! | `orders` | an operator's caps and hand-backs |
+//! | `orders`, `order_book` | an operator's caps and hand-backs |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copying`, `copies` | which of its records it copies to standbys, and which copies of another host's it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
@@ -48,6 +48,7 @@ mod holdover;
 mod host;
 mod inbox;
 mod interface;
+mod order_book;
 mod orders;
 mod other_hosts;
 mod parting;
@@ -62,5 +63,6 @@ pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use feederwide_controller::InnerLinks;
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
-pub use orders::OrderedDevice;
+pub use order_book::{Demand, Scope, StandingOrder};
+pub use orders::{OrderedDevice, TooManyOrders};
 pub use status::{BusStatus, Status};

@@ -1,9 +1,53 @@
-//! An operator's orders. Each is kept in its devices' records, so it is saved, and copied to the other hosts that can drive them.
+//! An operator's orders. Each shard has one [book](crate::order_book) of them, which is saved with its first bus and copied to its standbys.
+//!
+//! An order changes an inverter's fallback cap, and a successor that cannot read the inverter proves its sessions on the
+//! cap in its record. So the record never has a lower one than the orders [could leave](OrderBook::highest_fallback_mw), and the
+//! case's own cap is taken away only once every standby has that record.
 
-use crate::schedule::Task;
-use crate::{Host, Now, Output, Tap};
-use feederwide_model::{Device, DeviceId, Instant, Site, UnixTime};
-use feederwide_supervisor::{DeviceOrder, DeviceRecord, DeviceStatus, Restraint};
+use crate::order_book::{OrderBook, StandingOrder};
+use crate::shard::Guard;
+use crate::{FormerSite, Host, Now, Output, Record, Tap};
+use feederwide_controller::{Records, Slot};
+use feederwide_model::{
+    BusId, Device, DeviceId, DeviceKind, HostId, InjectionRange, Instant, Site, UnixTime,
+};
+use feederwide_supervisor::{DeviceRecord, DeviceStatus, Restraint};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The books of a host's shards.
+#[derive(Default)]
+pub(crate) struct Orders {
+    /// By the shards' homes.
+    books: BTreeMap<HostId, OrderBook>,
+    /// The buses that have one of those on the disk.
+    keepers: BTreeSet<BusId>,
+    /// The shards whose standbys may lack the records that go with the book, each since when.
+    uncopied: BTreeMap<HostId, Instant>,
+    /// While there are books: each device, also if it is switched out, after its home and its bus.
+    devices: BTreeMap<DeviceId, (HostId, BusId, Device)>,
+}
+
+impl Orders {
+    /// Takes the books out of what a disk holds.
+    pub fn open(saved: &mut BTreeMap<BusId, BTreeMap<Slot, Record>>, now: Now) -> Self {
+        let mut orders = Self::default();
+        for (&bus, records) in saved {
+            let record = records.remove(&Slot::Orders);
+            let book = record.and_then(|record| Records::of_bus(bus).open(Slot::Orders, &record));
+            if let Some((home, book)) = book.filter(|(_, book)| *book != OrderBook::default()) {
+                orders.books.entry(home).or_default().merge(&book, StandingOrder::LIFTED);
+                orders.keepers.insert(bus);
+                orders.uncopied.insert(home, now.instant);
+            }
+        }
+        orders
+    }
+
+    fn of(&self, device: DeviceId) -> Option<(&OrderBook, BusId, &Device)> {
+        let (home, bus, device) = self.devices.get(&device)?;
+        Some((self.books.get(home)?, *bus, device))
+    }
+}
 
 /// A device that has orders in force.
 pub struct OrderedDevice<'a> {
@@ -17,46 +61,75 @@ pub struct OrderedDevice<'a> {
     pub status: Option<DeviceStatus>,
 }
 
+/// Why an order was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TooManyOrders {
+    /// This device has [`StandingOrder::FOR_A_DEVICE_MAX`] others.
+    ForDevice(DeviceId),
+    /// A shard has [`StandingOrder::FOR_A_SHARD_MAX`] others.
+    ForShard,
+}
+
 impl<T: Tap> Host<T> {
-    /// Takes the order with this `number`, or its end, for each device that has a `share` in it. It is safe once all the
-    /// writes so far are durable. Returns for how many devices it was news.
+    /// Takes the order with this `number`, or its end. It is safe once all the writes so far are durable.
+    /// Returns how many devices have come under it, or left it.
     pub fn on_order(
         &mut self,
         now: Now,
         number: u64,
-        share: impl Fn(&Site, &Device) -> Option<DeviceOrder>,
+        order: &StandingOrder,
         out: &mut Vec<Output>,
-    ) -> usize {
-        let (time, mut news) = (self.order_time(), 0);
-        for place in 0..self.buses.len() {
-            let (site, before) = (&self.buses[place].config.site, news);
-            for (id, order) in
-                site.devices.iter().filter_map(|device| Some((device.id, share(site, device)?)))
-            {
-                news += usize::from(self.devices.entry(id).or_default().orders.add(number, order, time));
-            }
-            if news > before {
-                self.save_devices(place, now.instant, out);
-                self.restrain(place, now.instant);
-                self.schedule.mark(Task::Supervisor(place));
+    ) -> Result<usize, TooManyOrders> {
+        if self.orders.devices.is_empty() {
+            self.list_devices(&[]);
+        }
+        let (time, before) = (self.order_time(), self.devices_under(number));
+        if time < order.until {
+            self.check_room(number, order)?;
+        }
+        for shard in 0..self.shards.len() {
+            self.amend_book(shard, |book| book.enter(number, order, time), now.instant, out);
+        }
+        Ok(self.devices_under(number).abs_diff(before))
+    }
+
+    fn devices_under(&self, number: u64) -> usize {
+        self.orders.devices.keys().filter(|&&device| self.orders_of(device).contains(&number)).count()
+    }
+
+    fn check_room(&self, number: u64, order: &StandingOrder) -> Result<(), TooManyOrders> {
+        if !self.orders.books.values().all(|book| book.has_room_for(number, self.order_time())) {
+            return Err(TooManyOrders::ForShard);
+        }
+        for (&id, (_, bus, device)) in &self.orders.devices {
+            let own = self.orders_of(id);
+            let is_full = own.len() >= StandingOrder::FOR_A_DEVICE_MAX && !own.contains(&number);
+            if is_full && order.scope.covers(*bus, device) {
+                return Err(TooManyOrders::ForDevice(id));
             }
         }
-        news
+        Ok(())
     }
 
     /// What the orders in force ask of a device. Its driver needs that with each request.
-    pub fn restraint_of(&self, device: DeviceId) -> Option<Restraint> {
-        self.devices.get(&device)?.orders.restraint(self.order_time())
+    pub fn restraint_of(&self, id: DeviceId) -> Option<Restraint> {
+        let (home, bus, device) = self.orders.devices.get(&id)?;
+        let wanted = self.orders.books.get(home)?.restraint(*bus, device, self.order_time())?;
+        let must_keep_cap = device.kind == DeviceKind::Solar
+            && device.fallback_mw.is_some()
+            && self.orders.uncopied.contains_key(home)
+            && !self.devices.get(&id).is_some_and(|record| record.is_handed_back);
+        Some(if wanted == Restraint::HandBack && must_keep_cap {
+            Restraint::BEFORE_HAND_BACK
+        } else {
+            wanted
+        })
     }
 
     /// The numbers of the orders in force for a device.
-    pub fn orders_of(&self, device: DeviceId) -> Vec<u64> {
-        let orders = self
-            .devices
-            .get(&device)
-            .into_iter()
-            .flat_map(|record| record.orders.in_force(self.order_time()));
-        orders.map(|(number, _)| number).collect()
+    fn orders_of(&self, device: DeviceId) -> Vec<u64> {
+        let Some((book, bus, device)) = self.orders.of(device) else { return Vec::new() };
+        book.in_force(bus, device, self.order_time()).map(|(number, _)| number).collect()
     }
 
     /// Each device that it can drive, and that has orders in force.
@@ -77,6 +150,7 @@ impl<T: Tap> Host<T> {
 
     /// Tells a bus's supervisor which orders are in force now.
     pub(crate) fn restrain(&mut self, place: usize, now: Instant) {
+        self.note_copied(self.buses[place].shard, now);
         for position in 0..self.buses[place].config.site.devices.len() {
             let restraint = self.restraint_of(self.buses[place].config.site.devices[position].id);
             if let Some(own) = &mut self.buses[place].supervising {
@@ -85,13 +159,158 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Replaces a device's record. Its author may have missed an order that this host has.
-    pub(crate) fn put_device(&mut self, device: DeviceId, mut record: DeviceRecord) {
-        if let Some(known) = self.devices.get(&device) {
-            let theirs = std::mem::replace(&mut record.orders, known.orders.clone());
-            record.orders.merge(&theirs, self.order_time());
+    /// A standby that is away stops believing a cap by itself, in time.
+    fn note_copied(&mut self, index: usize, now: Instant) {
+        let shard = &self.shards[index];
+        let Some(&since) = self.orders.uncopied.get(&shard.home) else { return };
+        let is_all_sent = || shard.places.iter().all(|&place| self.buses[place].running.is_some());
+        let are_informed = self.failover.has_copied_all(shard.home, now);
+        if shard.guard != Guard::Standbys
+            || ((are_informed || since + InjectionRange::CAP_LIFETIME <= now) && is_all_sent())
+        {
+            self.orders.uncopied.remove(&shard.home);
+            for place in shard.places.clone() {
+                self.restrain(place, now);
+                self.tell_supervisor(place, |_| {});
+            }
         }
+    }
+
+    /// Replaces a device's record.
+    pub(crate) fn put_device(&mut self, device: DeviceId, record: DeviceRecord) {
         self.devices.insert(device, record);
+        self.raise_recorded_cap(device);
+    }
+
+    /// Returns whether that was needed.
+    fn raise_recorded_cap(&mut self, id: DeviceId) -> bool {
+        let highest_mw = self
+            .orders
+            .of(id)
+            .and_then(|(book, bus, device)| book.highest_fallback_mw(bus, device, self.order_time()));
+        let is_too_low = |record: &&mut DeviceRecord| record.cap_mw.is_some() && record.cap_mw < highest_mw;
+        self.devices.get_mut(&id).filter(is_too_low).map(|record| record.cap_mw = highest_mw).is_some()
+    }
+
+    /// Saves, copies and carries out a `change` of a shard's book, if it is any.
+    fn amend_book(
+        &mut self,
+        shard: usize,
+        change: impl FnOnce(&mut OrderBook),
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let home = self.shards[shard].home;
+        let before = self.orders.books.get(&home).cloned().unwrap_or_default();
+        let mut book = before.clone();
+        change(&mut book);
+        if book != before {
+            book.grow_subtrees(&self.children());
+            self.orders.books.insert(home, book);
+            self.put_book_in_force(shard, now, out);
+        }
+    }
+
+    fn put_book_in_force(&mut self, shard: usize, now: Instant, out: &mut Vec<Output>) {
+        let (home, places) = (self.shards[shard].home, self.shards[shard].places.clone());
+        let Some(record) = self.book_record(places[0]) else { return };
+        self.disk.write(self.bus_numbers[places[0]], Slot::Orders, record.into(), now, out);
+        self.orders.keepers.insert(self.bus_numbers[places[0]]);
+        self.orders.uncopied.insert(home, now);
+        self.copy_orders(places[0], now);
+        for &place in &places {
+            let devices = Vec::from_iter(self.buses[place].config.site.equipment());
+            if devices.into_iter().filter(|&device| self.raise_recorded_cap(device)).count() > 0 {
+                self.save_devices(place, now, out);
+            }
+        }
+        for place in places {
+            self.restrain(place, now);
+            self.tell_supervisor(place, |_| {});
+        }
+    }
+
+    /// The record of a shard's book, if that has one and its first bus is at `place`.
+    fn book_record(&self, place: usize) -> Option<Vec<u8>> {
+        let shard = Some(&self.shards[self.buses[place].shard]).filter(|shard| shard.places[0] == place)?;
+        let content = (shard.home, self.orders.books.get(&shard.home)?.clone());
+        Some(Records::of_bus(self.bus_numbers[place]).seal(Slot::Orders, &content))
+    }
+
+    pub(crate) fn copy_orders(&mut self, place: usize, now: Instant) {
+        if let Some(record) = self.book_record(place) {
+            self.copy(place, Slot::Orders, &record, now);
+        }
+    }
+
+    /// Takes the holder's copy for the shard of the bus at `place`.
+    pub(crate) fn store_orders(
+        &mut self,
+        place: usize,
+        record: &Record,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let opened =
+            Records::of_bus(self.bus_numbers[place]).open::<(HostId, OrderBook)>(Slot::Orders, record);
+        let Some((_, theirs)) = opened else { return };
+        if self.orders.devices.is_empty() {
+            self.list_devices(&[]);
+        }
+        let theirs = theirs.cut_to(&self.bus_numbers, &self.orders.devices.keys().copied().collect());
+        let time = self.order_time();
+        self.amend_book(self.buses[place].shard, |book| book.merge(&theirs, time), now, out);
+    }
+
+    /// After a start or a reload. A shard that is new here gets all the orders that the host has.
+    pub(crate) fn share_out_orders(
+        &mut self,
+        former_sites: &[FormerSite],
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        self.orders.devices.clear();
+        if self.orders.books.is_empty() {
+            return;
+        }
+        self.list_devices(former_sites);
+        let (mut all, children) = (OrderBook::default(), self.children());
+        self.orders.books.values().for_each(|book| all.merge(book, StandingOrder::LIFTED));
+        let former_keepers = std::mem::take(&mut self.orders.keepers);
+        for shard in 0..self.shards.len() {
+            let book = self.orders.books.entry(self.shards[shard].home).or_insert_with(|| all.clone());
+            book.grow_subtrees(&children);
+            self.put_book_in_force(shard, now, out);
+        }
+        if self.shards.is_empty() {
+            return self.orders.keepers = former_keepers;
+        }
+        // A book that no shard keeps up would miss the liftings.
+        self.orders.books.retain(|&home, _| self.shards.iter().any(|shard| shard.home == home));
+        for &bus in former_keepers.difference(&self.orders.keepers) {
+            let empty = Records::of_bus(bus).seal(Slot::Orders, &(self.number, OrderBook::default()));
+            self.disk.write(bus, Slot::Orders, empty.into(), now, out);
+        }
+    }
+
+    fn list_devices(&mut self, former_sites: &[FormerSite]) {
+        let former = former_sites.iter().map(|one| (one.home.unwrap_or(self.number), &one.site));
+        for (home, site) in former.chain(self.buses.iter().map(|bus| (bus.config.home, &bus.config.site))) {
+            self.orders
+                .devices
+                .extend(site.devices.iter().map(|&device| (device.id, (home, site.bus, device))));
+        }
+    }
+
+    /// The host's buses, by their parents.
+    fn children(&self) -> BTreeMap<BusId, Vec<BusId>> {
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for site in self.buses.iter().map(|bus| &bus.config.site) {
+            if let Some(port) = site.parent_port() {
+                children.entry(site.neighbours[port]).or_default().push(site.bus);
+            }
+        }
+        children
     }
 
     /// One wall clock that is ahead must not end an order.

@@ -173,6 +173,7 @@ impl<T: Tap> Host<T> {
         for (slot, record) in bus.records.durable().clone() {
             self.copy(place, slot, &record, now.instant);
         }
+        self.copy_orders(place, now.instant);
         self.copy_devices(place, now.instant);
         self.connect(place, now.instant);
     }

@@ -38,7 +38,7 @@ pub use delivery::Delivery;
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
-pub use orders::{Cap, Compliance, DeviceOrder, DeviceOrders, OrderStatus, Restraint};
+pub use orders::{Cap, Compliance, OrderStatus, Restraint};
 pub use permit::Terms;
 pub use record::DeviceRecord;
 pub use status::{DeviceState, DeviceStatus};

@@ -24,10 +24,8 @@ pub struct DeviceRecord {
     pub(crate) learnt: Learnt,
     /// Of a stepper that has been watched.
     pub(crate) steps: Option<StepRecord>,
-    /// An operator's orders. The host keeps these, whether or not it drives the device.
-    pub orders: crate::DeviceOrders,
-    /// Whether all of ours has been taken out of it for such an order. What it holds from then on is its owner's.
-    pub(crate) is_handed_back: bool,
+    /// Whether all of ours has been taken out of it for an operator's order. What it holds from then on is its owner's.
+    pub is_handed_back: bool,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -58,7 +56,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 20 orders, 21 is_handed_back };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 21 is_handed_back };
 
     struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
 

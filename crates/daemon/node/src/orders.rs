@@ -1,9 +1,9 @@
 //! An operator's orders as a client sends them, and what a node answers. `docs/operate/orders.md` is the manual.
 
 use anyhow::{Result, ensure};
-use feederwide_host::OrderedDevice;
-use feederwide_model::{BusId, Device, DeviceId, DeviceKind, KW_PER_MW, Site, UnixTime};
-use feederwide_supervisor::{Cap, DeviceOrder};
+use feederwide_host::{Demand, OrderedDevice, Scope, StandingOrder};
+use feederwide_model::{BusId, DeviceId, DeviceKind, KW_PER_MW, UnixTime};
+use feederwide_supervisor::Cap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -28,6 +28,9 @@ pub struct Order {
     /// It is only for devices at these buses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buses: Option<BTreeSet<BusId>>,
+    /// Whether it is also for each bus that one of those feeds, now or later.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_subtree: bool,
     /// It is only for these devices.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub devices: Option<BTreeSet<DeviceId>>,
@@ -100,7 +103,8 @@ impl Order {
             && self.devices.as_ref().is_none_or(|devices| devices.contains(&device))
     }
 
-    fn bears_on(&self, kind: DeviceKind) -> bool {
+    /// Whether it is for devices of this kind.
+    pub fn bears_on(&self, kind: DeviceKind) -> bool {
         self.kind.is_none_or(|only| only == kind)
             && !matches!(
                 (self.action, kind),
@@ -108,23 +112,28 @@ impl Order {
             )
     }
 
-    /// What it asks of one device, if anything.
-    pub(crate) fn share(&self, site: &Site, device: &Device) -> Option<DeviceOrder> {
-        let mw = self
-            .kw
-            .map(|kw| kw / KW_PER_MW)
-            .or(self.percent.map(|percent| percent / 100.0 * device.s_max_mva));
-        let cap = match self.action {
-            Action::CapExport => Some(Cap { export_mw: mw, import_mw: None }),
-            Action::CapImport => Some(Cap { export_mw: None, import_mw: mw }),
-            Action::HandBack => None,
+    /// As a host keeps it.
+    pub(crate) fn standing(&self) -> StandingOrder {
+        let level = self.kw.map(|kw| kw / KW_PER_MW).or(self.percent.map(|percent| percent / 100.0));
+        let capping = if self.percent.is_some() { Demand::CapAtShare } else { Demand::Cap };
+        let demand = match self.action {
+            Action::CapExport => capping(Cap { export_mw: level, import_mw: None }),
+            Action::CapImport => capping(Cap { export_mw: None, import_mw: level }),
+            Action::HandBack => Demand::HandBack,
         };
         let until = match self.until_unix_s {
-            _ if self.is_lifted => UnixTime::from_micros(0),
+            _ if self.is_lifted => StandingOrder::LIFTED,
             Some(until) => UnixTime::from_secs_f64(until),
-            None => UnixTime::from_micros(i64::MAX),
+            None => StandingOrder::FOR_GOOD,
         };
-        (self.names(site.bus, device.id) && self.bears_on(device.kind)).then_some(DeviceOrder { cap, until })
+        let kinds = [DeviceKind::Solar, DeviceKind::Battery, DeviceKind::Flex];
+        let scope = Scope {
+            buses: self.buses.clone(),
+            is_subtree: self.is_subtree,
+            devices: self.devices.clone(),
+            spared_kinds: kinds.into_iter().filter(|&kind| !self.bears_on(kind)).collect(),
+        };
+        StandingOrder { demand, scope, until }
     }
 }
 

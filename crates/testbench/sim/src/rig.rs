@@ -8,11 +8,11 @@ use crate::{Options, placement};
 use feederwide_channel::Profile;
 use feederwide_controller::{Event, ForecastError, ForecastRecord};
 use feederwide_grid::Case;
-use feederwide_host::{Config, Status};
+use feederwide_host::{Config, StandingOrder, Status};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Session, UnixTime};
 use feederwide_plant::Mode;
 use feederwide_provision::Occasion;
-use feederwide_supervisor::{Answer, DeviceOrder, Request};
+use feederwide_supervisor::{Answer, DeviceStatus, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -189,13 +189,20 @@ impl Rig {
         });
     }
 
-    /// Gives a host an operator's order for these devices, unless it is dead.
-    pub fn order(&mut self, machine: usize, number: u64, devices: &[DeviceId], order: DeviceOrder) {
+    /// Gives a host an operator's order, unless it is dead.
+    pub fn order(&mut self, machine: usize, number: u64, order: &StandingOrder) {
         self.at(machine, |own, queue| {
-            own.call(queue, |host, now, out| {
-                host.on_order(now, number, |_, device| devices.contains(&device.id).then_some(order), out)
-            })
+            own.call(queue, |host, now, out| host.on_order(now, number, order, out))
         });
+    }
+
+    /// How a host finds a device that it drives under an order, with or without a lease.
+    pub fn ordered_device(&mut self, machine: usize, device: DeviceId) -> Option<DeviceStatus> {
+        self.at(machine, |own, queue| {
+            own.call(queue, |host, now, _| {
+                host.ordered_devices(now.instant).into_iter().find(|one| one.device == device)?.status
+            })?
+        })
     }
 
     /// What a host shows of itself, unless it is dead or frozen.

@@ -1,4 +1,4 @@
-//! The files beside the bundles that a publisher needs. They tell of no line, limit, cost or link's key.
+//! The files beside the bundles that a publisher needs. They tell where hosts meet, but of no impedance, limit, cost or link's key.
 //!
 //! | file | content |
 //! | --- | --- |
@@ -37,6 +37,9 @@ pub struct Roster {
     /// The solar plants.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub solar: BTreeSet<DeviceId>,
+    /// The flexible loads.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub flex: BTreeSet<DeviceId>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -58,6 +61,9 @@ pub struct Recipient {
     pub own_buses: BTreeSet<BusId>,
     /// The buses that it wants the rows of: its own, and those that it stands by for.
     pub buses: BTreeSet<BusId>,
+    /// The other buses that feed one of those. An order for a subtree finds a new bus by them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub fed_from: BTreeSet<BusId>,
     /// The fingerprints of their trees.
     pub trees: Vec<Fingerprint>,
 }
@@ -95,10 +101,11 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied().clone();
         let all = Vec::from_iter(0..self.host_of.len());
         let batteries = self.batteries_at(&all);
-        let devices = self.case.sites().iter().flat_map(|site| &site.devices);
-        let solar =
-            devices.filter(|device| device.kind == DeviceKind::Solar).map(|device| device.id).collect();
-        let roster = Roster { hosts, buses, unsupplied, batteries, solar };
+        let [solar, flex] = [DeviceKind::Solar, DeviceKind::Flex].map(|kind| {
+            let devices = self.case.sites().iter().flat_map(|site| &site.devices);
+            devices.filter(|device| device.kind == kind).map(|device| device.id).collect()
+        });
+        let roster = Roster { hosts, buses, unsupplied, batteries, solar, flex };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
@@ -118,6 +125,8 @@ impl Division<'_> {
     fn recipient(&self, host: usize) -> Option<Recipient> {
         let (buses, id) = (&self.runnable_on[host], |&bus: &usize| self.case.sites()[bus].bus);
         let named = self.hosts[host].buses.iter().copied();
+        let runnable = BTreeSet::from_iter(buses.iter().map(id));
+        let parents = buses.iter().filter_map(|&bus| Some(id(&self.case.network().parent(bus)?)));
         (!self.hosts[host].is_retired()).then(|| Recipient {
             name: self.hosts[host].name.clone(),
             address: self.hosts[host].address.clone(),
@@ -125,7 +134,8 @@ impl Division<'_> {
             zone: self.hosts[host].zone.clone(),
             standbys: self.groups.get(host).map(|group| group.standbys.clone()).unwrap_or_default(),
             own_buses: self.buses_of[host].iter().map(id).chain(named).collect(),
-            buses: buses.iter().map(id).collect(),
+            fed_from: parents.filter(|parent| !runnable.contains(parent)).collect(),
+            buses: runnable,
             trees: self.trees_of(buses),
         })
     }

@@ -2,7 +2,7 @@
 
 use crate::Outcome;
 use anyhow::{Result, ensure};
-use feederwide_model::{BusId, DeviceId, Forecast, HostId, Peaks};
+use feederwide_model::{BusId, DeviceId, DeviceKind, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission, packing};
 use feederwide_provision::{Recipient, Roster};
@@ -22,6 +22,7 @@ pub struct Fleet {
     pub batteries: BTreeSet<DeviceId>,
     /// Likewise.
     pub solar: BTreeSet<DeviceId>,
+    flex: BTreeSet<DeviceId>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -37,10 +38,10 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied, batteries, solar } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, batteries, solar, flex } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
-        Ok(Self { places, hosts, buses, unsupplied, batteries, solar })
+        Ok(Self { places, hosts, buses, unsupplied, batteries, solar, flex })
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.
@@ -85,6 +86,20 @@ impl Fleet {
     /// Every device with supply, after its bus.
     pub fn placed_devices(&self) -> impl Iterator<Item = (BusId, DeviceId)> {
         self.buses.iter().flat_map(|wanted| wanted.devices.iter().map(|&device| (wanted.bus, device)))
+    }
+
+    /// What a device is.
+    pub fn kind_of(&self, device: DeviceId) -> DeviceKind {
+        match device {
+            _ if self.solar.contains(&device) => DeviceKind::Solar,
+            _ if self.flex.contains(&device) => DeviceKind::Flex,
+            _ => DeviceKind::Battery,
+        }
+    }
+
+    /// The buses whose home is the host at `place`.
+    pub fn own_buses(&self, place: usize) -> &BTreeSet<BusId> {
+        &self.hosts[place].own_buses
     }
 
     /// The places of the hosts that can run any of these buses.

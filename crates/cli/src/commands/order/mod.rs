@@ -125,7 +125,9 @@ pub fn run(command: &Command) -> Result<Exit> {
             .collect()
     };
     courier.run(Duration::from_secs(delivery.wait_s.into()), orders, awaited)?;
-    let outcome = report::Outcome::new(&fleet, &courier.standing, &hosts, is_meant);
+    let meant = if entries.is_empty() { &known } else { &entries };
+    let meant = Vec::from_iter(meant.iter().filter(|order| order.is_in_force(now_unix_s())));
+    let outcome = report::Outcome::new(&fleet, &courier.standing, &hosts, &meant, is_meant);
     outcome.print(&orders())?;
     delivery.out.iter().try_for_each(|path| outcome.write(path))?;
     let is_for_nothing = entries.iter().any(|order| !order.is_lifted) && outcome.is_empty();

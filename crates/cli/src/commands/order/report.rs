@@ -1,10 +1,11 @@
 //! Who has an order, and who has complied.
 
 use anyhow::{Context, Result};
+use feederwide_model::DeviceId;
 use feederwide_node::orders::{Action, Compliance, DeviceCompliance, Order};
 use feederwide_publish::orders::Standing;
 use feederwide_publish::{Fleet, now_unix_s};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 /// Of the hosts or devices with one fault, this many are named.
@@ -41,42 +42,64 @@ fn list(all: impl IntoIterator<Item = impl ToString>) -> String {
     names.join(", ")
 }
 
+/// The devices of these `silent` hosts that the `orders` are for, as the roster has them. Each comes with its host's place.
+fn unheard_devices(
+    fleet: &Fleet,
+    silent: &[usize],
+    orders: &[&Order],
+) -> BTreeMap<DeviceId, (usize, DeviceCompliance)> {
+    let homes = silent.iter().flat_map(|&host| fleet.own_buses(host).iter().map(move |&bus| (bus, host)));
+    let homes = BTreeMap::from_iter(homes);
+    let unheard = |(bus, device)| {
+        let home = *homes.get(&bus)?;
+        let own =
+            orders.iter().filter(|order| order.names(bus, device) && order.bears_on(fleet.kind_of(device)));
+        let orders = Some(Vec::from_iter(own.map(|order| order.number))).filter(|own| !own.is_empty())?;
+        let compliance = Compliance::NotDriven;
+        Some((
+            device,
+            (home, DeviceCompliance { device, bus, orders, compliance, p_kw: None, is_lasting: false }),
+        ))
+    };
+    fleet.placed_devices().filter_map(unheard).collect()
+}
+
 pub struct Outcome<'a> {
     hosts: usize,
     silent: Vec<&'a str>,
     /// With each host's name.
     errors: Vec<(&'a str, &'a str)>,
     /// Likewise.
-    devices: Vec<(&'a str, &'a DeviceCompliance)>,
+    devices: Vec<(&'a str, DeviceCompliance)>,
 }
 
 impl<'a> Outcome<'a> {
-    /// Of these `hosts`, and of each device that `is_meant`.
+    /// Of these `hosts`, and of each device that `is_meant`, or that is under one of the `orders` at a silent host.
     pub fn new(
         fleet: &'a Fleet,
         standing: &'a Standing,
         hosts: &BTreeSet<usize>,
+        orders: &[&Order],
         is_meant: impl Fn(&DeviceCompliance) -> bool,
     ) -> Self {
         let names = Vec::from_iter(fleet.names());
         let errors = hosts
             .iter()
             .filter_map(|&host| Some((names[host], standing.reports[host].as_ref()?.error.as_deref()?)));
-        let devices = standing.devices().into_values().filter(|(_, device)| is_meant(device));
+        let silent = Vec::from_iter(hosts.iter().copied().filter(|&host| standing.reports[host].is_none()));
+        let mut devices = unheard_devices(fleet, &silent, orders);
+        let heard = standing.devices().into_iter().filter(|(_, (_, device))| is_meant(device));
+        devices.extend(heard.map(|(id, (host, device))| (id, (host, device.clone()))));
         Self {
             hosts: hosts.len(),
-            silent: hosts
-                .iter()
-                .filter(|&&host| standing.reports[host].is_none())
-                .map(|&host| names[host])
-                .collect(),
+            silent: silent.iter().map(|&host| names[host]).collect(),
             errors: standing
                 .broker_problem
                 .iter()
                 .map(|problem| ("the broker", &problem[..]))
                 .chain(errors)
                 .collect(),
-            devices: devices.map(|(host, device)| (names[host], device)).collect(),
+            devices: devices.into_values().map(|(host, device)| (names[host], device)).collect(),
         }
     }
 

@@ -52,6 +52,7 @@ impl Scope {
         let case = self.case.as_deref().filter(|_| !(self.below.is_empty() && self.tree.is_empty()));
         let order = Order {
             buses: case.map(|folder| self.buses(folder)).transpose()?,
+            is_subtree: case.is_some(),
             devices: Some(devices).filter(|devices| !devices.is_empty()),
             kind: self.kind.map(|kind| match kind {
                 Kind::Solar => DeviceKind::Solar,

@@ -17,15 +17,18 @@ pub enum Slot {
     Host,
     /// What the host knows of the bus's devices.
     Devices,
+    /// An operator's orders. Only the first bus of a shard has this.
+    Orders,
 }
 
 /// The numbers of the slots after the agreement's. None is ever used again for something else, and 260 to 262 are retired.
-const NUMBERS: [(Slot, u32); 5] = [
+const NUMBERS: [(Slot, u32); 6] = [
     (Slot::Iterate, 256),
     (Slot::Forecasts, 257),
     (Slot::Followed, 258),
     (Slot::Host, 259),
     (Slot::Devices, 263),
+    (Slot::Orders, 264),
 ];
 
 const _: () = assert!(feederwide_agreement::SLOTS as u32 <= NUMBERS[0].1);

@@ -6,7 +6,7 @@
 
 pub use ciborium::Value;
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What can be part of a record. [`tagged!`](crate::tagged!) implements it from a list of tags.
 pub trait Tagged: Sized {
@@ -234,6 +234,16 @@ impl<A: Tagged, B: Tagged> Tagged for (A, B) {
     fn read(value: Value) -> Option<Self> {
         let mut parts = Parts::of(value)?;
         parts.take().zip(parts.take())
+    }
+}
+
+impl<T: Tagged + Ord> Tagged for BTreeSet<T> {
+    fn write(&self) -> Value {
+        list(self.iter().map(T::write))
+    }
+
+    fn read(value: Value) -> Option<Self> {
+        Vec::read(value).map(Self::from_iter)
     }
 }
 

@@ -16,9 +16,6 @@ use std::time::Duration;
 /// For this long after an order, a device that has not complied is read every second.
 const CLOSE_WATCH: Duration = Duration::from_secs(60);
 
-/// A fallback cap is rounded down to a register's step, which is at most this share of the rating.
-const COARSEST_CAP_SHARE: f64 = 0.01;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Restrained {
     wanted: Option<Restraint>,
@@ -142,8 +139,6 @@ impl DeviceVisits {
         let renew_until = turn.terms.renew_until.min(turn.now + READING_LASTS);
         let change = match self.restrained.wanted {
             _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
-            // A successor that cannot read the device proves its sessions for the fallback cap that it was last told of.
-            _ if turn.terms.is_holdover && self.would_raise_fallback(reading) => None,
             Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
                 self.change_for_cap(reading, is_permitted, done, turn)
             }
@@ -160,16 +155,6 @@ impl DeviceVisits {
             self.write(change, reading, self.permitted_until.unwrap_or(renew_until), turn);
         }
         true
-    }
-
-    /// Whether a write for the orders could leave an inverter with a higher fallback cap than it has.
-    fn would_raise_fallback(&self, reading: &Reading) -> bool {
-        let raises = |cap: Cap| {
-            let wanted_mw = [cap.export_mw, self.device.fallback_mw].into_iter().flatten().reduce(f64::min);
-            let step_mw = COARSEST_CAP_SHARE * self.device.s_max_mva;
-            wanted_mw.zip(reading.cap_mw).is_some_and(|(wanted_mw, kept_mw)| wanted_mw > kept_mw + step_mw)
-        };
-        self.device.kind == DeviceKind::Solar && self.restrained.cap().is_none_or(raises)
     }
 
     fn change_for_cap(
@@ -246,6 +231,7 @@ impl DeviceVisits {
             (None, _) if record.is_handed_back => Compliance::Complied,
             _ if is_failing || is_stale => Compliance::Unreachable,
             _ if !self.restrained.is_read_back => Compliance::Pending,
+            _ if self.restrained.wanted == Some(Restraint::BEFORE_HAND_BACK) => Compliance::Pending,
             (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
             (_, Some(_)) => Compliance::Exceeding,
             (_, None) => Compliance::Unmeasured,

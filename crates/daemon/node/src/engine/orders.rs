@@ -3,9 +3,7 @@
 use super::{Engine, Handle};
 use crate::clock;
 use crate::orders::{Order, OrderReport, Orders};
-use feederwide_model::{Device, Site};
-use feederwide_supervisor::DeviceOrders;
-use std::collections::BTreeSet;
+use feederwide_host::{StandingOrder, TooManyOrders};
 use std::time::Duration;
 
 /// An order takes effect whether or not the disk works.
@@ -33,38 +31,22 @@ impl Handle {
 
 impl Engine {
     fn take_order(&mut self, order: &Order) -> Result<(), String> {
-        let (now, number) = (clock::read(), order.number);
-        let (mut holders, mut full) = (BTreeSet::new(), BTreeSet::new());
-        for (site, device) in
-            self.bundle.part.sites.iter().flat_map(|site| site.devices.iter().map(move |one| (site, one)))
-        {
-            let in_force = self.host.orders_of(device.id);
-            if in_force.contains(&number) {
-                holders.insert(device.id);
-            } else if in_force.len() >= DeviceOrders::IN_FORCE_MAX
-                && order.share(site, device).is_some_and(|own| now.wall < own.until)
-            {
-                full.insert(device.id);
-            }
-        }
-        // A device takes its orders along when it is moved, so their ends must find it at any bus.
-        let anywhere = Order { buses: None, devices: None, kind: None, ..order.clone() };
-        let share = |site: &Site, device: &Device| {
-            let order = if holders.contains(&device.id) { &anywhere } else { order };
-            order.share(site, device).filter(|_| !full.contains(&device.id))
-        };
-        let devices = self.host.on_order(now, number, share, &mut self.outputs);
-        let Order { action, kw, percent, until_unix_s, by, reason, .. } = order;
-        if order.is_lifted && !holders.is_empty() {
+        let Order { number, action, kw, percent, until_unix_s, by, reason, .. } = order;
+        let taken = self.host.on_order(clock::read(), *number, &order.standing(), &mut self.outputs);
+        let devices = taken.map_err(|refusal| {
+            let (who, most) = match refusal {
+                TooManyOrders::ForDevice(device) => {
+                    (format!("device {device}"), StandingOrder::FOR_A_DEVICE_MAX)
+                }
+                TooManyOrders::ForShard => ("this host".to_owned(), StandingOrder::FOR_A_SHARD_MAX),
+            };
+            format!("order {number}: {who} has {most} orders in force already, so lift one")
+        })?;
+        if devices > 0 && order.is_lifted {
             tracing::warn!(order = number, devices, "an order is lifted");
-        } else if devices > 0 && !order.is_lifted {
+        } else if devices > 0 {
             tracing::warn!(order = number, %action, kw, percent, until_unix_s, devices, by, reason, "took an order");
         }
-        full.first().map_or(Ok(()), |device| {
-            Err(format!(
-                "order {number}: device {device} has {} orders in force already, so lift one",
-                DeviceOrders::IN_FORCE_MAX
-            ))
-        })
+        Ok(())
     }
 }

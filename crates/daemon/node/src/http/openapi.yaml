@@ -251,6 +251,7 @@ components:
         kw: { type: number, minimum: 0, description: The cap for each device. A cap has either this or percent. }
         percent: { type: number, minimum: 0, maximum: 100, description: "Of each device's rating." }
         buses: { type: array, items: { type: integer }, description: It is only for devices at these buses. }
+        is_subtree: { type: boolean, description: "It is also for each bus that one of those feeds, now or later." }
         devices: { type: array, items: { type: integer }, description: It is only for these devices. }
         kind: { type: string, enum: [solar, battery, flex], description: It is only for devices of this kind. }
         until_unix_s: { type: number, description: When it expires. By default never. }

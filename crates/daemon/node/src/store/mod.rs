@@ -34,7 +34,9 @@ const THREAD_LIVES: &str = "the store's thread runs as long as the store";
 fn least_gap(slot: Slot) -> Duration {
     match slot {
         // A neighbour or a client waits for these, or nothing else knows what they hold.
-        Slot::Vote(_) | Slot::Forecasts | Slot::Devices | Slot::Followed | Slot::Host => Duration::ZERO,
+        Slot::Vote(_) | Slot::Forecasts | Slot::Devices | Slot::Orders | Slot::Followed | Slot::Host => {
+            Duration::ZERO
+        }
         // It can be computed again.
         Slot::Iterate => Duration::from_millis(500),
         // Devices answer one by one in a changeover.

@@ -1,23 +1,28 @@
 //! An operator's orders. Every check reads the devices' own registers.
 
 use super::*;
-use feederwide_supervisor::{Cap, DeviceOrder, Request};
+use feederwide_host::{Demand, Scope, StandingOrder};
+use feederwide_supervisor::{Cap, Request};
 use rand::{Rng, SeedableRng};
 
-const FOR_GOOD: UnixTime = UnixTime::from_micros(i64::MAX);
-const LIFTED: UnixTime = UnixTime::from_micros(0);
+const FOR_GOOD: UnixTime = StandingOrder::FOR_GOOD;
+const LIFTED: UnixTime = StandingOrder::LIFTED;
 
 /// Caps the batteries of these buses both ways, at every machine that is in reach.
 fn cap(fleet: &mut Fleet, number: u64, buses: &[u64], kw: f64, until: UnixTime) {
-    let cap = Some(Cap { export_mw: Some(kw / 1e3), import_mw: Some(kw / 1e3) });
-    give(fleet, number, buses, DeviceOrder { cap, until });
+    let cap = Cap { export_mw: Some(kw / 1e3), import_mw: Some(kw / 1e3) };
+    give(fleet, number, &order(buses, Demand::Cap(cap), until));
 }
 
-fn give(fleet: &mut Fleet, number: u64, buses: &[u64], order: DeviceOrder) {
-    let devices = Vec::from_iter(buses.iter().copied().map(DeviceId));
+fn order(buses: &[u64], demand: Demand, until: UnixTime) -> StandingOrder {
+    let scope = Scope { buses: Some(buses.iter().copied().map(BusId).collect()), ..Scope::default() };
+    StandingOrder { demand, scope, until }
+}
+
+fn give(fleet: &mut Fleet, number: u64, order: &StandingOrder) {
     for machine in 0..fleet.rig.spare_of(0) {
         if !fleet.machines[machine].is_paused {
-            fleet.rig.order(machine, number, &devices, order);
+            fleet.rig.order(machine, number, order);
         }
     }
 }
@@ -109,12 +114,12 @@ fn a_host_that_restarts_at_once_with_an_empty_disk_keeps_the_cap() {
 #[test]
 fn a_device_that_is_handed_back_is_left_out_until_the_order_is_lifted() {
     let mut fleet = with_standbys();
-    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: FOR_GOOD });
+    give(&mut fleet, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
     fleet.run_for(1);
     assert_eq!(held_kw(&mut fleet, 2), None);
     fleet.run_session(2);
     assert_eq!((fleet.held([2]), fleet.held([0, 1, 3, 4])), (vec![None], vec![Some(2)]));
-    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: LIFTED });
+    give(&mut fleet, 1, &order(&[2], Demand::HandBack, LIFTED));
     fleet.run_session(3);
     assert_eq!(fleet.held(0..5), [Some(3)]);
 }
@@ -170,7 +175,7 @@ fn a_hand_back_that_a_dark_site_has_not_heard_does_not_count_as_its_release() {
     fleet.machines[2].is_cut = true;
     fleet.run_for(15);
     for machine in [0, 1, 3, 4] {
-        fleet.rig.order(machine, 1, &[DeviceId(2)], DeviceOrder { cap: None, until: FOR_GOOD });
+        fleet.rig.order(machine, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
     }
     fleet.run_for(60);
     fleet.publish(3, fleet.wall());
@@ -178,18 +183,80 @@ fn a_hand_back_that_a_dark_site_has_not_heard_does_not_count_as_its_release() {
     assert_eq!(held_round_the_middle(&fleet), [Some(3), None, Some(2)]);
 }
 
-#[test]
-fn a_site_that_is_cut_off_hands_no_inverter_back_since_its_standby_counts_on_the_fallback_cap() {
-    let mut fleet = Fleet::new(sunny_chain(), &[0, 1, 2, 3, 4], true);
+/// The most that session 2 has allowed for from the middle inverter, and the fallback cap that its home then reads, in kW.
+/// That site is cut off, from all but the operator, after the `first` orders and just before the `later` ones.
+fn proved_and_kept_kw(first: &[(u64, StandingOrder)], later: &[(u64, StandingOrder)]) -> [f64; 2] {
+    let mut fleet = Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], true, Duration::from_millis(5));
+    first.iter().for_each(|(number, order)| give(&mut fleet, *number, order));
     fleet.run_session(1);
     [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
     fleet.machines[2].is_cut = true;
-    fleet.run_for(8);
-    give(&mut fleet, 1, &[0, 2], DeviceOrder { cap: None, until: FOR_GOOD });
+    fleet.step();
+    later.iter().for_each(|(number, order)| give(&mut fleet, *number, order));
     fleet.run_for(2);
-    assert_eq!((fleet.held([0]), fleet.held([2])), (vec![None], vec![Some(1)]), "nothing is written to it");
+    let kept_kw = fallback_kw(&mut fleet, 2);
     fleet.run_for(60);
-    assert_eq!(fleet.held([2]), [None], "its timer has taken it to its fallback");
+    fleet.reports.clear();
+    fleet.run_session(2);
+    let of_middle = fleet.reports.iter().filter(|(bus, _)| *bus == BusId(2));
+    let left_out =
+        of_middle.filter_map(|(_, event)| event.left_out.first()).next_back().expect("it is left out");
+    [left_out.range.p_mw[1] * 1e3, kept_kw]
+}
+
+/// Of the inverter of a machine's own bus.
+fn fallback_kw(fleet: &mut Fleet, machine: usize) -> f64 {
+    fleet.rig.ordered_device(machine, DeviceId(machine as u64)).unwrap().fallback_kw.unwrap_or(40.0)
+}
+
+#[test]
+fn a_site_that_has_just_been_cut_off_keeps_no_higher_fallback_cap_than_its_standby_proves_on() {
+    let capped = |mw, until| order(&[2], Demand::Cap(Cap { export_mw: Some(mw), import_mw: None }), until);
+    let hand_back = (3, order(&[2], Demand::HandBack, FOR_GOOD));
+    let caps = [(1, capped(0.0, FOR_GOOD)), (2, capped(0.005, FOR_GOOD))];
+    let looser = [(1, capped(0.0, LIFTED)), hand_back.clone()];
+    for (first, later, expected_kw) in [(&caps[..], &looser[..], 5.0), (&[], &[hand_back], 10.0)] {
+        let [proved_kw, kept_kw] = proved_and_kept_kw(first, later);
+        assert!(kept_kw <= proved_kw + 1e-6, "it keeps {kept_kw} kW, and was proved at {proved_kw}");
+        assert_eq!(kept_kw.round(), expected_kw);
+    }
+}
+
+#[test]
+fn an_inverter_loses_its_fallback_cap_once_no_standby_counts_on_that() {
+    for (has_dead_standby, wait_s) in [(false, 3), (true, 930)] {
+        let mut fleet =
+            Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], true, Duration::from_millis(5));
+        fleet.run_session(1);
+        if has_dead_standby {
+            fleet.kill(first_standby(&fleet, 2));
+        }
+        give(&mut fleet, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
+        fleet.run_for(3);
+        assert_eq!((fleet.held([2]), fallback_kw(&mut fleet, 2) < 11.0), (vec![None], has_dead_standby));
+        fleet.run_for(wait_s);
+        assert_eq!(fallback_kw(&mut fleet, 2), 40.0);
+    }
+}
+
+#[test]
+fn a_device_that_is_added_is_under_an_order_that_its_host_has_only_from_its_standby() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
+    let reload_all = |fleet: &mut Fleet, case: Case| {
+        fleet.case = case;
+        (0..5).for_each(|machine| fleet.reload(machine, fleet.config(machine, true)));
+    };
+    reload_all(&mut fleet, chains_without(&[5], Some(2)));
+    fleet.kill(2);
+    fleet.run_for(20);
+    cap(&mut fleet, 1, &[1, 2], 1.0, FOR_GOOD);
+    fleet.start(2);
+    fleet.run_for(150);
+    reload_all(&mut fleet, chains(&[5]));
+    fleet.run_for(60);
+    fleet.publish(1, fleet.wall());
+    watch(&mut fleet, 40, &[2], 1.0, "added later");
+    assert_eq!(fleet.held(0..5), [Some(1)]);
 }
 
 /// Five inverters with 40 kW of sun, and fallback caps of 10 kW.
@@ -203,7 +270,7 @@ fn sunny_chain() -> Case {
 #[test]
 fn a_cap_does_not_bring_a_device_that_is_handed_back_into_a_session() {
     let mut fleet = with_standbys();
-    give(&mut fleet, 1, &[2], DeviceOrder { cap: None, until: FOR_GOOD });
+    give(&mut fleet, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
     cap(&mut fleet, 2, &[2], 30.0, FOR_GOOD);
     fleet.run_for(2);
     fleet.publish(2, fleet.wall());
