@@ -1,6 +1,6 @@
 //! A host whose peer holds the right keys and has gone bad: its messages are edited, and its copies made up.
 //!
-//! The two honest hosts must not panic or spin, or save a copy beyond their room.
+//! The two honest hosts must not panic or spin, or be given a record without bound.
 //! Once the liar is off, one of them must gain each lease.
 
 #![no_main]
@@ -15,7 +15,8 @@ use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(250);
 const LIAR: usize = 0;
-const ROOM_BYTES: usize = 2000;
+const RECORD_BYTES_MAX: usize = 1 << 20;
+const BEAT: u8 = 0x69;
 /// The first byte and two small numbers.
 const HEADER_BYTES: usize = 3;
 
@@ -23,7 +24,26 @@ const HEADER_BYTES: usize = 3;
 struct Attack<'a> {
     start: u8,
     /// For each of the liar's next datagrams, the copies that it is given and what is done to it then.
-    tampering: Vec<(Option<&'a [u8]>, Vec<Edit<'a>>)>,
+    tampering: Vec<(Option<Copies<'a>>, Vec<Edit<'a>>)>,
+}
+
+#[derive(Arbitrary, Debug)]
+enum Copies<'a> {
+    Bytes(&'a [u8]),
+    /// A stream that begins anew, with each of these frames in one fragment.
+    Frames(u16, Vec<&'a [u8]>),
+}
+
+impl Copies<'_> {
+    fn bytes(&self) -> Vec<u8> {
+        match *self {
+            Self::Bytes(bytes) => bytes.into(),
+            Self::Frames(beginning, ref frames) => {
+                let fragment = |(number, frame)| (LIAR, u64::from(u32::MAX), beginning, number, true, frame);
+                postcard::to_allocvec(&Vec::from_iter((u32::from(beginning)..).zip(frames).map(fragment))).unwrap()
+            }
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -59,12 +79,12 @@ impl Fleet {
             self.hosts[from].status(self.now);
             for action in actions {
                 match action {
-                    Action::Store { record, .. } => assert!(record.len() <= ROOM_BYTES),
+                    Action::Store { record, .. } => assert!(record.len() <= RECORD_BYTES_MAX),
                     Action::Transmit { to, datagram, .. } => {
                         let datagram = if from == LIAR { tamper(to, datagram) } else { Some(datagram) };
                         self.hosts[to.0 as usize].on_datagram(
                             &datagram.unwrap_or_default(),
-                            |_, _, bytes| bytes <= ROOM_BYTES,
+                            |_| true,
                             self.now,
                         );
                     }
@@ -90,12 +110,16 @@ static COPY_KEYS: LazyLock<[Key; 2]> = LazyLock::new(|| {
     })
 });
 
-fn tampered(to: HostId, datagram: &[u8], copies: Option<&[u8]>, edits: &[Edit]) -> Vec<u8> {
+fn tampered(to: HostId, datagram: &[u8], copies: Option<&Copies>, edits: &[Edit]) -> Vec<u8> {
+    // One that cannot be read has both ends send their next messages in full.
+    if datagram[0] == BEAT {
+        return edited(datagram, edits);
+    }
     let (key, (header, rest)) = (KEY.derive(&"hosts"), datagram.split_at(HEADER_BYTES));
     let mut body = key.open(header, rest).expect("the page describes the datagram");
     if let Some(copies) = copies {
         assert_eq!(body.pop(), Some(0), "an honest message ends with its copies, and has none");
-        body = postcard::to_extend(&sealed(COPY_KEYS[to.0 as usize - 1], &[], copies), body).unwrap();
+        body = postcard::to_extend(&sealed(COPY_KEYS[to.0 as usize - 1], &[], &copies.bytes()), body).unwrap();
     }
     sealed(key, header, &edited(&body, edits))
 }
@@ -105,7 +129,7 @@ libfuzzer_sys::fuzz_target!(|attack: Attack| {
     let mut tampering = attack.tampering.iter();
     while tampering.len() > 0 {
         fleet.step(|to, datagram| {
-            tampering.next().map(|(copies, edits)| tampered(to, &datagram, *copies, edits))
+            tampering.next().map(|(copies, edits)| tampered(to, &datagram, copies.as_ref(), edits))
         });
     }
     let has_recovered = (0..200).any(|_| {

@@ -17,3 +17,12 @@ where it would have kept all true copies out.
 
 **Tests.** `a_standby_saves_no_copy_that_a_controller_could_not_have_made`, `a_record_of_any_length_on_the_disk_does_not_stop_its_host` and
 `the_room_for_unknown_buses_is_bounded_for_each_shard`. The fuzz target `hosts` covers the messages between hosts.
+
+## Again, with the stream of copies
+Reading the stream's limits for tests showed three ways round them. None was tried on a real process.
+
+- A frame of a few bytes could copy a record of 1 MB, and one datagram holds dozens of frames. Each copy of a device's record was queued for the host.
+- An entry could name such a record as its base and make nothing of it, 2,048 times in a frame. That is 2 GB of copying, in the loop that renews the standby's own lease.
+- What earlier streams had left was bounded by its records' bytes alone, so millions of records of one byte fitted.
+
+A standby now handles at most 32 MB a second for each shard, and keeps at most 64 MB for it in all. `replication/hostile.rs` has the tests. The fuzz target `hosts` had stopped compiling, and now covers beats and frames.

@@ -277,6 +277,25 @@ pub(crate) fn decode<T: Layout<Hosts>>(bytes: &[u8], version: u8) -> Option<T> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_beat_is_taken_only_whole_and_unchanged_and_only_by_its_addressee() {
+        let envelope =
+            |own, other| Envelope::new(HostId(own), HostId(other), Key([7; 32]).into(), WireVersions::OWN);
+        let message = (1..400).find_map(|length| decode::<Message>(&vec![1; length], 6)).unwrap();
+        let beat = envelope(0, 1).seal_beat(Beat::of(&message).unwrap(), &message);
+        let open = |by, datagram: &[u8]| envelope(by, 0).open_beat(datagram, &message.without_copies());
+        assert_eq!((open(1, &beat), open(2, &beat)), (Some(message.clone()), None));
+        for at in 0..beat.len() {
+            assert_eq!(open(1, &beat[..at]), None);
+            for bit in 0..8 {
+                let mut edited = beat.clone();
+                edited[at] ^= 1 << bit;
+                // The host would look for another peer.
+                assert!(open(1, &edited).is_none() || sender_of(&edited) != Some(HostId(0)));
+            }
+        }
+    }
+
     /// If this fails, a field has been added without `since`, or has been removed. Bytes of 1 give every optional part.
     #[test]
     fn version_6_keeps_its_fields() {

@@ -12,10 +12,13 @@ use std::collections::BTreeMap;
 const FRAME_BYTES: usize = 1 << 17;
 
 /// A longer record is no true one.
-const RECORD_BYTES_MAX: usize = 1 << 20;
+pub(super) const RECORD_BYTES_MAX: usize = 1 << 20;
 
 /// The holder may be compromised, so this bounds what a standby keeps for it.
-const IMAGE_BYTES_MAX: usize = 64 << 20;
+pub(super) const IMAGE_BYTES_MAX: usize = 64 << 20;
+
+/// A few bytes of a frame can stand for a million. This bounds those that a standby handles for one holder in a second.
+pub(super) const WORK_BYTES_MAX: usize = 32 << 20;
 
 /// What a record takes in memory beyond its bytes.
 const KEY_BYTES: usize = 64;
@@ -61,6 +64,16 @@ impl Image {
         self.records.into_iter().map(|(key, bytes)| (key, bytes.into()))
     }
 
+    /// Takes over the records of a `newer` image.
+    pub fn extend(&mut self, newer: Self) {
+        newer.into_records().for_each(|(key, record)| self.put(key, record));
+    }
+
+    pub fn drop_bus(&mut self, bus: BusId) {
+        let dropped = self.records.extract_if((bus, 0)..=(bus, u32::MAX), |_, _| true);
+        self.bytes -= dropped.map(|(_, bytes)| bytes.len() + KEY_BYTES).sum::<usize>();
+    }
+
     /// Takes the next of the `changes`, and returns the frame that does the same to another image.
     pub fn write_frame(
         &mut self,
@@ -84,19 +97,30 @@ impl Image {
         Some(frame)
     }
 
-    /// Takes a frame, and tells of each record in it. Returns nothing if no honest holder could have sent it.
-    pub fn read_frame(&mut self, frame: &[u8], mut tell: impl FnMut(RecordKey, &[u8])) -> Option<()> {
+    /// Takes a frame, tells of each record in it, and adds the bytes that it has handled to `work`. Returns nothing if no
+    /// honest holder could have sent it.
+    pub fn read_frame(
+        &mut self,
+        frame: &[u8],
+        work: &mut usize,
+        mut tell: impl FnMut(RecordKey, &[u8]),
+    ) -> Option<()> {
         let entries: Vec<Entry> = match frame.split_last()? {
             (0, plain) => decode(plain, FRAMING)?,
             (_, deflated) => {
-                decode(&inflate::decompress_to_vec_with_limit(deflated, 2 * RECORD_BYTES_MAX).ok()?, FRAMING)?
+                let inflated = inflate::decompress_to_vec_with_limit(deflated, 2 * RECORD_BYTES_MAX);
+                *work += inflated.as_ref().unwrap_or_else(|error| &error.output).len();
+                decode(&inflated.ok()?, FRAMING)?
             }
         };
         let (mut bus, mut bytes) = (BusId(0), 0);
         for Entry { bus_step, slot, like, runs } in entries {
-            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX).then_some(())?;
+            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX && *work < WORK_BYTES_MAX).then_some(())?;
             bus.0 = bus.0.wrapping_add_signed(bus_step);
-            let record = difference::apply(&self.base((bus, slot), like), &runs, RECORD_BYTES_MAX)?;
+            let base = self.base((bus, slot), like);
+            let record = difference::apply(&base, &runs, RECORD_BYTES_MAX);
+            *work += base.len() + record.as_ref().map_or(RECORD_BYTES_MAX, Vec::len) + KEY_BYTES;
+            let record = record?;
             bytes += record.len() + KEY_BYTES;
             tell((bus, slot), &record);
             self.put((bus, slot), record);

@@ -1,6 +1,6 @@
 //! A standby's end of a shard's stream of copies, which puts the fragments in order.
 
-use super::image::Image;
+use super::image::{IMAGE_BYTES_MAX, Image, WORK_BYTES_MAX};
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, Instant};
 use std::collections::{BTreeMap, VecDeque};
@@ -18,7 +18,9 @@ pub(crate) struct Inbox {
     stream: (Epoch, u32),
     image: Image,
     /// What earlier streams left, of the buses that this one has not come to yet.
-    earlier: BTreeMap<RecordKey, Vec<u8>>,
+    earlier: Image,
+    /// The end of the present second, and the bytes that have been handled in it.
+    work: (Instant, usize),
     /// The number of the first fragment that is missing.
     next: u32,
     /// The fragments of the frame that is not whole yet, and any later ones, each with when it came.
@@ -42,7 +44,12 @@ impl Inbox {
         self.recent.push_back((now, fragment.clone()));
         self.forget_old(now);
         self.waiting.insert(fragment.number, (now, fragment));
-        while let Some((_, Fragment { ends_frame, .. })) = self.waiting.get(&self.next)
+        if self.work.0 <= now {
+            self.work = (now + Duration::from_secs(1), 0);
+        }
+        // Half is left for the frame that has been begun. Later ones wait for the next fragment, or count as stuck.
+        while self.work.1 < WORK_BYTES_MAX / 2
+            && let Some((_, Fragment { ends_frame, .. })) = self.waiting.get(&self.next)
             && let Some(next) = self.next.checked_add(1)
         {
             self.next = next;
@@ -50,22 +57,26 @@ impl Inbox {
                 let later = self.waiting.split_off(&next);
                 let parts = std::mem::replace(&mut self.waiting, later).into_values();
                 let frame = Vec::from_iter(parts.flat_map(|(_, part)| part.bytes));
-                self.image.read_frame(&frame, |key, record| {
-                    self.earlier.extract_if((key.0, 0)..=(key.0, u32::MAX), |_, _| true).for_each(drop);
+                self.image.read_frame(&frame, &mut self.work.1, |key, record| {
+                    self.earlier.drop_bus(key.0);
                     tell(key, record);
                 });
             }
         }
+        if self.bytes() > IMAGE_BYTES_MAX {
+            self.earlier = Image::default();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.image.bytes() + self.earlier.bytes()
     }
 
     /// Keeps the records of one stream more, since the next may end before it has brought them all.
     fn follow(&mut self, stream: (Epoch, u32)) {
-        let Self { image, mut earlier, .. } = std::mem::take(self);
-        if earlier.values().map(Vec::len).sum::<usize>() > FRAGMENTS_MAX * FRAGMENT_BYTES {
-            earlier.clear();
-        }
-        earlier.extend(image.into_records());
-        *self = Self { stream, earlier, next: stream.1, ..Self::default() };
+        let Self { image, mut earlier, work, .. } = std::mem::take(self);
+        earlier.extend(image);
+        *self = Self { stream, earlier, work, next: stream.1, ..Self::default() };
     }
 
     /// Whether a fragment is missing that will not come, as when this host acknowledged it under an older bundle.
@@ -83,7 +94,7 @@ impl Inbox {
     /// Takes out all the records, for this host's own lease with this epoch.
     pub fn take_records(&mut self, epoch: Epoch) -> BTreeMap<RecordKey, Vec<u8>> {
         self.follow((epoch, 0));
-        std::mem::take(&mut self.earlier)
+        std::mem::take(&mut self.earlier).into_records().collect()
     }
 
     pub fn forget_old(&mut self, now: Instant) {

@@ -14,6 +14,8 @@
 //! A vote is then missing only if one of the last fragments was lost on the way to every one of them.
 
 mod difference;
+#[cfg(test)]
+mod hostile;
 mod image;
 mod inbox;
 mod outbox;
