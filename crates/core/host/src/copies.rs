@@ -5,7 +5,7 @@
 //! sender may be gone by the time that the bundle arrives here.
 
 use crate::bus::Bus;
-use crate::{Host, Output, Tap};
+use crate::{Host, Output, Record, Tap};
 use feederwide_controller::{ERASED_RECORD, Records, Slot};
 use feederwide_failover::RecordKey;
 use feederwide_model::{HostId, Instant, Site};
@@ -79,17 +79,20 @@ impl<T: Tap> Host<T> {
             return;
         };
         let Some(slot) = Slot::numbered(key.1) else { return };
-        let record = Records::of_bus(key.0).restore(slot, record).into();
+        let record = Record::from(Records::of_bus(key.0).restore(slot, record));
         match slot {
             Slot::Devices => return self.store_devices(place, &record, now, out),
             Slot::Orders => return self.store_orders(place, &record, now, out),
             _ => {}
         }
-        // That comes before the votes. This host's own may be from a session that the holder has found to be void.
+        // That comes before the votes. This host's own votes and iterate may be from a session that the holder has found to be void.
         if slot == Slot::Commit {
-            for own in
-                self.buses[place].records.slots().into_iter().filter(|slot| matches!(slot, Slot::Vote(_)))
-            {
+            let records = &self.buses[place].records;
+            let may_be_void = |&own: &Slot| match (own, records.newest(own)) {
+                (Slot::Iterate, Some(iterate)) => Records::of_bus(key.0).is_ahead_of(iterate, &record),
+                _ => matches!(own, Slot::Vote(_)),
+            };
+            for own in Vec::from_iter(records.slots().into_iter().filter(may_be_void)) {
                 self.write(place, own, ERASED_RECORD.into(), None, now, out);
             }
         }

@@ -1,6 +1,7 @@
 //! What a standby needs of a record.
 
 use super::{CHECKSUM_BYTES, ERASED_RECORD, RECORD_VERSION, Records, Slot};
+use crate::controller::SavedIterate;
 use crate::voting::Record;
 use feederwide_agreement::VoteId;
 use feederwide_model::{BusId, SessionId};
@@ -53,6 +54,17 @@ impl Records {
             inward: vote.inward,
         });
         Some(StandbyCopy { bytes: Self::unsummed(&agreed), vote })
+    }
+
+    /// Whether the record of an `iterate` is for a later session than any that a `commit` record has an outcome of.
+    pub fn is_ahead_of(&self, iterate: &[u8], commit: &[u8]) -> bool {
+        let known = match self.open(Slot::Commit, commit) {
+            Some(Record::Commit(record)) => {
+                record.commit.map(|commit| commit.session).max(record.failure.map(|failure| failure.session))
+            }
+            _ => None,
+        };
+        self.open::<SavedIterate>(Slot::Iterate, iterate).map(|saved| saved.header.session) > known
     }
 
     /// The record that a controller can boot from, given the bytes of its copy.
