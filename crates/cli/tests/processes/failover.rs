@@ -168,7 +168,9 @@ fn sessions_commit_while_processes_die_freeze_and_go_deaf() {
         { session = 3, who = { machine = 5 }, for_s = 9, do = { kind = "cut", direction = "in" } },
     ]"#;
     bench.write("faults.toml", script);
-    bench.succeed("run case --out record --processes 8 --failover --period-s 20 --faults faults.toml");
+    bench.succeed(
+        "run case --out record --processes 8 --failover --period-s 20 --layout real --faults faults.toml",
+    );
     bench.succeed("verify case record --faults --period-s 20 --share 1");
     let holders = Vec::from_iter(events(&bench, Kind::Restart).into_iter().filter_map(|row| row.reason));
     assert!(["host 2", "host 6"].iter().all(|standby| holders.iter().any(|holder| holder == standby)));
@@ -182,7 +184,9 @@ fn sessions_commit_round_cuts_between_live_processes() {
         { session = 2, who = { machine = 6 }, do = { kind = "cut_path", direction = "in" } },
     ]"#;
     bench.write("faults.toml", script);
-    bench.succeed("run case --out record --processes 8 --failover --period-s 20 --faults faults.toml");
+    bench.succeed(
+        "run case --out record --processes 8 --failover --period-s 20 --layout real --faults faults.toml",
+    );
     bench.succeed("verify case record --faults --period-s 20 --share 1");
 }
 

@@ -69,7 +69,9 @@ fn run_records_exactly_the_buses_whose_forecasts_were_withheld() {
     let bench = bench_with_provisional(2);
     let fault = r#"{ session = 2, who = { share = 0.3 }, do = { kind = "forecast", delivery = "never" } }"#;
     bench.write("faults.toml", &format!("fault = [{fault}]"));
-    bench.succeed("run case --out record --links lan --processes 3 --period-s 3 --faults faults.toml");
+    bench.succeed(
+        "run case --out record --links lan --processes 3 --period-s 3 --layout real --faults faults.toml",
+    );
     bench.succeed("verify case record --min-delay-ms 0 --faults --share 1");
     let mut assumed =
         Vec::from_iter(Record::read(&bench.path("record")).unwrap().assumed.iter().map(|row| row.bus.0));

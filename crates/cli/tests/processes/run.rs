@@ -37,7 +37,9 @@ fn faults_cost_time_and_break_no_promise() {
         { session = 3, who = { share = 0.2 }, for_s = 1, do = { kind = "loss", share = 0.3 } },
     ]"#;
     bench.write("faults.toml", script);
-    bench.succeed("run case --out record --links lan --processes 3 --period-s 10 --faults faults.toml");
+    bench.succeed(
+        "run case --out record --links lan --processes 3 --period-s 10 --layout real --faults faults.toml",
+    );
     bench.succeed("verify case record --min-delay-ms 0 --faults --cold 3 --share 1");
     let crashes = events(&bench, Kind::Crash);
     assert!(crashes.iter().any(|row| row.reason.as_deref() == Some("pause")));
@@ -50,7 +52,9 @@ fn a_forecast_that_is_kept_from_every_bus_costs_only_its_session() {
     let bench = Bench::new(2);
     let fault = r#"{ session = 1, who = "all", do = { kind = "forecast", delivery = "never" } }"#;
     bench.write("faults.toml", &format!("fault = [{fault}]"));
-    bench.succeed("run case --out record --links lan --processes 2 --period-s 1 --faults faults.toml");
+    bench.succeed(
+        "run case --out record --links lan --processes 2 --period-s 1 --layout real --faults faults.toml",
+    );
     bench.succeed("verify case record");
     assert_eq!(events(&bench, Kind::Apply).len(), 30);
 }
@@ -62,7 +66,7 @@ fn devices_out_of_reach_fall_back_are_left_out_and_rejoin() {
     let script = r#"fault = [{ session = 1, who = { share = 0.1 }, after_s = 7, for_s = 8, do = { kind = "unreachable" } }]"#;
     bench.write("faults.toml", script);
     bench.succeed(
-        "run case --out record --links lan --processes 3 --period-s 8 --revert-s 4 --faults faults.toml",
+        "run case --out record --links lan --processes 3 --period-s 8 --revert-s 4 --layout real --faults faults.toml",
     );
     bench.succeed("verify case record --min-delay-ms 0 --faults --share 1");
     let record = Record::read(&bench.path("record")).unwrap();
@@ -79,7 +83,7 @@ fn only_its_own_host_reaches_the_devices_of_a_site_that_is_cut_off() {
         r#"{ session = 1, who = { machine = 1 }, after_s = 10, for_s = 25, do = { kind = "site_cut_off" } }"#;
     bench.write("faults.toml", &format!("fault = [{fault}]"));
     bench.succeed(
-        "run case --out record --links lan --processes 3 --failover --period-s 30 --revert-s 4 --faults faults.toml",
+        "run case --out record --links lan --processes 3 --failover --period-s 30 --revert-s 4 --layout real --faults faults.toml",
     );
     bench.succeed("verify case record --cold 2 --share 1");
     let verdict: serde_json::Value =
@@ -102,7 +106,7 @@ fn nothing_is_decided_while_a_link_is_cut() {
     let bench = Bench::new(1);
     let script = r#"fault = [{ session = 1, who = "centre", for_s = 4, do = { kind = "cut" } }]"#;
     bench.write("faults.toml", script);
-    bench.succeed("run case --out record --links lan --processes 2 --faults faults.toml");
+    bench.succeed("run case --out record --links lan --processes 2 --layout real --faults faults.toml");
     bench.succeed("verify case record --min-delay-ms 0 --faults --share 1");
     assert!(events(&bench, Kind::Decide)[0].time_s > 3.0);
 }

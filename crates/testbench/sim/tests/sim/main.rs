@@ -39,6 +39,7 @@ mod unbalanced;
 mod upgrades;
 mod weather;
 
+use feederwide_channel::LinkLayout;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_grid::{Case, Conditions, Problem};
@@ -83,7 +84,7 @@ fn with_script(script: &str) -> Options {
 }
 
 fn on_machines(count: usize, script: &str) -> Options {
-    Options { machines: Some(count), failover: true, ..with_script(script) }
+    Options { machines: Some(count), failover: true, layout: LinkLayout::Real, ..with_script(script) }
 }
 
 /// A run that passes every check.

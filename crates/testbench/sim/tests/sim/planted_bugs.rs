@@ -1,14 +1,16 @@
 //! One bug against each promise, to show that the checks can fail.
 
 use crate::{at_bus, checked, sunny, with_script};
+use feederwide_channel::LinkLayout;
 use feederwide_controller::{Action, Event, EventKind, Order, Slot, Ticket};
 use feederwide_model::Session;
 use feederwide_record::Promise;
 use feederwide_sim::{Bug, Finding, Options, trial};
 
-/// One bus is away for the whole of session 2, which therefore fails.
-fn with_a_failure() -> Options {
-    with_script(&at_bus(5, "session = 2; after_s = 0.01; for_s = 100", "'kill'"))
+/// One bus is away for the whole of session 2, which therefore fails. Each bus has a host, and then ten share one.
+fn with_a_failure() -> [Options; 2] {
+    let alone = with_script(&at_bus(5, "session = 2; after_s = 0.01; for_s = 100", "'kill'"));
+    [alone.clone(), Options { layout: LinkLayout::Real, machines: Some(3), ..alone }]
 }
 
 /// It has a ticket that no controller is waiting for.
@@ -17,9 +19,12 @@ fn command(order: Order) -> Action {
 }
 
 fn assert_caught(promise: Promise, bug: Bug) {
-    let trial = trial(&sunny(30, 6, 3), &Options { bug: Some(bug), ..with_a_failure() }).unwrap();
     let is_it = |finding: &Finding| matches!(finding, Finding::Broken(breach) if breach.promise == promise);
-    assert!(trial.findings.iter().any(is_it), "{:#?}", trial.findings);
+    for options in with_a_failure() {
+        let (layout, options) = (options.layout, Options { bug: Some(bug), ..options });
+        let findings = trial(&sunny(30, 6, 3), &options).unwrap().findings;
+        assert!(findings.iter().any(is_it), "{layout}: {findings:#?}");
+    }
 }
 
 /// The first report of this kind.
@@ -32,7 +37,9 @@ fn report(actions: &[Action], kind: EventKind) -> Option<Event> {
 
 #[test]
 fn without_a_bug_nothing_is_found() {
-    checked(&sunny(30, 6, 3), &with_a_failure());
+    for options in with_a_failure() {
+        checked(&sunny(30, 6, 3), &options);
+    }
 }
 
 pub const APPLIES_ITS_VOTES: Bug = Bug::Actions(|_, actions| {

@@ -118,13 +118,27 @@ fn a_bus_that_is_killed_as_it_applies_leaves_its_setpoints_in_force() {
 /// Nobody can tell the disks from old ones, so no bus goes on with that changeover.
 #[test]
 fn a_tree_that_restarts_in_a_changeover_changes_nothing_until_the_next_commit() {
+    assert_nothing_changes_after_a_restart_in_a_changeover(Options::default());
+}
+
+#[test]
+fn nor_does_one_whose_hosts_have_direct_links() {
+    let layout = feederwide_channel::LinkLayout::Real;
+    assert_nothing_changes_after_a_restart_in_a_changeover(Options {
+        layout,
+        machines: Some(4),
+        ..Options::default()
+    });
+}
+
+fn assert_nothing_changes_after_a_restart_in_a_changeover(options: Options) {
     let case = chain(12, 3);
-    let calm = passed(&case, &Options::default()).record;
+    let calm = passed(&case, &options).record;
     let after_s = in_second_session(&calm, Kind::Release).nth(6).unwrap().time_s - 300.0;
     for for_s in [3.0, 12.0, 25.0] {
         let kill =
             script(&format!("session = 2; who = 'all'; after_s = {after_s}; for_s = {for_s}"), "'kill'");
-        let trial = passed(&case, &with_script(&kill));
+        let trial = passed(&case, &Options { faults: with_script(&kill).faults, ..options.clone() });
         let changes = [Kind::Release, Kind::Apply].map(|kind| in_second_session(&trial.record, kind));
         assert!(changes.into_iter().flatten().all(|row| row.time_s < 300.0 + after_s + for_s));
         assert_eq!(trial.summary.sessions[2].outcome, feederwide_sim::Verdict::Applied);

@@ -1,5 +1,6 @@
 //! A few hosts in the simulator's rig, with the words in which the scenarios speak of them.
 
+use feederwide_channel::LinkLayout;
 use feederwide_controller::{Event, ForecastError, ForecastKind, ForecastRecord, Key, Status};
 use feederwide_grid::Case;
 use feederwide_host::Config;
@@ -45,7 +46,12 @@ pub struct Fleet {
 }
 
 fn options(has_standbys: bool) -> Options {
-    Options { failover: has_standbys, witnesses: !has_standbys, ..Options::default() }
+    Options {
+        failover: has_standbys,
+        witnesses: !has_standbys,
+        layout: LinkLayout::Real,
+        ..Options::default()
+    }
 }
 
 impl Fleet {

@@ -188,7 +188,7 @@ fn so_does_a_neighbour_that_has_heard_the_second_copy_if_no_clock_shows_the_paus
 #[test]
 fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_from_its_device() {
     let mut fleet = in_session_2_with_a_driver();
-    while !has_ordered(&fleet, 2) {
+    while !(has_ordered(&fleet, 1) && has_ordered(&fleet, 2)) {
         fleet.step();
     }
     assert_eq!(fleet.held([2]), [None], "the setpoint is still in hand");

@@ -1,7 +1,7 @@
 //! Failures that need their own network, as `feederwide sweep --keep` left them.
 
 use crate::checked;
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_faults::Script;
 use feederwide_grid::Case;
 use feederwide_model::Policy;
@@ -18,7 +18,7 @@ macro_rules! recovers {
         fn $test() {
             let (period, links) = (Duration::from_secs($period_s), Profile::$links);
             let options = Options { period, links, seed: $seed, $(machines: Some($machines), failover: true,)? $(policy: Policy::$policy,)? ..Options::default() };
-            assert_recovers($name, options);
+            assert_recovers_in_both_layouts($name, options);
         }
     )*};
 }
@@ -32,6 +32,23 @@ fn read(name: &str, options: Options) -> (Case, Options) {
 fn assert_recovers(name: &str, options: Options) {
     let (case, options) = read(name, options);
     assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);
+}
+
+/// Most were kept with every link slow, and need that to show. A daemon has direct links between its own buses.
+fn assert_recovers_in_both_layouts(name: &str, options: Options) {
+    assert_recovers(name, options.clone());
+    if options.failover || options.witnesses {
+        assert_recovers(name, Options { layout: LinkLayout::Real, ..options });
+    }
+}
+
+/// For one of many seeds. Every third has both layouts.
+fn assert_seed_recovers(name: &str, options: Options) {
+    if options.seed.is_multiple_of(3) {
+        assert_recovers_in_both_layouts(name, options)
+    } else {
+        assert_recovers(name, options)
+    }
 }
 
 /// Nearly every second seed used to show it.
@@ -100,13 +117,13 @@ fn the_check_takes_no_recalled_vote_for_a_new_one() {
     for seed in 0..100 {
         let options =
             Options { links: Profile::Field, seed, machines: Some(3), failover: true, ..Options::default() };
-        assert_recovers("recalled-after-a-reload", options);
+        assert_seed_recovers("recalled-after-a-reload", options);
     }
 }
 
 fn assert_recovers_with_witnesses(name: &str, period_s: u64, links: Profile, machines: usize) {
     for seed in 0..100 {
-        assert_recovers(name, with_witnesses(period_s, links, machines, seed));
+        assert_seed_recovers(name, with_witnesses(period_s, links, machines, seed));
     }
 }
 
@@ -115,7 +132,7 @@ fn assert_recovers_with_witnesses(name: &str, period_s: u64, links: Profile, mac
 fn a_forecast_that_is_lost_after_a_misdated_one_has_replaced_it_counts_as_held_up() {
     let (period, links, seed) = (Duration::from_secs(20), Profile::Bursty, 720000344);
     let options = Options { period, links, seed, machines: Some(4), witnesses: true, ..Options::default() };
-    assert_recovers("wiped-after-a-false-time", options);
+    assert_recovers_in_both_layouts("wiped-after-a-false-time", options);
 }
 
 /// Only bus 1 gets the forecast, while it waits for its paused neighbour. It is then switched out, and comes back without it.
@@ -143,7 +160,7 @@ fn a_revision_that_returns_in_a_changeover_does_not_stop_a_fresh_voter() {
     assert_recovers_often("revision-returns", 70, Profile::Bursty, Some(6));
     let (period, links, seed) = (Duration::from_secs(70), Profile::Bursty, 820000439);
     let options = Options { period, links, seed, machines: Some(6), failover: true, ..Options::default() };
-    assert_recovers("revision-returns", options);
+    assert_recovers_in_both_layouts("revision-returns", options);
 }
 
 /// A host is replaced in a changeover. The former copy applies the session, and the new one releases and applies it again.
@@ -161,10 +178,7 @@ fn known_issue_a_new_copy_releases_what_the_former_has_just_applied() {
 #[test]
 fn no_vote_is_passed_on_inside_a_block_before_its_iterate_is_written() {
     let options = with_witnesses(2, Profile::Bursty, 2, 930163);
-    assert_recovers(
-        "vote-before-its-iterate",
-        Options { layout: feederwide_channel::LinkLayout::Real, ..options },
-    );
+    assert_recovers("vote-before-its-iterate", Options { layout: LinkLayout::Real, ..options });
 }
 
 fn with_witnesses(period_s: u64, links: Profile, machines: usize, seed: u64) -> Options {
@@ -190,7 +204,10 @@ fn the_checks_tell_a_former_copy_from_its_successor() {
 /// A host is replaced while its wall clock is behind, and its neighbour loses its disk.
 #[test]
 fn a_successor_whose_clock_is_behind_outbids_the_former_copy() {
-    assert_recovers("former-copy-beside-a-wiped-bus", with_witnesses(70, Profile::Lan, 3, 837));
+    assert_recovers_in_both_layouts(
+        "former-copy-beside-a-wiped-bus",
+        with_witnesses(70, Profile::Lan, 3, 837),
+    );
 }
 
 /// A device has come to bus 4 and left it again, and its neighbour is down.
@@ -204,7 +221,7 @@ fn known_issue_a_bus_that_has_had_a_moved_device_doubts_a_session_without_a_vote
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {
         let (period, failover) = (Duration::from_secs(period_s), machines.is_some());
-        assert_recovers(name, Options { period, links, seed, machines, failover, ..Options::default() });
+        assert_seed_recovers(name, Options { period, links, seed, machines, failover, ..Options::default() });
     }
 }
 
