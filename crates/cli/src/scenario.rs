@@ -99,6 +99,7 @@ impl Scenario {
 pub fn read(folder: &Path) -> Result<Case> {
     let case = Case::read(folder)?;
     unsupplied_note(&case).inspect(|note| eprintln!("{note}"));
+    case.columns_note().inspect(|note| eprintln!("warning: {note}"));
     if let Some(names) = case.differs_in() {
         eprintln!(
             "warning: the case differs from its network ({names}), so proved setpoints may break a limit there"

@@ -39,7 +39,11 @@ struct Margins {
 impl CheckedCase {
     #[new]
     fn read(py: Python, folder: PathBuf) -> PyResult<Self> {
-        py.detach(|| Case::read(&folder)).map(|case| Self(Arc::new(case))).map_err(exception)
+        let case = py.detach(|| Case::read(&folder)).map_err(exception)?;
+        if let Some(note) = case.columns_note() {
+            py.import("warnings")?.call_method1("warn", (note,))?;
+        }
+        Ok(Self(Arc::new(case)))
     }
 
     /// A row for each tree as JSON.

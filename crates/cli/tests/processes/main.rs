@@ -7,6 +7,7 @@ mod cases;
 mod devices;
 mod failover;
 mod fencing;
+mod flows;
 mod host;
 mod hosts;
 mod interrupted;

@@ -15,7 +15,7 @@ pub enum Obstacle {
     /// A voltage would be below its limit.
     #[error("a voltage is below its limit")]
     VoltageLow,
-    /// A current would be above its limit.
+    /// A current, or a flow of real power, would be above its limit.
     #[error("a current is above its limit")]
     Current,
     /// A setpoint is outside its device's range or circle.

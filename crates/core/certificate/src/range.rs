@@ -47,8 +47,11 @@ impl RangeHalf {
                 Some(Self::Upstream(upstream.across(line, &rest, &own, outflow)?.0))
             }
             (Some(line), None) => Some(Self::Downstream(rest.across(line, &own)?.0)),
-            // No flow moves the source's voltage, so its feeders' ranges do not reach each other.
-            (None, _) => Upstream::source(&own, &rest, outflow).map(|_| None)?,
+            // No flow moves the source's voltage, so its feeders' ranges do not reach each other, unless their sum is bounded.
+            (None, _) => {
+                let half = Upstream::source(&own, &rest, outflow)?;
+                own.forecast.flow_limit.map(|_| Self::Upstream(half))
+            }
         })
     }
 

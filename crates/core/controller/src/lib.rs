@@ -22,6 +22,7 @@ mod block_pace;
 mod controller;
 mod device_facts;
 mod devices;
+mod flow_status;
 mod followed;
 mod forecast;
 mod forecasts;
@@ -56,6 +57,7 @@ pub use feederwide_link::{
 };
 pub use feederwide_model::timings::LONGEST_LEAD;
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
+pub use flow_status::FlowStatus;
 pub use followed::Followed;
 pub use forecast::ForecastError;
 pub use forecasts::{ForecastKind, ForecastRecord, Forecasts, commit_revision, last_applied};

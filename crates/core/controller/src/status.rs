@@ -194,6 +194,9 @@ pub struct Applied {
     /// Those that they keep while every left-out device of the tree does what is expected of it, and may exceed by so much otherwise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exposed: Vec<Exceeded>,
+    /// The real power that arrives at the bus, if the forecast has bounded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow: Option<crate::FlowStatus>,
     /// One for each device that takes part.
     #[serde(default)]
     pub setpoints: Vec<DeviceSetpoint>,

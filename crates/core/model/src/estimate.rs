@@ -22,6 +22,8 @@ pub struct Estimate {
     pub voltage_multiplier: f64,
     /// The multiplier of `l <= i_max²` on this bus's line; at least 0.
     pub current_multiplier: f64,
+    /// The multiplier of a bound on import, or minus that of one on export. `price_p` leaves it out.
+    pub toll: f64,
     /// The apparent power of all loads and devices at and below this bus: the natural scale of its flow.
     pub size_mva: f64,
     /// The tree's cost tolerance divided by the size of the tree: a price error that is just affordable if
@@ -68,6 +70,8 @@ pub struct PhaseEstimate {
     pub voltage_multipliers: Vec<f64>,
     /// For each phase, as [`Estimate::current_multiplier`].
     pub current_multipliers: Vec<f64>,
+    /// As [`Estimate::toll`], but the prices at this bus include it.
+    pub toll: f64,
     /// As [`Estimate::size_mva`], with the shunts.
     pub size_mva: f64,
     /// The size of the prices in this tree. Always positive.

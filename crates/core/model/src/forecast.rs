@@ -64,6 +64,9 @@ pub struct Forecast {
     pub costs: BTreeMap<usize, Offer>,
     /// If loads that can [jump](crate::Jumps) are above what the limits allow for, how many times their peaks they count as.
     pub jump_factor: Option<f64>,
+    /// What is asked of the real power that arrives at the bus. A saved solver is given it again.
+    #[serde(skip)]
+    pub flow_limit: Option<crate::FlowLimit>,
 }
 
 impl Forecast {

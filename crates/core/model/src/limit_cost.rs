@@ -125,6 +125,7 @@ impl Site {
         let band = self.v_max_pu - self.v_min_pu;
         let (at, prices, room, squares_per_unit) = match kind {
             Limit::VoltageHigh => (self.v_max_pu, voltage, band, 2.0),
+            Limit::Import | Limit::Export => return None,
             Limit::VoltageLow => (self.v_min_pu, voltage, band, 2.0),
             Limit::Current => {
                 line.i_max_pu.map(|i_max| i_max.max(1e-9)).map(|at| (at, current, 1.0, 2.0 * at))?
@@ -144,7 +145,7 @@ impl LimitCost {
     pub fn farthest(&self) -> f64 {
         match self.kind {
             _ if self.limit.slope.is_infinite() => self.limit.at,
-            Limit::Current => f64::INFINITY,
+            Limit::Current | Limit::Import | Limit::Export => f64::INFINITY,
             Limit::VoltageHigh => self.limit.at + MOST_OVERVOLTAGE_PU,
             Limit::VoltageLow => self.limit.at.min(LEAST_VOLTAGE_PU),
         }

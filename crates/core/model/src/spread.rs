@@ -12,6 +12,8 @@ pub struct Spread {
     /// For each [place](Leg::place) of a limited voltage, how far each magnitude may move towards its [`Limit`], per
     /// unit. A balanced bus has only the first.
     pub towards_limits: [[f64; 3]; Leg::PLACES],
+    /// By how much the real power that arrives may rise, and fall.
+    pub flow_mw: [f64; 2],
     /// The farthest that a voltage phasor may move, in any direction.
     pub voltage_pu: f64,
     /// The same for a current.

@@ -11,6 +11,11 @@ pub const VOLTAGE_PU: f64 = 1e-3;
 /// How far a current may exceed its limit, as a share of the limit.
 pub const CURRENT_SHARE: f64 = 5e-3;
 
+/// How far a flow of real power may miss a [bound or a target](crate::FlowLimit), as a share of that...
+pub const FLOW_SHARE: f64 = 5e-3;
+/// ...or in MW, if this is more.
+pub const LEAST_FLOW_MW: f64 = 1e-3;
+
 /// How far a device may lie outside its range or circle, in MW or MVA.
 pub const DEVICE_MW: f64 = 1e-6;
 

@@ -1,6 +1,6 @@
 //! The limits of a network, and by how much one is missed.
 
-use crate::{BusId, tolerance};
+use crate::{BusId, KW_PER_MW, tolerance};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;
@@ -23,15 +23,23 @@ pub enum Limit {
     #[serde(rename = "i_max")]
     #[strum(serialize = "i_max")]
     Current,
+    /// A session's [bound](crate::FlowLimit) on the real power that it takes in. That never gives way.
+    #[serde(rename = "import_max")]
+    #[strum(serialize = "import_max")]
+    Import,
+    /// Likewise on what it gives out.
+    #[serde(rename = "export_max")]
+    #[strum(serialize = "export_max")]
+    Export,
 }
 
 impl Limit {
-    /// All three.
+    /// The three that a case gives it.
     pub const ALL: [Self; 3] = [Self::VoltageHigh, Self::VoltageLow, Self::Current];
 
     /// 1 for an upper limit, and -1 for a lower one.
     pub fn sign(self) -> f64 {
-        if self == Self::VoltageLow { -1.0 } else { 1.0 }
+        if matches!(self, Self::VoltageLow | Self::Export) { -1.0 } else { 1.0 }
     }
 
     /// The magnitude that exceeds the limit `at` by `excess`, in the units of [`tolerance`](Self::tolerance).
@@ -45,10 +53,12 @@ impl Limit {
     }
 
     /// By how much it may be exceeded: per unit for a voltage, and as a share of the rating for a current.
+    /// For real power it is the least of the usual ones, in MW.
     pub fn tolerance(self) -> f64 {
         match self {
             Self::VoltageHigh | Self::VoltageLow => tolerance::VOLTAGE_PU,
             Self::Current => tolerance::CURRENT_SHARE,
+            Self::Import | Self::Export => tolerance::LEAST_FLOW_MW,
         }
     }
 }
@@ -73,7 +83,7 @@ pub struct Declaration(pub [Reach; 3]);
 impl Declaration {
     /// What it says of one limit.
     pub fn of(self, limit: Limit) -> Reach {
-        self.0[limit as usize]
+        self.0.get(limit as usize).copied().unwrap_or_default()
     }
 
     /// For each limit, whichever goes further.
@@ -138,6 +148,14 @@ impl fmt::Display for Violation {
             Limit::VoltageLow => write!(f, "the voltage at bus {bus} {is} {excess:.3} pu below its limit"),
             Limit::Current => {
                 write!(f, "the current to bus {bus} {is} {:.1}% above its limit", 100.0 * excess)
+            }
+            Limit::Import | Limit::Export => {
+                let way = if self.limit == Limit::Import { "import" } else { "export" };
+                write!(
+                    f,
+                    "the {way} at bus {bus} {is} {:.0} kW above its limit or target",
+                    excess * KW_PER_MW
+                )
             }
         }
     }

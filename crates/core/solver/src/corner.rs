@@ -99,7 +99,7 @@ fn growth(state: f64) -> f64 {
     if state > MOST_SHIFT { ((state - MOST_SHIFT) / STATE_PER_FOLD).exp() } else { 1.0 }
 }
 
-fn softplus(t: f64) -> f64 {
+pub fn softplus(t: f64) -> f64 {
     t.max(0.0) + (-t.abs()).exp().ln_1p()
 }
 

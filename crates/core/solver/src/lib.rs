@@ -35,6 +35,7 @@ mod scale;
 mod search;
 mod session;
 mod spread;
+mod toll;
 mod unbalanced;
 
 pub use formulation::{Estimate, Message};

@@ -330,6 +330,7 @@ impl Solver {
         let least = NEARLY_WORST * self.miss().unwrap_or(0.0);
         of_any_kind!(&self.iterate, iterate => iterate.limits.violation(bus))
             .filter(|own| f64::from(own.tolerances()) >= least)
+            .or(of_any_kind!(&self.iterate, iterate => iterate.toll.violation(bus)))
     }
 
     /// After a step towards the nearest miss: says what more the bus's left-out devices would earn at its prices, if they could be commanded.

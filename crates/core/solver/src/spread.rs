@@ -87,6 +87,13 @@ pub struct OperatingPoint {
     pub current: Phasors,
 }
 
+impl OperatingPoint {
+    /// The real power that arrives.
+    pub fn flow_mw(&self) -> f64 {
+        self.voltage.dotc(&self.current).re
+    }
+}
+
 /// One bus's part in those sums. It outlasts a session, and the solver's iterate.
 #[derive(Clone, Debug)]
 pub struct Spreads {
@@ -117,6 +124,18 @@ impl Spreads {
         &self.own
     }
 
+    /// By how much the real power that arrives may rise and fall. The children's boxes lie along the voltages.
+    fn flow_mw(&self, site: &Site, ranges: &[(usize, InjectionRange)], caution: f64) -> [f64; 2] {
+        [0, 1].map(|way| {
+            let own = ranges.iter().map(|(_, range)| (range.p_mw[way] - range.expected.p).abs());
+            let below = self.heard[site.child_ports()]
+                .iter()
+                .flat_map(|message| message.extents().skip(way).step_by(Zonotope::BOX_NUMBERS))
+                .filter(|extent| (0.0..=LARGEST.into()).contains(extent));
+            own.chain(below).sum::<f64>() * (1.0 + caution * OUTWARD_SHARE)
+        })
+    }
+
     /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` keeps farther from the limits.
     pub fn update(
         &mut self,
@@ -131,6 +150,7 @@ impl Spreads {
             let drawn =
                 self.heard.iter().flat_map(SpreadMessage::extents).filter(|extent| *extent <= LARGEST.into());
             self.own = Spread { current_pu: SQRT_2 * drawn.fold(0.0, f64::max), ..Spread::default() };
+            self.own.flow_mw = self.flow_mw(site, ranges, caution);
             return;
         }
         let (circuit, point) = (Circuit::of(site), point());
@@ -156,6 +176,7 @@ impl Spreads {
         self.own = Spread {
             voltage_pu: voltages.reach().max(),
             current_pu: currents.reach().max(),
+            flow_mw: self.flow_mw(site, ranges, caution),
             ..Spread::default()
         };
         let aside_share = match site.wiring {
@@ -190,6 +211,7 @@ fn towards_limits(
     Limit::ALL.map(|kind| match kind {
         Limit::VoltageHigh => with_caution(up, farthest),
         Limit::VoltageLow => with_caution(down, farthest),
+        Limit::Import | Limit::Export => 0.0,
         // The same power takes more current at a lower voltage.
         Limit::Current => with_caution(greatest - magnitude + magnitude * down, more.max(less).hypot(aside)),
     })

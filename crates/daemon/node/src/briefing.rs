@@ -6,6 +6,8 @@ use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+pub use feederwide_controller::FlowStatus;
+
 /// The answer to `GET /v1/briefing`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -16,6 +18,9 @@ pub struct Briefing {
     pub charges: BTreeMap<DeviceId, f64>,
     /// How the session that was asked about stands at the buses that run here.
     pub groups: Vec<BusGroup>,
+    /// The flows that it has bounded there, if it is committed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub flows: BTreeMap<BusId, FlowStatus>,
 }
 
 /// Buses of one tree at which a session stands alike.
@@ -27,6 +32,8 @@ pub struct BusGroup {
     pub outcome: SessionOutcome,
     /// Why it has failed, or is in doubt.
     pub cause: Option<Cause>,
+    /// The same in words, which name the bus or the limit at fault.
+    pub reason: Option<String>,
     /// The buses.
     pub buses: Vec<BusId>,
 }
@@ -92,10 +99,19 @@ impl Briefing {
                 bus.cause.filter(|_| matches!(outcome, SessionOutcome::Failed | SessionOutcome::InDoubt));
             groups
                 .entry((tree, outcome))
-                .or_insert(BusGroup { tree, outcome, cause, buses: Vec::new() })
+                .or_insert_with(|| BusGroup {
+                    tree,
+                    outcome,
+                    cause,
+                    reason: cause.and(bus.reason.clone()),
+                    buses: Vec::new(),
+                })
                 .buses
                 .push(bus.bus);
         }
+        let flow = |bus: &BusStatus| {
+            Some((bus.bus, bus.committed().filter(|own| Some(own.issued_unix_ms) == issued_unix_ms)?.flow?))
+        };
         Self {
             session: buses
                 .iter()
@@ -108,6 +124,7 @@ impl Briefing {
                 .filter_map(|one| Some((one.device, one.soc?)))
                 .collect(),
             groups: groups.into_values().collect(),
+            flows: buses.iter().filter_map(flow).collect(),
         }
     }
 }

@@ -33,7 +33,7 @@ pub use bundle::*;
 pub use clock::unix_micros;
 pub use daemon::{die_with_parent, run, validate};
 pub use feederwide_controller::ForecastKind;
-pub use forecast::{BadForecast, EarlierCopy, Heading, Row, RowsWanted, Submission};
+pub use forecast::{BadForecast, EarlierCopy, FlowRow, Heading, Row, RowsWanted, Submission};
 pub use history::ACCOUNT_COLUMNS;
 pub use http::{Role, SUMMARY_HEARTBEAT, Trust, listen};
 pub use status::{BusStatus, DrainState, NodeStatus, Powers};

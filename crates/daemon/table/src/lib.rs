@@ -2,6 +2,7 @@
 //!
 //! Cases, records and the forecasts that are posted to a node are all read with this.
 
+pub mod forecast;
 mod header;
 mod rows;
 
@@ -53,6 +54,7 @@ pub struct Table<const N: usize, R = File> {
     rows: Rows<R>,
     record: ByteRecord,
     columns: [(&'static str, Option<usize>); N],
+    unread_columns: Vec<String>,
 }
 
 impl<const N: usize> Table<N> {
@@ -84,7 +86,20 @@ impl<const N: usize, R: Read> Table<N, R> {
         let row = rows.read(&mut record)?.unwrap_or(1);
         let positions = header::positions(&record, names, optional)
             .map_err(|problem| InputError::in_row(path, row, problem))?;
-        Ok(Self { rows, record, columns: std::array::from_fn(|at| (names[at], positions[at])) })
+        let unread = (0..record.len()).filter(|&at| !positions.contains(&Some(at)));
+        let titles = unread.map(|at| format!("{:.60}", String::from_utf8_lossy(record[at].trim_ascii())));
+        let unread_columns = titles.filter(|title| !title.is_empty()).collect();
+        Ok(Self {
+            rows,
+            record,
+            columns: std::array::from_fn(|at| (names[at], positions[at])),
+            unread_columns,
+        })
+    }
+
+    /// The titles of the columns that were not asked for.
+    pub fn unread_columns(&self) -> &[String] {
+        &self.unread_columns
     }
 
     /// The next row's cells, in the order in which the columns were named.

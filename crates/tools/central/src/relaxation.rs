@@ -24,6 +24,8 @@ struct Bus {
     v: Affine,
     /// The real and reactive power that the bus needs, less what its line delivers.
     shortfall: [Affine; 2],
+    /// The real power that its line delivers.
+    delivered: Affine,
 }
 
 /// The program, and the squared current of each line that has an impedance, by its bus.
@@ -34,6 +36,7 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
         size,
         v: source_v.into(),
         shortfall: [load.p.into(), load.q.into()],
+        delivered: Affine::default(),
     };
     let mut buses: Vec<Bus> = sizes.iter().zip(problem.loads()).map(start).collect();
     for (bus, device, range) in problem.priced_devices() {
@@ -49,6 +52,10 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
         currents.extend((line.r_pu.hypot(line.x_pu) > 0.0).then_some((at, l)));
     }
     let drawn = buses[0].shortfall[0].clone();
+    buses[0].delivered = drawn.clone();
+    for (at, limit) in problem.flow_limits() {
+        program.add_flow_limit(limit, &buses[at].delivered, sizes[at]);
+    }
     program.add_cost((drawn + problem.solar_available_mw()) * problem.energy_price());
     for Bus { size, shortfall, .. } in buses.into_iter().skip(1) {
         shortfall.into_iter().for_each(|shortfall| program.require_zero(shortfall * size.recip()));
@@ -90,7 +97,7 @@ pub fn greatest_sizes(problem: &Problem) -> Vec<f64> {
 fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, parent: &mut Bus) -> Variable {
     let (r, x, size) = (line.r_pu, line.x_pu, bus.size);
     let [p, q, l, v] = [size, size, size * size, 1.0].map(|size| program.variable(size));
-    bus.v = v.into();
+    (bus.v, bus.delivered) = (v.into(), p * 1.0 - l * r);
     for (part, (flow, impedance)) in [(p, r), (q, x)].into_iter().enumerate() {
         parent.shortfall[part] += flow;
         bus.shortfall[part] += l * impedance - flow;

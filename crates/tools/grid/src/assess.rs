@@ -1,6 +1,6 @@
 //! Whether setpoints are right: their cost, and how near the AC power flow comes to each kind of limit.
 
-use crate::{PowerFlow, Problem};
+use crate::{FlowExcess, PowerFlow, Problem};
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceRange, KW_PER_MW, Limit, LimitCost, Power, Violation, tolerance,
 };
@@ -41,6 +41,8 @@ pub struct Assessment {
     pub voltage_low: Excess<BusId>,
     /// The current above its limit, as a share of the limit.
     pub current: Excess<BusId>,
+    /// The worst of the bounds on import, of those on export, and of the targets.
+    pub flows: [Option<FlowExcess>; 3],
     /// The setpoint outside its range or circle, in MW or MVA.
     pub device: Excess<DeviceId>,
 }
@@ -55,6 +57,7 @@ impl Assessment {
     pub fn within_limits(&self) -> bool {
         self.voltage_high.amount.max(self.voltage_low.amount) <= tolerance::VOLTAGE_PU
             && self.current.amount <= tolerance::CURRENT_SHARE
+            && self.flows.iter().flatten().all(|flow| flow.tolerances <= 1.0)
             && self.device.amount <= tolerance::DEVICE_MW
     }
 
@@ -64,18 +67,33 @@ impl Assessment {
             Limit::VoltageHigh => self.voltage_high,
             Limit::VoltageLow => self.voltage_low,
             Limit::Current => self.current,
+            Limit::Import | Limit::Export => {
+                let own = self.flows.into_iter().flatten().filter(|flow| flow.kind == limit);
+                return own.map(FlowExcess::violation).min();
+            }
         };
         Some(Violation::new(excess.at?, limit, excess.amount))
     }
 
     /// The kinds of network limit that are reached, to a tenth of their tolerance, or passed.
     pub fn binding(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.binding_at().map(|(name, _)| name)
+    }
+
+    /// Each with the bus at which it has the least room, unless the voltage collapses.
+    pub fn binding_at(&self) -> impl Iterator<Item = (&'static str, Option<BusId>)> + use<> {
         let kinds = [
-            ("v_max", self.voltage_high.amount / tolerance::VOLTAGE_PU),
-            ("v_min", self.voltage_low.amount / tolerance::VOLTAGE_PU),
-            ("i_max", self.current.amount / tolerance::CURRENT_SHARE),
+            ("v_max", self.voltage_high.at, self.voltage_high.amount / tolerance::VOLTAGE_PU),
+            ("v_min", self.voltage_low.at, self.voltage_low.amount / tolerance::VOLTAGE_PU),
+            ("i_max", self.current.at, self.current.amount / tolerance::CURRENT_SHARE),
         ];
-        kinds.into_iter().filter(|&(_, tolerances)| tolerances > -0.1).map(|(name, _)| name)
+        let flows =
+            self.flows.into_iter().flatten().map(|flow| (flow.name(), Some(flow.bus), flow.tolerances));
+        kinds
+            .into_iter()
+            .chain(flows)
+            .filter(|&(.., tolerances)| tolerances > -0.1)
+            .map(|(name, at, _)| (name, at))
     }
 }
 
@@ -94,6 +112,15 @@ impl fmt::Display for Assessment {
         if let Some(bus) = self.current.at.filter(|_| self.current.amount > tolerance::CURRENT_SHARE) {
             broken.push(format!("the current to bus {bus} is {:.2}% too high", 100.0 * self.current.amount));
         }
+        let missed = self.flows.iter().flatten().filter(|flow| flow.tolerances > 1.0);
+        broken.extend(missed.map(|flow| {
+            format!(
+                "the flow at bus {} misses its {}_kw by {:.1} kW",
+                flow.bus,
+                flow.name(),
+                KW_PER_MW * flow.mw
+            )
+        }));
         if let Some(device) = self.device.at.filter(|_| self.device.amount > tolerance::DEVICE_MW) {
             broken.push(format!(
                 "device {device} is {:.4} kW outside its range",
@@ -133,6 +160,7 @@ impl Problem<'_> {
                 voltage_high,
                 voltage_low,
                 current,
+                flows: [None; 3],
                 device,
             };
         };
@@ -147,6 +175,9 @@ impl Problem<'_> {
         let beyond_farthest = limited.iter().map(|Limited { cost, magnitude, .. }| {
             (cost.kind.excess(cost.farthest(), *magnitude) / cost.kind.tolerance(), ())
         });
+        let flows = self.flow_excesses(&state);
+        let beyond_farthest =
+            beyond_farthest.chain(flows.into_iter().flatten().map(|flow| (flow.tolerances, ())));
         Assessment {
             cost: self.cost(setpoints, &state) + charge(1.0),
             forgiven: charge(0.0) - charge(1.0),
@@ -154,17 +185,22 @@ impl Problem<'_> {
             voltage_high,
             voltage_low,
             current,
+            flows,
             device,
         }
     }
 
     /// Each limit that these setpoints exceed by more than its tolerance, worst first. None if the voltage collapses.
     pub fn violations(&self, setpoints: &[Power]) -> Vec<Violation> {
-        let limited = self.power_flow(setpoints).map(|state| self.limited(&state)).unwrap_or_default();
+        let Some(state) = self.power_flow(setpoints) else { return Vec::new() };
+        let limited = self.limited(&state);
         let of_phases = limited.chunk_by(|a, b| (a.bus, a.cost.kind) == (b.bus, b.cost.kind));
         let violation = |one: &Limited| Violation::new(one.bus, one.cost.kind, one.excess());
         let worst = of_phases.filter_map(|phases| phases.iter().map(violation).min());
         let mut violations: Vec<_> = worst.filter(|violation| violation.tolerances() > 1).collect();
+        let flows = self.flow_excesses(&state).into_iter().flatten();
+        violations
+            .extend(flows.filter(|flow| flow.tolerances > 1.0 && !flow.is_target).map(FlowExcess::violation));
         violations.sort();
         violations
     }

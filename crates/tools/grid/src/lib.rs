@@ -23,6 +23,7 @@ mod assess;
 mod case;
 pub mod fairness;
 mod flow;
+mod flow_limits;
 pub mod generate;
 mod network;
 mod phase_flow;
@@ -41,6 +42,7 @@ pub use case::{
 };
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
+pub use flow_limits::FlowExcess;
 pub use network::{BusSpec, Network, NetworkError, Tree};
 pub use phase_flow::{Extremes, PhaseState};
 pub use phase_spec::{PhaseSpec, WiringError};

@@ -1,7 +1,9 @@
 //! One tree in one session.
 
 use crate::{Conditions, Network, Tree};
-use feederwide_model::{Device, DeviceKind, DeviceRange, Line, PhaseLoad, Power, Site, Wiring, tolerance};
+use feederwide_model::{
+    Device, DeviceKind, DeviceRange, FlowLimit, Line, PhaseLoad, Power, Site, Wiring, tolerance,
+};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -17,6 +19,7 @@ pub struct Problem<'a> {
     /// The tree's devices, each with the network's index of its bus.
     devices: &'a [(usize, Device)],
     ranges: &'a [DeviceRange],
+    has_targets: bool,
 }
 
 /// A [`Problem`] in which some devices are fixed at their fallbacks.
@@ -39,7 +42,7 @@ impl<'a> Problem<'a> {
     pub fn new(network: &'a Network, tree: &'a Tree, conditions: &'a Conditions) -> Self {
         let (devices, ranges) =
             (&network.devices()[tree.devices.clone()], &conditions.ranges[tree.devices.clone()]);
-        Self { network, tree, conditions, devices, ranges }
+        Self { network, tree, conditions, devices, ranges, has_targets: true }
     }
 
     /// The same problem with these devices left out, and so fixed at their fallbacks.
@@ -101,6 +104,19 @@ impl<'a> Problem<'a> {
         let (site, factor) =
             (&self.sites()[bus], self.conditions.jump_factors.get(&(self.tree.buses.start + bus)));
         factor.and_then(|&factor| site.narrowed(Some(factor)).ok()).map_or(Cow::Borrowed(site), Cow::Owned)
+    }
+
+    /// What the session asks of the real power that arrives at each bus, where it asks anything.
+    pub fn flow_limits(&self) -> impl Iterator<Item = (usize, FlowLimit)> + use<'a> {
+        let (source, has_targets) = (self.tree.buses.start, self.has_targets);
+        self.conditions.flow_limits.range(self.tree.buses.clone()).map(move |(bus, &limit)| {
+            (bus - source, FlowLimit { target_mw: limit.target_mw.filter(|_| has_targets), ..limit })
+        })
+    }
+
+    /// The same problem away from the expected point, where a flow need not meet its target.
+    pub fn without_targets(self) -> Self {
+        Self { has_targets: false, ..self }
     }
 
     /// The fixed consumption of each bus.

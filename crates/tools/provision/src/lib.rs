@@ -47,8 +47,8 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
-    BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, HttpConfig, LinksConfig,
-    NodeConfig, Row, Submission,
+    BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, FlowRow, HttpConfig,
+    LinksConfig, NodeConfig, Row, Submission,
 };
 use rayon::prelude::*;
 use share::Shares;
@@ -230,12 +230,14 @@ impl<'a> Division<'a> {
         at: impl Fn(usize) -> Option<Forecast>,
     ) -> Submission {
         let (mut covered, mut rows, mut jump_factor, mut jump_ratio) = (Vec::new(), Vec::new(), None, None);
+        let mut flow_limits = Vec::new();
         for (site, forecast) in buses.iter().filter_map(|&bus| Some((&self.case.sites()[bus], at(bus)?))) {
             covered.push(site.bus);
             jump_factor = forecast.jump_factor;
             let ratio = jump_factor.and(site.peaks()).map(|peaks| peaks.ratio(&forecast.phase_loads));
             jump_ratio = ratio.into_iter().chain(jump_ratio).reduce(f64::max);
             rows.extend(Row::all_of(site, &forecast));
+            flow_limits.extend(FlowRow::of(site.bus, &forecast));
         }
         Submission {
             session,
@@ -244,6 +246,7 @@ impl<'a> Division<'a> {
             jump_factor,
             jump_ratio: jump_ratio.filter(|&ratio| Some(ratio) > jump_factor),
             rows,
+            flow_limits,
             ..Submission::default()
         }
     }

@@ -139,7 +139,13 @@ impl Fleet {
                 jump_ratio,
                 rows,
                 edition: whole.edition.clone(),
-                row_numbers: Vec::new(),
+                flow_limits: whole
+                    .flow_limits
+                    .iter()
+                    .filter(|row| host.buses.contains(&row.bus))
+                    .copied()
+                    .collect(),
+                ..Submission::default()
             };
             let body = serde_json::to_vec(&own).expect("plain data always serialises");
             let most = Submission::bytes_max(host.buses.iter().filter_map(|bus| wanted.get(bus).copied()));

@@ -13,6 +13,7 @@ impl Fleet {
     /// `case` in that folder if one is given. Returns what the user should be told.
     pub fn complete(&self, whole: &mut Submission, table: &Path, case: Option<&Path>) -> Result<Vec<String>> {
         let (name, mut notes) = (|| table.display().to_string(), Vec::new());
+        notes.extend(whole.columns_note().map(|note| format!("{}: {note}.", name())));
         let unread = whole.idle_unread(&self.batteries);
         let forecasts = self.check(whole).with_context(name)?;
         let peaks = self.peaks().into_iter();

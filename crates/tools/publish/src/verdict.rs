@@ -6,10 +6,11 @@ use feederwide_client::Client;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 use feederwide_node::Submission;
-use feederwide_node::briefing::{Briefing, SessionOutcome};
+use feederwide_node::briefing::{Briefing, FlowStatus, SessionOutcome};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
+use std::rc::Rc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -23,6 +24,12 @@ const HOLD: Duration = Duration::from_secs(20);
 /// A host that has answered is asked again this often, while buses that it may take over are unaccounted for.
 const ASK_AGAIN: Duration = Duration::from_secs(3);
 
+/// No true reason is longer.
+const REASON_CHARACTERS_MAX: usize = 300;
+
+/// Of the bounded flows, this many are printed.
+const SHOWN_FLOWS_MAX: usize = 20;
+
 /// How a session has ended.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
@@ -32,9 +39,22 @@ pub struct Verdict {
     pub buses: usize,
     /// How many of those are known to apply it.
     pub applied_buses: usize,
+    /// The flows that it has bounded, by their buses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flows: Vec<BusFlow>,
 }
 
-/// The same for one tree.
+/// One bounded flow.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BusFlow {
+    /// Where it arrives.
+    pub bus: BusId,
+    /// How it stands.
+    #[serde(flatten)]
+    pub flow: FlowStatus,
+}
+
+/// How a session has ended in one tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TreeVerdict {
     /// Its source, if some host has answered for that.
@@ -43,13 +63,17 @@ pub struct TreeVerdict {
     pub outcome: SessionOutcome,
     /// Why it has failed, or is in doubt.
     pub cause: Option<String>,
+    /// The same in words.
+    pub reason: Option<String>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Word {
     tree: Option<Fingerprint>,
     outcome: SessionOutcome,
     cause: Option<&'static str>,
+    reason: Option<Rc<str>>,
+    flow: Option<FlowStatus>,
 }
 
 impl Verdict {
@@ -96,7 +120,8 @@ impl Verdict {
     }
 
     fn of(fleet: &Fleet, words: &HashMap<BusId, Word>) -> Self {
-        let unknown = TreeVerdict { source: None, outcome: SessionOutcome::Unknown, cause: None };
+        let unknown =
+            TreeVerdict { source: None, outcome: SessionOutcome::Unknown, cause: None, reason: None };
         let mut trees = BTreeMap::from_iter(
             fleet.hosts.iter().flat_map(|host| &host.trees).map(|&tree| (tree, unknown.clone())),
         );
@@ -109,12 +134,17 @@ impl Verdict {
             tree.source = tree.source.or(wanted.is_source.then_some(wanted.bus));
             if word.outcome > tree.outcome {
                 (tree.outcome, tree.cause) = (word.outcome, word.cause.map(String::from));
+                tree.reason = word.reason.as_deref().map(String::from);
             }
         }
         let mut trees = Vec::from_iter(trees.into_values());
         trees.sort_by_key(|tree| (tree.outcome, tree.source));
         Self {
             trees,
+            flows: fleet
+                .buses()
+                .filter_map(|bus| Some(BusFlow { bus, flow: words.get(&bus)?.flow? }))
+                .collect(),
             buses: fleet.buses.len(),
             applied_buses: words.values().filter(|word| word.outcome == SessionOutcome::Applied).count(),
         }
@@ -134,10 +164,19 @@ impl Verdict {
 /// A host is believed only about the buses that it can run.
 fn note(words: &mut HashMap<BusId, Word>, fleet: &Fleet, host: usize, briefing: Briefing) {
     for group in briefing.groups {
-        let word = Word { tree: group.tree, outcome: group.outcome, cause: group.cause.map(Into::into) };
+        let reason = group
+            .reason
+            .map(|text| format!("{:.REASON_CHARACTERS_MAX$}", text.replace(char::is_control, " ")).into());
+        let word = Word {
+            tree: group.tree,
+            outcome: group.outcome,
+            cause: group.cause.map(Into::into),
+            reason,
+            flow: None,
+        };
         for &bus in group.buses.iter().filter(|bus| fleet.hosts[host].buses.contains(bus)) {
             if words.get(&bus).is_none_or(|known| known.outcome <= word.outcome) {
-                words.insert(bus, word);
+                words.insert(bus, Word { flow: briefing.flows.get(&bus).copied(), ..word.clone() });
             }
         }
     }
@@ -155,7 +194,7 @@ impl fmt::Display for Verdict {
             self.applied_buses,
             self.buses
         )?;
-        for TreeVerdict { source, outcome, cause } in bad {
+        for TreeVerdict { source, outcome, cause, reason } in bad {
             let name = source.map_or("a tree whose source has not answered".to_owned(), |bus| {
                 format!("the tree of bus {bus}")
             });
@@ -164,7 +203,9 @@ impl fmt::Display for Verdict {
                 "\n  {name}: {outcome}{}",
                 cause.as_ref().map(|cause| format!(" ({cause})")).unwrap_or_default()
             )?;
+            reason.iter().try_for_each(|reason| write!(out, ": {reason}"))?;
         }
-        Ok(())
+        let mut flows = self.flows.iter().take(SHOWN_FLOWS_MAX);
+        flows.try_for_each(|BusFlow { bus, flow }| write!(out, "\n  bus {bus} {flow}"))
     }
 }

@@ -128,7 +128,7 @@ fn excesses(problem: &Problem, caps: &[f64]) -> Option<ByLimit> {
             let magnitude = match kind {
                 Limit::VoltageHigh => high,
                 Limit::VoltageLow => low,
-                Limit::Current => current_pu,
+                _ => current_pu,
             };
             site.limit_cost(kind)
                 .map_or(f64::NEG_INFINITY, |cost| kind.excess(cost.limit.at, magnitude) / kind.tolerance())

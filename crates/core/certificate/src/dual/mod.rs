@@ -41,6 +41,7 @@ pub use part::Part;
 pub use upstream::Upstream;
 
 use crate::Frozen;
+use crate::flow::Toll;
 use crate::plane::Vec2;
 use crate::tuning::{MIN_SMOOTHING, SMOOTHING_SHARE};
 use feederwide_model::Estimate;
@@ -48,6 +49,15 @@ use line::DualLine;
 
 fn estimated_price(estimate: &Estimate) -> Vec2 {
     Vec2::new(estimate.price_p, estimate.price_q)
+}
+
+fn toll(own: &Frozen) -> Toll {
+    Toll::new(own.forecast, own.estimate.toll)
+}
+
+/// What its feeders pay a source.
+fn source_price(source: &Frozen) -> Vec2 {
+    Vec2::x() * (source.forecast.energy_price + toll(source).price)
 }
 
 /// The size of the price at which the bus's line loses power. It sets the scale of prices.

@@ -88,3 +88,11 @@ fn overload(own: &Frozen, delivered: &SpreadFlow, v: TaylorModel) -> Option<Tayl
     let i_max = if delivered.spread.is_some() { limit.bound_for_ranges() } else { limit.bound() };
     Some(delivered.norm_squared().widened(delivered.linear_part_of_square()) - v * (i_max * i_max))
 }
+
+/// For each bound on the real power that is `delivered` to the bus, a quantity that is positive if that is out of tolerance.
+fn flow_excesses(own: &Frozen, delivered: SpreadFlow) -> impl Iterator<Item = TaylorModel> + use<> {
+    let flow = delivered.middle.p.widened(delivered.half_width(crate::plane::Vec2::x()));
+    let bounds =
+        own.forecast.flow_bounds().filter(move |bound| !bound.is_target || delivered.spread.is_none());
+    bounds.map(move |bound| flow * bound.kind.sign() + -crate::flow::proved_mw(bound))
+}

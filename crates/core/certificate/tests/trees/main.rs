@@ -1,5 +1,6 @@
 //! The certificate on whole trees, with every bus as the centre, against the exact power flow and Clarabel.
 
+mod flows;
 mod free_losses;
 mod frozen_tree;
 mod random;

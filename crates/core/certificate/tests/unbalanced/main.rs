@@ -1,5 +1,6 @@
 //! The certificate for unbalanced feeders, against the exact power flow.
 
+mod flows;
 mod frozen_tree;
 mod ranges;
 mod search;

@@ -70,7 +70,7 @@ tagged! {
 
     // 1 and 2 are retired.
     struct Plan {
-        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out, 7 stance, 8 exposed,
+        0 setpoints, 3 positions, 4 is_provisional, 5 exceeded, 6 left_out, 7 stance, 8 exposed, 20 flow,
     } unsaved { keeps_current_margin };
 
     enum Stance { 0 Active, 1 Passive, 2 Lingering } else Self::Active;
@@ -104,7 +104,11 @@ tagged! {
 
     enum ForecastKind { 0 Real, 1 Provisional };
 
-    struct Forecast { 0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor, 7 costs };
+    struct Forecast {
+        0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor, 7 costs, 8 flow_limit,
+    };
+
+    struct feederwide_model::FlowLimit { 0 import_max_mw, 1 export_max_mw, 2 target_mw, 3 tolerance_mw };
 
     struct PhaseLoad { 0 connection, 1 load, 2 p_exponent, 3 q_exponent, 4 capacitor_mvar, 5 tap_pu };
 
@@ -130,7 +134,7 @@ tagged! {
 
     enum DeviceKind { 0 Solar, 1 Battery, 2 Flex };
 
-    enum Limit { 0 VoltageHigh, 1 VoltageLow, 2 Current };
+    enum Limit { 0 VoltageHigh, 1 VoltageLow, 2 Current, 3 Import, 4 Export };
 }
 
 /// Implements [`Tagged`] by conversion to and from another form.

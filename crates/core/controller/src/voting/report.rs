@@ -130,6 +130,7 @@ impl Voting {
             is_provisional: plan.is_provisional,
             exceeded: shown(&plan.exceeded),
             exposed: shown(&plan.exposed),
+            flow: plan.flow.map(|(limit, flow_mw)| crate::FlowStatus::of(limit, flow_mw)),
             is_unproved: unproved.is_some(),
             gap_share: unproved.and_then(CostGap::share),
             setpoints: devices()

@@ -114,6 +114,11 @@ impl TwoPort {
         self.cross += stiffness * by_own * by_parent.transpose();
     }
 
+    /// Adds a `toll` to the supply at this end, as a response to the demand here.
+    pub fn add_toll(&mut self, toll: Response) {
+        self.own = self.own + toll;
+    }
+
     /// Carries the parent's supply over the line. Returns the supply at this end, then at the parent's,
     /// each as a response to the demand at this end.
     pub fn carry_down(&self, supply: &Response) -> (Response, Response) {

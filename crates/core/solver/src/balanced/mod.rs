@@ -23,6 +23,7 @@ use crate::room::Room;
 use crate::scale::{Outlay, Scales};
 use crate::session::Task;
 use crate::spread::OperatingPoint;
+use crate::toll::{Toll, TollState};
 use feederwide_model::{
     Complex, Declaration, Estimate, Forecast, Kink, Leg, Limit, Line, Phasors, Port, Power, Site,
 };
@@ -59,6 +60,8 @@ pub struct Iterate {
     point: Point,
     pub setpoints: Vec<Power>,
     pub limits: Limits,
+    #[serde(skip)]
+    pub toll: TollState,
     pub damping: Damping,
     pub scales: Scales,
     #[serde(skip)]
@@ -75,6 +78,7 @@ struct Step<'a> {
     devices: Vec<DeviceProblem>,
     /// The demand of the fixed load and the children.
     below: Response,
+    toll: Option<Toll>,
     elapsed_s: f64,
 }
 
@@ -110,6 +114,7 @@ impl Iterate {
             point: Point::flat(Triple::z()),
             setpoints: vec![Power::default(); site.devices.len()],
             limits: Limits::default(),
+            toll: TollState::default(),
             damping: Damping::new(method == Method::Curvature, site),
             scales: Scales::default(),
             room: Room::default(),
@@ -131,6 +136,7 @@ impl Iterate {
             forecast,
             devices: self.damping.devices(site, forecast, self.scales.prices),
             below: self.ends[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
+            toll: self.toll(task),
             elapsed_s,
         };
         let before = self.point;
@@ -148,6 +154,7 @@ impl Iterate {
         let (voltage, current) = self.point.magnitudes();
         let worst = |kind| if kind == Limit::Current { current } else { voltage };
         let is_moving = self.update_multipliers(&step, &solved)
+            | self.toll.update(task, step.toll, self.point.demand.x, elapsed_s)
             | self.damping.update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
             | self.scales.update_margin(budget_share, &self.room, elapsed_s)
             | self.room.review(task, &self.scales, self.outlay.room, worst, elapsed_s);
@@ -162,22 +169,35 @@ impl Iterate {
     pub fn infeasible_reports(&self) -> usize {
         let is_own = self.scales.is_absurd(self.point.supply.xy().norm())
             || self.limits.is_saturated()
+            || self.toll.is_missed()
             || self.scales.miss().is_some();
         usize::from(is_own) + self.ends.iter().filter(|end| end.reports_infeasible()).count()
     }
 
-    /// The source's supply is fixed, whatever is drawn.
+    /// The source's supply is fixed, but for any toll.
     fn solve_source(&mut self, step: &Step) -> Solved {
-        let supply = step.flat_supply();
-        let injection = device::total_best_response(&step.devices, &supply.xy()).injection;
-        let demand = step.below.at(&supply) - injection.push(0.0);
-        self.point = Point { demand, injection, ..Point::flat(supply) };
-        Solved {
-            demand: step.below,
-            supply: Response::constant(supply),
-            by_energy_price: Triple::x(),
-            penalties: None,
+        let mut flow_at = |toll: f64| {
+            let supply = step.flat_supply() + toll * Triple::x();
+            let injection = device::total_best_response(&step.devices, &supply.xy()).injection;
+            let demand = step.below.at(&supply) - injection.push(0.0);
+            self.point = Point { demand, injection, toll, ..Point::flat(supply) };
+            demand.x
+        };
+        let (mut demand, mut supply) = (step.below, Response::constant(step.flat_supply()));
+        if let Some(toll) = &step.toll {
+            toll.settle(flow_at(0.0), flow_at);
+            let give = device::total_best_response(&step.devices, &self.point.supply.xy()).slope;
+            let own = -self.point.injection.push(0.0);
+            demand = demand + Response::through(&self.point.supply, own, -give.fixed_resize(0.0));
+            supply = supply + self.point.tangent(toll);
+        } else {
+            flow_at(0.0);
         }
+        Solved { demand, supply, by_energy_price: Triple::x(), penalties: None }
+    }
+
+    fn toll(&self, task: Task) -> Option<Toll> {
+        self.toll.toll(task, &self.scales, self.damping.oscillation().max(task.cold_widening))
     }
 
     fn penalties(&self, task: Task, line: &Line) -> LimitPenalties {
@@ -235,6 +255,7 @@ impl Iterate {
                 received.response() + energy_price(step.forecast)
             }),
             below: step.below,
+            toll: step.toll,
             size: self.scales.subtree.size(),
         };
         problem.solve(&mut self.point);
@@ -342,7 +363,8 @@ impl Iterate {
         Estimate {
             v: supply.z,
             inflow: Power { p: demand.x, q: demand.y },
-            price_p: supply.x,
+            price_p: supply.x - point.toll,
+            toll: point.toll,
             price_q: supply.y,
             price_v: demand.z,
             voltage_multiplier,

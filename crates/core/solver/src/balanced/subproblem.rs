@@ -3,7 +3,7 @@
 //! One stuck bus would fail the whole tree, so there is no joint Newton iteration here, which can cycle. The
 //! problem is convex, so the current falls as its multiplier rises, and so does the voltage. That gives three
 //! nested searches, each monotone: the current's multiplier, the voltage's, and the devices' price. At a bus far
-//! from its limits the outer two end at their first trial.
+//! from its limits the outer two end at their first trial. A [toll](crate::toll) adds a fourth, around them all.
 
 use super::line::{Losses, TwoPort};
 use super::{Response, Triple};
@@ -11,6 +11,7 @@ use crate::device::{self, DeviceProblem};
 use crate::limits::LimitPenalties;
 use crate::response;
 use crate::search::fixed_point;
+use crate::toll::Toll;
 use feederwide_model::Line;
 use nalgebra::{Matrix2, Matrix3, Vector2};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ pub struct Point {
     pub voltage_multiplier: f64,
     /// Of `|S|² <= i_max² v`.
     pub current_multiplier: f64,
+    /// The part of the price here that is a [toll](crate::toll).
+    #[serde(skip)]
+    pub toll: f64,
 }
 
 impl Point {
@@ -39,6 +43,12 @@ impl Point {
     pub fn magnitudes(&self) -> (f64, f64) {
         let voltage = self.supply.z.max(0.25).sqrt();
         (voltage, self.demand.xy().norm() / voltage)
+    }
+
+    /// The tangent to `toll` at this point, as a supply.
+    pub fn tangent(&self, toll: &Toll) -> Response {
+        let slope = Matrix3::from_diagonal(&(toll.slope(self.demand.x) * Triple::x()));
+        Response::through(&self.demand, self.toll * Triple::x(), slope)
     }
 
     /// No flow, and the same supply at both ends of the line.
@@ -73,6 +83,7 @@ pub struct Subproblem<'a> {
     pub losses: Losses,
     pub devices: &'a [DeviceProblem],
     pub penalties: LimitPenalties,
+    pub toll: Option<Toll>,
     /// The parent's supply.
     pub above: Response,
     /// The demand of the fixed load and the children.
@@ -89,7 +100,7 @@ impl Subproblem<'_> {
         const SMALL_ERROR: f64 = 1e-4;
         for _ in 0..MOST_EXPANSIONS {
             let about = *point;
-            self.solve_for_current(&about, point);
+            self.solve_for_toll(&about, point);
             let moved = (point.demand - about.demand).xy().norm() / self.size
                 + (point.supply.z - about.supply.z).abs();
             let drop = Vector2::new(self.line.r_pu, self.line.x_pu).norm() * point.demand.xy().norm();
@@ -97,6 +108,16 @@ impl Subproblem<'_> {
                 break;
             }
         }
+    }
+
+    fn solve_for_toll(&self, about: &Point, point: &mut Point) {
+        point.toll = 0.0;
+        let Some(toll) = &self.toll else { return self.solve_for_current(about, point) };
+        toll.settle(point.demand.x, |price| {
+            point.toll = price;
+            self.solve_for_current(about, point);
+            if point.is_sane() { point.demand.x } else { f64::NAN }
+        });
     }
 
     fn solve_for_current(&self, about: &Point, point: &mut Point) {
@@ -121,7 +142,8 @@ impl Subproblem<'_> {
     fn solve_for_voltage(&self, about: &Point, point: &mut Point) {
         let LimitPenalties { high, low, .. } = &self.penalties;
         let line = self.two_port(&Point { current_multiplier: point.current_multiplier, ..*about });
-        let supplies = line.carry_down(&self.above);
+        let mut supplies = line.carry_down(&self.above);
+        supplies.0.offset.x += point.toll;
         let multiplier_at = |v| high.multiplier(v) + low.multiplier(v);
         fixed_point(point.supply.z, high.limit.width, multiplier_at, |multiplier| {
             point.voltage_multiplier = multiplier;
@@ -153,6 +175,9 @@ impl Subproblem<'_> {
         if let Some(penalty) = self.penalties.current {
             let stiffness = penalty.multiplier_slope(point.current) / (2.0 * penalty.limit.at).powi(2);
             two_port.add_rating_penalty(self.line, stiffness, &point.demand, &point.parent_supply);
+        }
+        if let Some(toll) = &self.toll {
+            two_port.add_toll(point.tangent(toll));
         }
         Expansion {
             demand_at_parent: two_port.carry_up(&demand),

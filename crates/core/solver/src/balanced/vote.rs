@@ -71,6 +71,7 @@ impl Iterate {
             losses: self.losses(site, forecast),
             devices: &devices,
             penalties,
+            toll: self.toll(task),
             above,
             below: bound,
             size: self.scales.subtree.size(),

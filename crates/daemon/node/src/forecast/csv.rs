@@ -1,8 +1,9 @@
 //! A forecast sent as rows of `forecast.csv`, with the session and its prices in the query string.
 
-use super::{BadForecast, Row, Submission};
+use super::{BadForecast, FlowRow, Row, Submission};
 use anyhow::{Context, Result, anyhow, ensure};
-use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
+use feederwide_model::{BusId, DeviceId, Fingerprint, FlowLimit, Session};
+use feederwide_table::forecast::refuse_lost_limits;
 use feederwide_table::{Cell, InputError, Table};
 use serde::Deserialize;
 use std::path::Path;
@@ -54,8 +55,7 @@ pub struct Heading {
 impl Submission {
     /// Reads a CSV body.
     pub fn from_csv(heading: &Heading, body: &[u8]) -> Result<Self, BadForecast> {
-        let (row_numbers, rows) = rows(body, heading.session).map_err(BadForecast)?.into_iter().unzip();
-        Ok(Self {
+        let mut submission = Self {
             edition: heading.edition.clone(),
             session: heading.session,
             energy_price: heading.energy_price,
@@ -64,35 +64,61 @@ impl Submission {
             trees: parse_list("trees", heading.trees.as_deref(), Fingerprint)?.unwrap_or_default(),
             buses: parse_list("buses", heading.buses.as_deref(), BusId)?,
             jump_factor: heading.jump_factor,
-            jump_ratio: None,
-            rows,
-            row_numbers,
-        })
+            ..Self::default()
+        };
+        submission.read_rows(body).map_err(BadForecast)?;
+        Ok(submission)
     }
-}
 
-/// Each with its number.
-fn rows(body: &[u8], mut posted: Session) -> Result<Vec<(u64, Row)>> {
-    let located = |bad: InputError| match bad.row {
-        Some(row) => anyhow!("row {row}: {}", bad.problem),
-        None => anyhow!(bad.problem),
-    };
-    let mut table = Table::from_reader(Path::new("body"), body, COLUMNS, &COLUMNS[REQUIRED_COLUMNS..])
-        .map_err(|bad| anyhow!("header: {}", bad.problem))?;
-    let mut rows = Vec::new();
-    while let Some(cells) = table.next_row().map_err(located)? {
-        let number = cells[0].row();
-        rows.push((number, row(cells, &mut posted).with_context(|| format!("row {number}"))?));
+    fn read_rows(&mut self, body: &[u8]) -> Result<()> {
+        let located = |bad: InputError| match bad.row {
+            Some(row) => anyhow!("row {row}: {}", bad.problem),
+            None => anyhow!(bad.problem),
+        };
+        let names: [_; COLUMNS.len() + FlowLimit::COLUMNS.len()] =
+            [&COLUMNS[..], &FlowLimit::COLUMNS].concat().try_into().expect("the lengths add up");
+        let mut table = Table::from_reader(Path::new("body"), body, names, &names[REQUIRED_COLUMNS..])
+            .map_err(|bad| anyhow!("header: {}", bad.problem))?;
+        self.unread_columns = table.unread_columns().to_vec();
+        refuse_lost_limits(&self.unread_columns).map_err(|problem| anyhow!("header: {problem}"))?;
+        let mut posted = self.session;
+        while let Some([cells @ .., import, export, target, tolerance]) = table.next_row().map_err(located)? {
+            let added = self.add_row(cells, [import, export, target, tolerance], &mut posted);
+            added.with_context(|| format!("row {}", cells[0].row()))?;
+        }
+        Ok(())
     }
-    Ok(rows)
+
+    /// A row may bound a flow and say nothing else.
+    fn add_row(
+        &mut self,
+        cells: [Cell<'_>; COLUMNS.len()],
+        of_flow: [Cell<'_>; 4],
+        posted: &mut Session,
+    ) -> Result<()> {
+        let [bus, p_kw, session, rest @ ..] = cells;
+        let session = optional(session)?.map_or(*posted, Session);
+        if *posted == Session(0) {
+            *posted = session;
+        }
+        ensure!(session == *posted, "session is {session} in a forecast for session {posted}");
+        let [import, export, target, tolerance] = of_flow.map(optional);
+        let limit = FlowRow::new(BusId(required(bus)?), [import?, export?, target?, tolerance?]);
+        self.flow_limits.extend(limit);
+        if limit.is_none() || rest.iter().chain([&p_kw]).any(|cell| !cell.is_empty()) {
+            self.rows.push(row(cells)?);
+            self.row_numbers.push(bus.row());
+        }
+        Ok(())
+    }
 }
 
 /// Only the form of each cell is checked here. Its value is checked afterwards, as for a JSON body.
-fn row(cells: [Cell<'_>; COLUMNS.len()], posted: &mut Session) -> Result<Row> {
+fn row(cells: [Cell<'_>; COLUMNS.len()]) -> Result<Row> {
     let [
         bus,
         p_kw,
-        session,
+        _,
         device,
         q_kvar,
         p_min_kw,
@@ -104,11 +130,6 @@ fn row(cells: [Cell<'_>; COLUMNS.len()], posted: &mut Session) -> Result<Row> {
         unbalanced @ ..,
     ] = cells;
     let [connection, capacitor_kvar, tap_pu, p_exponent, q_exponent] = unbalanced;
-    let session = optional(session)?.map_or(*posted, Session);
-    if *posted == Session(0) {
-        *posted = session;
-    }
-    ensure!(session == *posted, "session is {session} in a forecast for session {posted}");
     Ok(Row {
         bus: BusId(required(bus)?),
         device: optional(device)?.map(DeviceId),

@@ -1,19 +1,21 @@
 //! A forecast as a client sends it, and its division among the node's buses.
 
 mod csv;
+mod flow_row;
 mod intake;
 #[cfg(test)]
 mod tests;
 
 pub use csv::Heading;
+pub use flow_row::FlowRow;
 pub use intake::EarlierCopy;
 pub(crate) use intake::{Given, Intake, NotTaken};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Edition, Fingerprint, Forecast, KW_PER_MW, Offer,
-    Peaks, PhaseLoad, Phases, Power, Session, Site, UnixTime,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Edition, Fingerprint, FlowLimit, Forecast, KW_PER_MW,
+    Offer, Peaks, PhaseLoad, Phases, Power, Session, Site, UnixTime,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,6 +85,12 @@ pub struct Submission {
     pub jump_ratio: Option<f64>,
     /// The loads and devices. A bus without a load row consumes nothing; every device needs a row.
     pub rows: Vec<Row>,
+    /// Bounds and targets for the real power that arrives at buses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flow_limits: Vec<FlowRow>,
+    /// If it was read from CSV, the columns that were passed over.
+    #[serde(skip)]
+    pub unread_columns: Vec<String>,
     /// If the rows were read from CSV, the number that an editor shows for each.
     #[serde(skip)]
     pub row_numbers: Vec<u64>,
@@ -270,6 +278,11 @@ impl Submission {
         json.end().map(|()| parsed).map_err(|bad| BadForecast(bad.into()))
     }
 
+    /// What to tell the user, if it had columns that were not read.
+    pub fn columns_note(&self) -> Option<String> {
+        feederwide_table::forecast::note_on(&self.unread_columns)
+    }
+
     /// It is a real forecast if it has prices.
     pub fn kind(&self) -> ForecastKind {
         let has_prices = self.energy_price.or(self.loss_price).is_some();
@@ -368,6 +381,18 @@ impl Submission {
                 draft.with_context(|| format!("bus {} is not on this node, or not in `buses`", row.bus));
             draft.and_then(|draft| draft.add(row, self.kind())).with_context(|| self.row_name(index))?;
         }
+        for row in self.flow_limits.iter().filter(|row| !ignored.contains(&row.bus)) {
+            let draft = drafts.get_mut(&row.bus).context("it is not on this node, or not in `buses`");
+            draft
+                .and_then(|draft| {
+                    draft
+                        .flow_limit
+                        .get_or_insert_default()
+                        .add_cells(row.cells_kw())
+                        .map_err(anyhow::Error::msg)
+                })
+                .with_context(|| format!("the limit at bus {}", row.bus))?;
+        }
         drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self)?))).collect()
     }
 
@@ -404,6 +429,7 @@ struct Draft<'a> {
     phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
     costs: BTreeMap<usize, Offer>,
+    flow_limit: Option<FlowLimit>,
 }
 
 impl<'a> Draft<'a> {
@@ -414,6 +440,7 @@ impl<'a> Draft<'a> {
             phase_loads: Vec::new(),
             ranges: vec![None; wanted.devices.len()],
             costs: BTreeMap::new(),
+            flow_limit: None,
         }
     }
 
@@ -478,6 +505,7 @@ impl<'a> Draft<'a> {
             load,
             ranges: ranges.collect::<Result<_>>()?,
             costs: self.costs,
+            flow_limit: self.flow_limit,
             phase_loads: self.phase_loads,
             jump_factor: submission.jump_factor,
         })

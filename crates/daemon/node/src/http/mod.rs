@@ -206,8 +206,12 @@ async fn take_forecast(
         }
     };
     let submission = submission.map_err(NotTaken::Bad)?;
-    let session = submission.session;
-    Ok(Json(json!({ "session": session, "buses": api.intake.take(submission, kind).await? })))
+    let (session, warning) = (submission.session, submission.columns_note());
+    let mut answer = json!({ "session": session, "buses": api.intake.take(submission, kind).await? });
+    if let Some(warning) = warning {
+        answer["warning"] = warning.into();
+    }
+    Ok(Json(answer))
 }
 
 fn need_token(role: Role, what: &str) -> Result<(), Problem> {

@@ -201,6 +201,7 @@ paths:
                 properties:
                   session: { type: integer, description: The newest that any of them has heard of. }
                   charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
+                  flows: { type: object, additionalProperties: { $ref: "#/components/schemas/Flow" }, description: "By bus, in the session that was asked about." }
                   groups:
                     type: array
                     items:
@@ -209,6 +210,7 @@ paths:
                         tree: { type: [integer, "null"] }
                         outcome: { type: string, enum: [unknown, in_doubt, failed, committed, buffering, applied] }
                         cause: { type: [string, "null"] }
+                        reason: { type: [string, "null"] }
                         buses: { type: array, items: { type: integer } }
         default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, and 401 without a token." }
   /v1/openapi.yaml:
@@ -293,6 +295,7 @@ components:
         jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
         jump_ratio: { type: number, description: "Only from publish and provision: that greatest ratio, where the case's lines show that a smaller jump_factor is enough." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+        flow_limits: { type: array, items: { $ref: "#/components/schemas/FlowLimit" } }
     ProvisionalForecast:
       type: object
       additionalProperties: false
@@ -305,12 +308,33 @@ components:
         jump_factor: { type: number, minimum: 1, description: Required as for a real forecast. That of the real one counts. }
         jump_ratio: { type: number, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+        flow_limits: { type: array, items: { $ref: "#/components/schemas/FlowLimit" } }
     Taken:
       type: object
       required: [session, buses]
       properties:
         session: { type: integer }
         buses: { type: integer, description: How many took it. }
+        warning: { type: string, description: Names the columns of a CSV body that were ignored. }
+    FlowLimit:
+      description: What is asked, in this session, of the real power that arrives at a bus over its line, or that a source supplies. A CSV body has the same as columns.
+      type: object
+      additionalProperties: false
+      required: [bus]
+      properties:
+        bus: { type: integer }
+        import_max_kw: { type: number, minimum: 0 }
+        export_max_kw: { type: number, minimum: 0 }
+        target_kw: { type: number, description: An export is negative. }
+        tolerance_kw: { type: number, minimum: 0.01, description: "By how much each may be missed. By default 0.5% of it, and at least 1 kW." }
+    Flow:
+      description: The real power that arrives at a bus whose forecast has bounded it, by that bus's estimate when it voted.
+      type: object
+      properties:
+        p_kw: { type: number, description: An export is negative. }
+        import_room_kw: { type: [number, "null"], description: How much more could be imported. }
+        export_room_kw: { type: [number, "null"], description: How much more could be exported. }
+        target_kw: { type: [number, "null"] }
     Row:
       description: A bus's fixed load, which needs q_kvar, or a device's range, which needs p_min_kw and p_max_kw.
       type: object
@@ -360,6 +384,7 @@ components:
         beyond_limit_buses: { type: integer, description: Buses whose beyond_limit is set. }
         drain: { $ref: "#/components/schemas/DrainState" }
         ordered_devices: { type: integer, description: How many of the devices that it drives are under an operator's order. }
+        noncompliant_devices: { type: integer, description: "How many of those have not taken it, or are measured beyond it." }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         exceeded_limits: { type: integer, description: Limits that the setpoints in force are declared to exceed. }
         unproved_buses: { type: integer, description: "Buses that apply setpoints proved safe, at an unproved cost." }
@@ -427,6 +452,7 @@ components:
             is_provisional: { type: boolean, description: They were solved and proved for a provisional forecast. }
             is_unproved: { type: boolean, description: "They were committed as a last resort: proved safe, but not proved to be within 1% of the optimum." }
             gap_share: { type: [number, "null"], description: "If so, how far from the optimum their cost can be, as a share. Null if there is no bound." }
+            flow: { $ref: "#/components/schemas/Flow" }
             exceeded:
               description: With best effort, the limits of this bus that they are declared to exceed.
               type: array

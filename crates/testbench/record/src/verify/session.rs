@@ -51,12 +51,15 @@ pub fn judge(
     let in_tree = &allowances.in_tree(source);
     let mut check =
         SessionCheck { history, own, problem, session, allowances, in_tree, faults, breaches: Vec::new() };
+    let places = optimum.iter().flat_map(|optimum| optimum.physical.binding_at());
     let mut row = SessionRow {
         source,
         session,
         feasible: optimum.is_some() || stalled.is_some() || unassumed.is_some(),
         exact: is_exact(&optimum) || is_exact(&unassumed),
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
+        binding_at: Vec::from_iter(places.map(|(_, at)| at.map(|bus| bus.to_string()).unwrap_or_default()))
+            .join("+"),
         in_doubt: check.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
         left_out: own.left_out.len(),
         assumed: own.ranges.values().filter(|range| range.is_assumed).count(),
@@ -112,7 +115,8 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
-            self.check_ranges(as_given);
+            self.check_ranges(as_given.without_targets());
+            [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
@@ -242,6 +246,16 @@ impl SessionCheck<'_> {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
         Some(gap)
+    }
+
+    /// The least room that the commit leaves for import and for export, if any flow is bounded.
+    fn room_kw(&self) -> Option<[Option<f64>; 2]> {
+        self.problem.flow_limits().next()?;
+        let state = self.problem.power_flow(&powers(&self.committed_setpoints().ok()?))?;
+        let rooms = |way: usize| {
+            self.problem.bounded_flows(&state).filter_map(move |(_, limit, mw)| limit.room_mw(mw)[way])
+        };
+        Some([0, 1].map(|way| Some(rooms(way).reduce(f64::min)? * feederwide_model::KW_PER_MW)))
     }
 
     /// The limits hold for whatever the devices that were left out may do, and no curve answers that.

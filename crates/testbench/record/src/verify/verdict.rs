@@ -106,6 +106,13 @@ pub struct SessionRow {
     pub curve_error_pu: Option<f64>,
     /// The first reason given for its failure.
     pub reason: Option<String>,
+    /// For each kind in `binding`, the bus at which it has the least room, joined likewise.
+    #[serde(default)]
+    pub binding_at: String,
+    /// The least room that the committed setpoints leave within any `import_max_kw`.
+    pub import_room_kw: Option<f64>,
+    /// Likewise within any `export_max_kw`.
+    pub export_room_kw: Option<f64>,
 }
 
 impl SessionRow {

@@ -13,6 +13,7 @@ mod delivery;
 mod devices;
 mod failover;
 mod fairness;
+mod flows;
 mod hosts;
 mod kept;
 mod lookahead;

@@ -6,6 +6,7 @@
 use super::bound::{Bound, Edge, Give, Target};
 use super::device::Injector;
 use super::elimination::Block;
+use super::flows::Flow;
 use feederwide_grid::{PhaseState, Problem};
 use feederwide_model::{Complex, Kink, Leg, Legs, Limit, LimitCost, Wiring, rectangular};
 use nalgebra::{DMatrix, DVector, Matrix2, Vector2};
@@ -63,6 +64,7 @@ pub struct Bus {
     pub devices: Vec<Injector>,
     voltage_bounds: Vec<(Place, Bound)>,
     current_bounds: Vec<(Place, Bound)>,
+    pub flow: Flow,
     block: Block,
     /// The parts of the block's `k` and `g` that no target changes: the slopes of the losses, and the errors in Kirchhoff's laws.
     offsets: [DVector<f64>; 2],
@@ -108,6 +110,7 @@ impl Bus {
             current: rectangular::vector(&state.current),
             prices: DVector::zeros(size),
             devices: Vec::new(),
+            flow: Flow::default(),
             block: Block::new(DMatrix::identity(2, 2).kronecker(&ratio)),
             offsets: std::array::from_fn(|_| DVector::zeros(2 * size)),
             legs,
@@ -119,11 +122,16 @@ impl Bus {
 
     pub fn bounds(&mut self) -> impl Iterator<Item = &mut Bound> {
         let limits = self.voltage_bounds.iter_mut().chain(&mut self.current_bounds);
-        limits.map(|(_, bound)| bound).chain(self.devices.iter_mut().flat_map(|device| &mut device.bounds))
+        let of_flow = self.flow.bounds.iter_mut().map(|(_, bound)| bound);
+        limits
+            .map(|(_, bound)| bound)
+            .chain(of_flow)
+            .chain(self.devices.iter_mut().flat_map(|device| &mut device.bounds))
     }
 
     pub fn evaluate(&mut self) {
         self.offsets[0].fill(0.0);
+        self.flow.evaluate();
         self.voltage_bounds.iter_mut().for_each(|(place, bound)| bound.evaluate(place.read(&self.voltage)));
         self.current_bounds.iter_mut().for_each(|(place, bound)| bound.evaluate(place.read(&self.current)));
         for Injector { bounds, power, .. } in &mut self.devices {
@@ -194,6 +202,8 @@ impl Bus {
         let Block { shunt_offset, series_offset, .. } = &mut self.block;
         shunt_offset.copy_from(&self.offsets[0]);
         series_offset.copy_from(&self.offsets[1]);
+        shunt_offset.rows_mut(0, half).axpy(self.flow.toll, &self.current, 1.0);
+        series_offset.rows_mut(half, half).axpy(self.flow.toll, &self.voltage, 1.0);
         self.voltage_bounds.iter().for_each(|(place, bound)| place.add(shunt_offset, bound.force(target)));
         for (device, own) in self.devices.iter_mut().zip(&self.legs.of_device) {
             device.begin_step(target);
@@ -225,6 +235,34 @@ impl Bus {
             }
             device.bounds.iter_mut().for_each(|bound| bound.follow(device.step, target));
         }
+    }
+
+    /// The outward half at the source, whose voltages are fixed. All that it feeds pays its toll.
+    pub fn start_outward(&mut self, target: Target) {
+        let half = self.voltage.len();
+        self.block.y.rows_mut(half, half).axpy(self.flow.toll, &self.voltage, 0.0);
+        self.flow.step_mw = 0.0;
+        for device in &mut self.devices {
+            device.factor(0.0);
+            device.begin_step(target);
+            device.step += device.compliance.column(0) * (self.flow.toll * device.rating);
+            device.bounds.iter_mut().for_each(|bound| bound.follow(device.step, target));
+            self.flow.step_mw -= device.rating * device.step.x;
+        }
+    }
+
+    /// After the outward half: notes what the step does to its flow, and to its parent's if that is the `source`.
+    pub fn note_flow_step(&mut self, source: Option<&mut Self>) {
+        let (Block { y, w, .. }, half) = (&self.block, self.voltage.len());
+        self.flow.step_mw = self.voltage.dot(&w.rows(half, half)) + self.current.dot(&y.rows(0, half));
+        if let Some(source) = source {
+            source.flow.step_mw += (&self.ratio * &source.voltage).dot(&w.rows(half, half));
+        }
+    }
+
+    /// The real power that arrives. At the source, only that of the start.
+    pub fn flow_mw(&self) -> f64 {
+        self.voltage.dot(&self.current)
     }
 
     /// The most that the step changes a coordinate of its voltages.

@@ -9,6 +9,7 @@ mod bound;
 mod bus;
 mod device;
 mod elimination;
+mod flows;
 mod search;
 
 use crate::{Optimum, Stalled};

@@ -3,9 +3,10 @@
 use super::bound::{Bound, Give, Shares, Target};
 use super::bus::Bus;
 use super::device::Injector;
+use super::flows::Flow;
 use feederwide_grid::Problem;
 use feederwide_model::{Limit, Power, tolerance};
-use nalgebra::Vector2;
+use nalgebra::{DMatrix, DVector, Vector2};
 
 /// A step goes this share of the way to the nearest boundary.
 const TO_BOUNDARY: f64 = 0.99;
@@ -55,6 +56,10 @@ pub struct Search<'a> {
     damping: f64,
     last_steps: Vec<Vector2<f64>>,
     blocked_steps: usize,
+    /// The buses whose flows are bounded.
+    bounded: Vec<usize>,
+    /// What a toll of 1 at each of those adds to the step of each one's flow.
+    by_toll: DMatrix<f64>,
 }
 
 impl<'a> Search<'a> {
@@ -74,6 +79,7 @@ impl<'a> Search<'a> {
             stake += device.gradient().norm() + problem.loss_price().abs() * device.rating;
             buses[bus].devices.push(device);
         }
+        problem.flow_limits().for_each(|(at, limit)| buses[at].flow = Flow::new(limit, buses[at].flow_mw()));
         buses.iter_mut().for_each(Bus::evaluate);
         let mut search = Self {
             problem: *problem,
@@ -86,6 +92,8 @@ impl<'a> Search<'a> {
             damping: 10.0 * pace.least_damping,
             last_steps: vec![Vector2::zeros(); start.len()],
             blocked_steps: 0,
+            bounded: problem.flow_limits().map(|(at, _)| at).collect(),
+            by_toll: DMatrix::default(),
         };
         search.start(stake);
         Some(search)
@@ -119,7 +127,8 @@ impl<'a> Search<'a> {
 
     /// The kind of limit whose multipliers add up to most.
     pub fn dearest_limit(&mut self) -> Limit {
-        let prices = Limit::ALL.map(|kind| {
+        let kinds = [Limit::VoltageHigh, Limit::VoltageLow, Limit::Current, Limit::Import, Limit::Export];
+        let prices = kinds.map(|kind| {
             let own = self.bounds().filter(|bound| bound.give == Give::Loosened(kind));
             (kind, own.map(|bound| bound.next_multiplier()).sum::<f64>())
         });
@@ -137,6 +146,7 @@ impl<'a> Search<'a> {
             let [bus, parent] = ends(&mut self.buses, line);
             bus.factor(parent, self.damping)?;
         }
+        self.probe_tolls();
         let (count, sum) = self.products;
         self.find_step(0.0);
         let trial = self.longest_shares(1.0);
@@ -148,8 +158,10 @@ impl<'a> Search<'a> {
         let shares = self.longest_shares(TO_BOUNDARY);
         let least = LEAST_PRODUCT_SHARE * product;
         self.products.1 = self.bounds().map(|bound| bound.advance(shares, least)).sum();
-        for bus in &mut self.buses {
+        for (at, bus) in self.buses.iter_mut().enumerate() {
             bus.advance(shares.primal);
+            bus.flow.mw =
+                if at == 0 { bus.flow.mw + shares.primal * bus.flow.step_mw } else { bus.flow_mw() };
             bus.evaluate();
         }
         let change = loosening - self.loosening;
@@ -179,20 +191,51 @@ impl<'a> Search<'a> {
         loosening
     }
 
+    /// The steps of the bounded flows, if they pay these `tolls`.
+    fn flow_steps(&mut self, tolls: &DVector<f64>, target: Target) -> DVector<f64> {
+        self.bounded.iter().zip(tolls).for_each(|(&at, &toll)| self.buses[at].flow.toll = toll);
+        self.solve_at_tolls(target);
+        DVector::from_iterator(tolls.len(), self.bounded.iter().map(|&at| self.buses[at].flow.step_mw))
+    }
+
+    fn probe_tolls(&mut self) {
+        let (count, target) = (self.bounded.len(), Target { product: 0.0, loosening: self.loosening });
+        if count > 0 {
+            let free = self.flow_steps(&DVector::zeros(count), target);
+            let unit = |nth| DVector::from_fn(count, |row, _| f64::from(row == nth));
+            let columns = Vec::from_iter((0..count).map(|nth| self.flow_steps(&unit(nth), target) - &free));
+            self.by_toll = DMatrix::from_columns(&columns);
+        }
+    }
+
     fn solve(&mut self, target: Target) {
+        let mut right = self.flow_steps(&DVector::zeros(self.bounded.len()), target);
+        if self.bounded.is_empty() {
+            return;
+        }
+        let mut matrix = -&self.by_toll;
+        for (nth, &at) in self.bounded.iter().enumerate() {
+            let [toll, slope] = self.buses[at].flow.asked(target);
+            matrix[(nth, nth)] += slope.recip();
+            right[nth] += toll / slope;
+        }
+        if let Some(tolls) = matrix.lu().solve(&right) {
+            self.flow_steps(&tolls, target);
+        }
+        self.bounded.iter().for_each(|&at| self.buses[at].flow.follow(target));
+    }
+
+    fn solve_at_tolls(&mut self, target: Target) {
         self.buses[1..].iter_mut().for_each(|bus| bus.aim(target));
         for &line in self.lines.iter().rev() {
             let [bus, parent] = ends(&mut self.buses, line);
             bus.pass_inward(parent);
         }
-        for device in &mut self.buses[0].devices {
-            device.factor(0.0);
-            device.begin_step(target);
-            device.bounds.iter_mut().for_each(|bound| bound.follow(device.step, target));
-        }
+        self.buses[0].start_outward(target);
         for &line in &self.lines {
             let [bus, parent] = ends(&mut self.buses, line);
             bus.pass_outward(parent, target);
+            bus.note_flow_step((line[1] == 0).then_some(parent));
         }
     }
 

@@ -29,7 +29,8 @@ pub use switches::Switch;
 use crate::fairness::Rule;
 use crate::{BusSpec, Network, Problem, Tree};
 use feederwide_model::{
-    BusId, Charge, DeviceId, DeviceRange, Forecast, Offer, PhaseLoad, Position, Power, Session, Site,
+    BusId, Charge, DeviceId, DeviceRange, FlowLimit, Forecast, Offer, PhaseLoad, Position, Power, Session,
+    Site,
 };
 use provisional::Provisional;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,6 +76,8 @@ pub struct Conditions {
     pub positions: BTreeMap<DeviceId, Position>,
     /// By bus index, the [`Forecast::jump_factor`], if there is one. [`Case::with_jump_factor`] works it out.
     pub jump_factors: BTreeMap<usize, f64>,
+    /// By bus index, what is asked of the real power that arrives.
+    pub flow_limits: BTreeMap<usize, FlowLimit>,
 }
 
 impl Conditions {
@@ -112,6 +115,7 @@ pub struct Case {
     unsupplied_devices: BTreeMap<DeviceId, BusId>,
     unsupplied_parents: BTreeMap<BusId, BusId>,
     differs_in: Option<String>,
+    columns_note: Option<String>,
     referrals: BTreeMap<BusId, f64>,
     /// By source, the rules other than that of the least cost.
     rules: BTreeMap<BusId, Rule>,
@@ -252,6 +256,7 @@ impl Case {
                 .collect(),
             ranges: conditions.ranges[devices].to_vec(),
             jump_factor: conditions.jump_factors.get(&bus).copied(),
+            flow_limit: conditions.flow_limits.get(&bus).copied(),
         }
     }
 

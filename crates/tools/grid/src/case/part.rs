@@ -17,6 +17,7 @@ impl Case {
             costs: renumbered(&all.costs, devices),
             positions: all.positions.clone(),
             jump_factors: renumbered(&all.jump_factors, buses),
+            flow_limits: renumbered(&all.flow_limits, buses),
             ..*all
         };
         let provisional = self.provisional.iter().map(|(&session, all)| {

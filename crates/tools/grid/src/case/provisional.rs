@@ -48,6 +48,8 @@ impl Case {
             let Some(forecast) = self.provisional_at(session, bus) else { continue };
             conditions.loads[bus] = forecast.load;
             conditions.ranges[self.network.devices_at(bus)].copy_from_slice(&forecast.ranges);
+            conditions.flow_limits.remove(&bus);
+            conditions.flow_limits.extend(forecast.flow_limit.map(|limit| (bus, limit)));
             conditions.phase_loads.remove(&bus);
             if !forecast.phase_loads.is_empty() {
                 conditions.phase_loads.insert(bus, forecast.phase_loads);

@@ -11,9 +11,10 @@ use crate::table::{Cell, InputError, Table};
 use crate::transaction::hold_still;
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{
-    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Forecast, KW_PER_MW, Line, Offer,
-    PhaseLoad, Power, Session,
+    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Forecast, KW_PER_MW,
+    Line, Offer, PhaseLoad, Power, Session,
 };
+use feederwide_table::forecast::{note_on, refuse_lost_limits};
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
@@ -28,11 +29,18 @@ impl Case {
         case.conditions = read_prices(&folder.join(SESSIONS.0))?;
         let path = folder.join(FORECAST.0);
         case.conditions = case.read_rows(&path)?;
+        let tables = [&path, &folder.join(PROVISIONAL)].map(|path| open_forecast(path).ok());
+        case.columns_note = tables.iter().flatten().find_map(|table| note_on(table.unread_columns()));
         case.provisional = case.read_provisional(&folder.join(PROVISIONAL))?;
         case.outlook = case.read_outlook(&folder.join(OUTLOOK))?;
         let case = case.completed(&path)?.with_waiting_cars();
         case.sessions().try_for_each(|session| case.check_jumps(&path, session, case.conditions(session)))?;
         Ok(case)
+    }
+
+    /// What to tell the user, if its forecasts had columns that were not read.
+    pub fn columns_note(&self) -> Option<&str> {
+        self.columns_note.as_deref()
     }
 
     /// The same case with the forecasts in a file like `forecast.csv`. It ends with the last session that has a row.
@@ -74,15 +82,20 @@ impl Case {
     /// The rows of a file like `forecast.csv`, with the prices of each of its sessions. What has no row is left [`UNREAD`].
     fn read_rows(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {
         let mut sessions: Vec<Conditions> = self.conditions.iter().map(|own| self.unread(own)).collect();
-        let mut table: Table<14> = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &COSTS].concat())?;
-        while let Some(row @ [session, bus, ..]) = table.next_row()? {
+        let mut table = open_forecast(path)?;
+        while let Some([row @ .., import, export, target, tolerance]) = table.next_row()? {
+            let ([session, bus, rest @ ..], of_flow) = (row, [import, export, target, tolerance]);
             if !self.unsupplied.contains(&BusId(bus.integer()?)) {
                 let conditions = sessions.get_mut(session.integer::<usize>()?.wrapping_sub(1));
-                read_forecast_row(
-                    row,
-                    &self.network,
-                    conditions.ok_or_else(|| unknown(session, SESSIONS.0))?,
-                )?;
+                let conditions = conditions.ok_or_else(|| unknown(session, SESSIONS.0))?;
+                let [has_limit, has_rest] =
+                    [&of_flow[..], &rest].map(|cells| cells.iter().any(|cell| !cell.is_empty()));
+                if has_limit {
+                    read_flow_limit(bus, of_flow, &self.network, conditions)?;
+                }
+                if has_rest || !has_limit {
+                    read_forecast_row(row, &self.network, conditions)?;
+                }
             }
         }
         Ok(sessions.into_iter().map(|conditions| self.with_jump_factor(conditions)).collect())
@@ -106,7 +119,9 @@ impl Case {
     fn buses_with_rows(&self, conditions: &Conditions) -> Vec<bool> {
         let has_rows = |(bus, load): (usize, &Power)| {
             let ranges = &conditions.ranges[self.network.devices_at(bus)];
-            !load.p.is_nan() || ranges.iter().any(|range| !range.p_ref.is_nan())
+            !load.p.is_nan()
+                || conditions.flow_limits.contains_key(&bus)
+                || ranges.iter().any(|range| !range.p_ref.is_nan())
         };
         conditions.loads.iter().enumerate().map(has_rows).collect()
     }
@@ -346,6 +361,25 @@ pub(super) fn complete(
 
 fn lacks_row(path: &Path, session: Session) -> impl Fn(DeviceId) -> InputError {
     move |device| InputError::in_file(path, format!("device `{device}` has no row for session {session}"))
+}
+
+fn open_forecast(path: &Path) -> Result<Table<18>, InputError> {
+    let table = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &COSTS, &FlowLimit::COLUMNS].concat())?;
+    refuse_lost_limits(table.unread_columns()).map_err(|problem| InputError::in_row(path, 1, problem))?;
+    Ok(table)
+}
+
+fn read_flow_limit(
+    bus: Cell,
+    cells: [Cell; 4],
+    network: &Network,
+    conditions: &mut Conditions,
+) -> Result<(), InputError> {
+    let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
+    let [import, export, target, tolerance] = cells.map(|cell| cell.optional(Cell::number));
+    let added =
+        conditions.flow_limits.entry(at).or_default().add_cells([import?, export?, target?, tolerance?]);
+    added.map_err(|problem| bus.error(format_args!("where {problem}")))
 }
 
 pub(super) fn read_forecast_row(

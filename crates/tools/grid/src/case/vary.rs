@@ -23,6 +23,7 @@ impl Case {
             match sampler.pick(&Limit::ALL) {
                 Limit::VoltageHigh => spec.v_max_pu = spec.v_min_pu + left * band,
                 Limit::VoltageLow => spec.v_min_pu = spec.v_max_pu - left * band,
+                Limit::Import | Limit::Export => {}
                 Limit::Current => line.i_max_pu = line.i_max_pu.map(|rating| left * rating),
             }
         })

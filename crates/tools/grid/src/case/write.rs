@@ -110,12 +110,16 @@ impl Case {
     }
 
     fn forecast_columns(&self) -> Vec<&'static str> {
-        let mut all = self.conditions.iter().chain(self.provisional.values().map(|own| &own.conditions));
-        let costs = all.any(|own| !own.costs.is_empty()).then_some(COSTS);
-        self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS)
-            .into_iter()
-            .chain(costs.into_iter().flatten())
-            .collect()
+        let all = || self.conditions.iter().chain(self.provisional.values().map(|own| &own.conditions));
+        let mut columns = self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS);
+        let has_flow_limits = all().any(|own| !own.flow_limits.is_empty());
+        if has_flow_limits || all().any(|own| !own.costs.is_empty()) {
+            columns.extend(COSTS);
+        }
+        if has_flow_limits {
+            columns.extend(feederwide_model::FlowLimit::COLUMNS);
+        }
+        columns
     }
 
     pub(super) fn columns(&self, common: &[&'static str], unbalanced: &[&'static str]) -> Vec<&'static str> {
@@ -175,6 +179,12 @@ impl Case {
             let has_load = [conditions, real].iter().any(|either| either.loads[bus] != Power::default());
             if site.wiring.is_none() && has_load {
                 rows.push(load_row(conditions.loads[bus]));
+            }
+            if let Some(limit) = conditions.flow_limits.get(&bus) {
+                let mut row = row![session, site.bus];
+                row.resize(self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).len() + COSTS.len(), String::new());
+                row.extend(limit.cells_kw().map(optional));
+                rows.push(row);
             }
         }
         let devices = self.network.devices().iter().zip(conditions.ranges.iter().enumerate());

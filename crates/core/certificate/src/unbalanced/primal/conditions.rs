@@ -4,13 +4,13 @@
 //! remain, the two that are cheapest to merge are replaced by one that implies both. That is usually cheap, because the
 //! limits along one phase of a feeder all depend on the cut in nearly the same way.
 
-use super::enclosure::{Enclosure, Region, Scope};
+use super::enclosure::{Enclosure, Region, Scope, gains};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
 use feederwide_model::padded::{PerPhasor, Vector, magnitudes};
-use feederwide_model::{Limit, MOST_PHASES};
+use feederwide_model::{FlowBound, Limit, MOST_PHASES};
 
 /// Enough for an upper and a lower limit on each of three phases, and one more. With ranges, each phase has one more.
 pub const fn most_conditions(has_ranges: bool) -> usize {
@@ -39,7 +39,7 @@ impl Condition {
         let at_most = Paraboloid { curvature: PerPhasor::x(), ..Paraboloid::constant(-limit * limit) };
         let (excess, obstacle) = match kind {
             Limit::VoltageHigh => (at_most, Obstacle::VoltageHigh),
-            Limit::Current => (at_most, Obstacle::Current),
+            Limit::Current | Limit::Import | Limit::Export => (at_most, Obstacle::Current),
             Limit::VoltageLow => {
                 let direction = phasor.value.try_normalize(0.0).unwrap_or_else(Vector::zeros);
                 (
@@ -49,6 +49,27 @@ impl Condition {
             }
         };
         Self { excess, obstacle, scope }.after(&Substitution::new(phasor, region, scope))
+    }
+
+    /// Keeps the real power `voltage · current` within a `bound`.
+    ///
+    /// That is linear in the changes of both, but for their product. For any positive `a`, `|dV·dI| <= (a |dV|² + |dI|² / a) / 2`.
+    pub fn on_flow(bound: FlowBound, voltage: &Enclosure, current: &Enclosure, region: &Region) -> Self {
+        let scope = if bound.is_target { Scope::Expected } else { Scope::Ranges };
+        let reach =
+            |x: &Enclosure| (gains(&x.slope) * region.widest() + x.error + x.spread.reach()).norm().max(1e-9);
+        let (a, sign) = (reach(current) / reach(voltage), bound.kind.sign());
+        let mut excess =
+            Paraboloid::constant(sign * voltage.value.dot(&current.value) - crate::flow::proved_mw(bound));
+        for (own, other, bend) in [(voltage, current, a), (current, voltage, a.recip())] {
+            let term = Paraboloid {
+                value: 0.0,
+                slope: sign * other.value,
+                curvature: PerPhasor::repeat(bend / 2.0),
+            };
+            excess += term.after(&Substitution::new(&own.less(&own.value), region, scope));
+        }
+        Self { excess, obstacle: Obstacle::Current, scope }
     }
 
     /// The `substitution` must be for its scope.

@@ -1,0 +1,30 @@
+//! A session's [bounds](feederwide_model::FlowLimit) on the real power `P` that arrives at a bus.
+//!
+//! In the primal half each is one more condition. The dual half adds `toll · P - rent`, which is the toll's size times the
+//! bound's excess, and so is positive at no feasible point.
+
+use crate::USABLE;
+use feederwide_model::{FlowBound, Forecast};
+
+/// What the power flow must be proved not to pass.
+pub fn proved_mw(bound: FlowBound) -> f64 {
+    bound.most_mw + USABLE * bound.tolerance_mw
+}
+
+/// The two numbers of that term.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Toll {
+    pub price: f64,
+    pub rent: f64,
+}
+
+impl Toll {
+    /// At the `estimated` price, if the forecast has a bound on that side.
+    pub fn new(forecast: &Forecast, estimated: f64) -> Self {
+        let is_priced =
+            |bound: &FlowBound| (0.0..Forecast::LARGEST).contains(&(bound.kind.sign() * estimated));
+        let tightest_mw =
+            forecast.flow_bounds().filter(is_priced).map(|bound| bound.most_mw).reduce(f64::min);
+        tightest_mw.map_or_else(Self::default, |mw| Self { price: estimated, rent: estimated.abs() * mw })
+    }
+}

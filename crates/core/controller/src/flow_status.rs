@@ -1,0 +1,46 @@
+//! How a bounded flow of real power stands under a commit.
+
+use feederwide_model::{FlowLimit, KW_PER_MW};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// By the bus's estimate when it voted. Only the bounds are proved, and not the room that is left within them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FlowStatus {
+    /// What arrives. An export is negative.
+    pub p_kw: f64,
+    /// How much more could be imported, if that is bounded.
+    pub import_room_kw: Option<f64>,
+    /// Likewise exported.
+    pub export_room_kw: Option<f64>,
+    /// What was to arrive, if that was asked for.
+    pub target_kw: Option<f64>,
+}
+
+impl FlowStatus {
+    pub(crate) fn of(limit: FlowLimit, estimated_mw: f64) -> Self {
+        // The commit has proved that it is within them, to their tolerance.
+        let flow_mw = limit
+            .bounds()
+            .fold(estimated_mw, |mw, bound| mw - bound.kind.sign() * bound.excess_mw(mw).max(0.0));
+        let [import_room_kw, export_room_kw] =
+            limit.room_mw(flow_mw).map(|mw| Some(mw?.max(0.0) * KW_PER_MW));
+        let target_kw = limit.target_mw.map(|mw| mw * KW_PER_MW);
+        Self { p_kw: flow_mw * KW_PER_MW, import_room_kw, export_room_kw, target_kw }
+    }
+}
+
+impl fmt::Display for FlowStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {:.0} kW", if self.p_kw < 0.0 { "exports" } else { "imports" }, self.p_kw.abs())?;
+        let figures = [
+            ("target", self.target_kw),
+            ("room to import", self.import_room_kw),
+            ("room to export", self.export_room_kw),
+        ];
+        figures
+            .into_iter()
+            .filter_map(|(name, kw)| Some((name, kw?)))
+            .try_for_each(|(name, kw)| write!(f, "; {name} {kw:.0} kW"))
+    }
+}

@@ -1,0 +1,140 @@
+//! A bound or a target for the real power `P` that arrives at a bus, as a price on that power: the *toll*.
+//!
+//! It is the method of multipliers for `low <= P <= high`, with a rounded corner:
+//!
+//! ```text
+//! toll(P) = ramp(estimate + ρ (P - high)) - ramp(-estimate - ρ (P - low)),        ramp(x) ≈ max(0, x)
+//! ```
+//!
+//! The estimate follows the toll, so `P` comes to rest on the bound itself, however soft `ρ` is. A [corner](crate::corner)
+//! rests up to a width beyond its limit, which would not do for a target, or for a bound of 0 on a large flow.
+
+use crate::corner::softplus;
+use crate::scale::Scales;
+use crate::search::fixed_point;
+use crate::session::Task;
+use feederwide_model::{BusId, FlowBound, Limit, Violation};
+
+/// An excess of this share of the subtree's size doubles the prices in it.
+const SPAN_SHARE: f64 = 0.02;
+/// Full oscillation adds this many spans.
+const WIDENING: f64 = 10.0;
+/// The corner is rounded over this share of the typical price, and so many of those inside it the toll is exactly 0.
+const ROUNDING_SHARE: f64 = 0.02;
+const OUT_OF_REACH: f64 = 10.0;
+/// The toll ends at this many typical prices. So it gives way before a voltage or a current does, and is blamed itself.
+const MOST_TOLL: f64 = 100.0;
+/// In a second, the estimate moves by at most this share of the prices.
+const MOST_RISE_PER_S: f64 = 0.7;
+/// It rests once it is within this share of the typical price from the toll.
+const AT_REST: f64 = 1e-3;
+/// A proof needs about this share of the subtree's size to spare. The bound's tolerance counts towards that.
+const SPARE_SHARE: f64 = 5e-4;
+/// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
+const PATIENCE_S: f64 = 6.0;
+const HOPELESS_TOLL: f64 = 20.0;
+
+/// The toll as a function of the flow, for one step.
+#[derive(Clone, Copy, Debug)]
+pub struct Toll {
+    /// The most that is aimed at for the import, and for the export.
+    most_mw: [f64; 2],
+    estimate: f64,
+    stiffness: f64,
+    typical_price: f64,
+}
+
+impl Toll {
+    /// What one more MW costs at this flow. It is negative where export is bounded.
+    pub fn at(&self, flow_mw: f64) -> f64 {
+        let [import, export] = self.depths(flow_mw).map(|depth| depth.map_or(0.0, softplus));
+        self.typical_price * (ROUNDING_SHARE * (import - export)).clamp(-MOST_TOLL, MOST_TOLL)
+    }
+
+    /// The derivative of [`at`](Self::at).
+    pub fn slope(&self, flow_mw: f64) -> f64 {
+        if self.at(flow_mw).abs() >= MOST_TOLL * self.typical_price {
+            return 0.0;
+        }
+        self.depths(flow_mw).into_iter().flatten().map(|depth| self.stiffness / (1.0 + (-depth).exp())).sum()
+    }
+
+    /// Finds the toll that agrees with the `flow` which it leads to. The last call of that is for the answer.
+    pub fn settle(&self, guess_mw: f64, flow: impl FnMut(f64) -> f64) {
+        let width_mw = ROUNDING_SHARE * self.typical_price / self.stiffness;
+        fixed_point(guess_mw, width_mw, |flow_mw| self.at(flow_mw), flow);
+    }
+
+    /// How many roundings each ramp's argument is, unless it is out of reach.
+    fn depths(&self, flow_mw: f64) -> [Option<f64>; 2] {
+        [(1.0, self.most_mw[0]), (-1.0, self.most_mw[1])].map(|(sign, most_mw)| {
+            let price = sign * self.estimate + self.stiffness * (sign * flow_mw - most_mw);
+            Some(price / (ROUNDING_SHARE * self.typical_price)).filter(|&depth| depth > -OUT_OF_REACH)
+        })
+    }
+}
+
+/// What a bus keeps of its toll between steps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TollState {
+    estimate: f64,
+    /// Rises while a bound is missed at a hopeless toll, and falls otherwise.
+    missed_s: f64,
+    /// Which that is, and the least that it has been missed by meanwhile.
+    miss: Option<(Limit, f64)>,
+}
+
+impl TollState {
+    /// Nothing if the forecast asks nothing of the flow. `unrest` is from 0 to 1.
+    pub fn toll(&self, task: Task, scales: &Scales, unrest: f64) -> Option<Toll> {
+        let limit = task.forecast.flow_limit?;
+        let (size, typical_price, margin) = (scales.subtree.size(), scales.prices.typical, scales.inset());
+        let mut most_mw = [f64::INFINITY; 2];
+        for bound in limit.bounds().filter(|bound| !bound.is_target) {
+            let way = usize::from(bound.kind == Limit::Export);
+            let for_proof = (SPARE_SHARE * size - bound.tolerance_mw).max(0.0);
+            let for_depth = margin.units * margin.unit_share * bound.most_mw.min(size);
+            most_mw[way] = bound.most_mw - for_proof - for_depth - task.spread.flow_mw[way];
+        }
+        if let Some(target_mw) = limit.target_mw.map(|mw| mw.min(most_mw[0]).max(-most_mw[1])) {
+            most_mw = [target_mw, -target_mw];
+        }
+        let span_mw = SPAN_SHARE * size * (1.0 + WIDENING * unrest);
+        let stiffness = (typical_price + self.estimate.abs()) / span_mw;
+        Some(Toll { most_mw, estimate: self.estimate, stiffness, typical_price })
+    }
+
+    /// After a step that has found this flow under that `toll`. Returns whether it has further to go.
+    pub fn update(&mut self, task: Task, toll: Option<Toll>, flow_mw: f64, elapsed_s: f64) -> bool {
+        let Some(toll) = toll.filter(|_| flow_mw.is_finite()) else {
+            *self = Self::default();
+            return false;
+        };
+        let lag = toll.at(flow_mw) - self.estimate;
+        let most_rise = MOST_RISE_PER_S * (toll.typical_price + self.estimate.abs());
+        self.estimate += (2.0 * lag).clamp(-most_rise, most_rise) * elapsed_s.min(0.5);
+
+        let is_dear = self.estimate.abs() > HOPELESS_TOLL * toll.typical_price;
+        let is_missed = |bound: &FlowBound| is_dear && bound.excess_mw(flow_mw) > bound.tolerance_mw / 2.0;
+        if let Some(bound) = task.forecast.flow_bounds().find(is_missed) {
+            let least_mw =
+                self.miss.filter(|(kind, _)| *kind == bound.kind).map_or(f64::INFINITY, |(_, mw)| mw);
+            self.miss = Some((bound.kind, bound.excess_mw(flow_mw).min(least_mw)));
+            self.missed_s = (self.missed_s + elapsed_s).min(1.5 * PATIENCE_S);
+        } else {
+            self.missed_s = (self.missed_s - elapsed_s).max(0.0);
+            self.miss.take_if(|_| self.missed_s == 0.0);
+        }
+        lag.abs() > AT_REST * toll.typical_price || (self.miss.is_some() && self.missed_s < 1.5 * PATIENCE_S)
+    }
+
+    /// Whether the devices cannot keep a bound.
+    pub fn is_missed(&self) -> bool {
+        self.missed_s > PATIENCE_S
+    }
+
+    /// If so, which.
+    pub fn violation(&self, bus: BusId) -> Option<Violation> {
+        self.miss.filter(|_| self.is_missed()).map(|(kind, excess_mw)| Violation::new(bus, kind, excess_mw))
+    }
+}
