@@ -421,3 +421,39 @@ def test_it_gives_each_plant_s_loss_and_what_the_rule_cost(command, tmp_path, vi
     assert worst < otherwise
     assert float(re.search(r"The rule cost (\d+\.?\d*)", story)[1]) > 0
     expect(page.locator("#fairness tbody tr")).to_have_count((pd.read_csv(case / "devices.csv").kind == "solar").sum())
+
+
+def test_it_opens_with_a_verdict_that_names_the_limits_that_bound(run, command, visit):
+    judged = json.loads(command("verify", run / "case", run / "record", "--faults", "--format", "json"))["sessions"]
+    page = visit(run / "record", 1)
+    expect(page.locator("main > :first-child #headline")).to_have_text("No promise was broken. 3 of 4 sessions applied in time.")
+    expect(page.locator("#verdict")).to_have_class("warn")
+    expect(page.locator("#findings li").first).to_contain_text(f"1 session failed: {judged[2]['reason']}")
+    high = [one["binding_at"].split("+")[0] for one in judged if one["binding"].startswith("v_max")]
+    expect(page.locator("#findings li", has_text="high voltage")).to_contain_text(re.compile(rf"bound in {len(high)} sessions?, tightest at .*\b{high[0]}\b"))
+
+
+def test_a_bound_from_python_is_kept_and_its_room_is_shown(command, visit, tmp_path):
+    case = generate(buses=60, depth=8, sessions=1, start_hour=12)
+    source = int(case.buses.bus[case.buses.parent.isna()].iloc[0])
+    case.forecast.loc[case.forecast.device.isna(), ["p_kw", "q_kvar"]] *= 0.1
+    case.forecast = pd.concat([case.forecast, pd.DataFrame([dict(session=1, bus=source, import_max_kw=300, export_max_kw=20)])], ignore_index=True)
+    case.write(tmp_path / "case")
+    command("sim", tmp_path / "case", "--out", tmp_path / "record")
+    command("report", tmp_path / "case", tmp_path / "record")
+    page = visit(tmp_path / "record", 1)
+    expect(page.locator("#verdict")).to_have_class("good")
+    expect(page.locator("#findings")).to_contain_text(f"The limit for export bound in 1 session, tightest at bus {source}.")
+    expect(page.locator("#findings")).to_contain_text(re.compile("3(19|20|21) kW to import and [01] kW to export"))
+
+
+def test_it_can_be_read_on_a_phone(run, browser):
+    page = browser.new_page(viewport={"width": 360, "height": 740}, is_mobile=True, has_touch=True)
+    page.goto((run / "record" / "report.html").as_uri())
+    expect(page.locator("#story")).not_to_be_empty()
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+    expect(page.locator("#verdict")).to_be_in_viewport(ratio=1)
+    page.locator("#table tbody tr").nth(2).locator("td").first.tap()
+    expect(page.locator("#outcome")).to_have_text("failed")
+    expect(page.locator("nav")).not_to_be_in_viewport()
+    page.close()

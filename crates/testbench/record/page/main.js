@@ -21,7 +21,7 @@ async function chooseSession(position) {
   $("session-number").textContent = session.session;
   $("outcome").textContent = outcomeOf(session);
   $("outcome").style.background = COLOURS[outcomeOf(session)];
-  $("story").textContent = story(session) + standbysNote(tree, session);
+  $("story").textContent = `${story(session)}${standbysNote(tree, session)} ${roomLeft([session])}`.trim();
   [...$("table").tBodies[0].rows].forEach((row, nth) => row.classList.toggle("chosen", nth === position));
   showBars(tree.sessions, position, chooseSession);
   showMaps(tree, session, frame, document.querySelector("[name=colour]:checked").value, tree === view.mappedTree);
@@ -47,6 +47,7 @@ function firstPosition({ sessions }) {
 
 function start() {
   showHeading([count(DATA.frames.length, "session"), DATA.is_unbalanced ? "unbalanced" : "balanced", ...(DATA.other_trees.length ? [`${count(DATA.other_trees.length, "more tree")} in the totals only`] : [])]);
+  showVerdict();
   showBreaches();
   showTotals();
   showTrees();

@@ -1,6 +1,6 @@
 // Outcomes in words.
 
-const LIMITS = { v_max: "high voltage", v_min: "low voltage", i_max: "current" };
+const LIMITS = { v_max: "high voltage", v_min: "low voltage", i_max: "current", import_max: "import", export_max: "export", target: "a target power" };
 
 function limitsHeld({ binding }) {
   return binding.split("+").filter(Boolean).map((kind) => LIMITS[kind]).join(" and ");

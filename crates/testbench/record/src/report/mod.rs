@@ -41,6 +41,7 @@ const PAGE: Page = Page {
         include_str!("../../page/devices.js"),
         include_str!("../../page/fairness.js"),
         include_str!("../../page/sessions.js"),
+        include_str!("../../page/verdict.js"),
         include_str!("../../page/map.js"),
         include_str!("../../page/depth.js"),
         include_str!("../../page/main.js"),
