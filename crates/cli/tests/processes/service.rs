@@ -196,3 +196,57 @@ fn a_devices_history_runs_across_a_takeover_and_outlasts_its_hosts_in_the_archiv
     assert_eq!(bench.output(&offline).stdout, from_hosts.as_bytes());
     assert_eq!(history(&earlier), from_hosts, "no row counts twice");
 }
+
+#[test]
+fn a_bad_latest_table_costs_no_session() {
+    let (bench, host) = Bench::with_one_node(1);
+    put_latest(&bench, &bench.read(&table(&bench, 1)));
+    let service = Service::start(&bench, &host, "--period-s 3");
+    service.wait_for_applied(1);
+    put_latest(&bench, "bus,p_kw\n1,much\n");
+    wait_until("the one before serves on", || {
+        service
+            .sessions()
+            .iter()
+            .any(|one| one["table"] == "former-latest.csv" && one["outcome"] == "applied")
+    });
+    assert_says(&service.get("/metrics"), "feederwide_service_table_refused 1");
+}
+
+#[test]
+fn a_table_that_is_there_for_the_next_period_is_sent_as_the_provisional_one() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = crate::broker::Broker::provision(&bench, 1, "--links lan");
+    let _broker = broker.start();
+    start_all(&hosts);
+    put_latest(&bench, &bench.read(&table(&bench, 1)));
+    let later = bench.read(&table(&bench, 2));
+    bench.write(&format!("forecasts/{}.csv", (unix_s() as u64 / 4 + 4) * 4), &later);
+    let _service = Service::start(&bench, &hosts[0], "--period-s 4 --broker broker");
+    let retained = |topic: &str| {
+        let line = format!("mosquitto_sub -t feederwide/{}/{topic} -C 1 -W 40", hosts[0].name());
+        serde_json::from_slice::<Value>(&broker.client(Some(&hosts[0]), &line).stdout).unwrap()
+    };
+    let (first, provisional) = (retained("forecast"), retained("provisional"));
+    assert!(provisional["energy_price"].is_null() && provisional["rows"] != first["rows"]);
+    wait_until("its rows have become the real ones", || retained("forecast")["rows"] == provisional["rows"]);
+}
+
+#[test]
+fn with_the_history_a_plant_is_planned_for_its_readings_and_not_for_a_clear_sky() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"].into_iter());
+    let host = bench.one_host();
+    let inverter = Inverters::start("inverters.py", host.ip(), &["704"]);
+    host.drive(&format!("write_delay_s = 2\n{}\n[history]\nevery_s = 1", inverter.units(host.ip(), 0..1)));
+    host.start();
+    host.wait_until_ready();
+    put_latest(&bench, "bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,0,1400,,0,1400\n1,,50,10,,\n");
+    let first_told_kw = |options: &str| {
+        let service = Service::start(&bench, &host, &format!("--period-s 4 {options}"));
+        service.wait_for_applied(1);
+        host.bus(1)["applied"]["setpoints"][0]["p_kw"].as_f64().unwrap()
+    };
+    let [planned_kw, clear_kw] = ["--history --memory one", "--memory other"].map(first_told_kw);
+    assert!(planned_kw < clear_kw - 100.0, "{planned_kw} kW against {clear_kw}");
+}

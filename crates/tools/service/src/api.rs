@@ -1,6 +1,7 @@
 //! The service's HTTP API. Every copy answers, whether or not it is at work.
 
 use crate::ledger::{Entry, Ledger};
+use crate::tables::draft;
 use crate::{Service, parse_time, tables};
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::extract::{Query, Request, State};
@@ -15,12 +16,10 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::ConstG
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use strum::VariantArray;
-use tempfile::NamedTempFile;
 use tokio::runtime::Runtime;
 
 /// A table for a million buses is shorter.
@@ -62,13 +61,6 @@ fn token(dir: &Path) -> Result<String> {
     let token = feederwide_node::files::read_text(&path)?.trim().to_owned();
     ensure!(token.len() >= 16, "{}: a token needs 16 characters at least", path.display());
     Ok(token)
-}
-
-/// A hidden file that is whole on the disk, and is yet to get its name.
-fn draft(dir: &Path, content: &[u8]) -> std::io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(dir)?;
-    file.write_all(content)?;
-    file.as_file().sync_all().map(|()| file)
 }
 
 fn problem(status: StatusCode) -> impl Fn(anyhow::Error) -> (StatusCode, Json<Value>) {
@@ -124,7 +116,7 @@ async fn take_table(
         draft(&folder, &body)?.persist(folder.join(&name))?;
         Ok(std::fs::File::open(&folder)?.sync_all()?)
     })?;
-    Ok(Json(json!({ "table": name, "rows": table.rows.len() })))
+    Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": table.columns_note() })))
 }
 
 async fn sessions(State(service): State<Arc<Service>>) -> Answer<Json<Vec<Entry>>> {

@@ -87,15 +87,15 @@ fn next_issue(
 ) -> Result<Issue> {
     let settings = &service.settings;
     let read = |path: &Path| {
-        let csv = std::fs::read(path).map_err(Into::into);
-        csv.and_then(|csv| tables::read(&csv, settings, fleet, &last.forecast))
+        let csv = std::fs::read(path).map_err(anyhow::Error::from);
+        csv.and_then(|csv| Ok((tables::read(&csv, settings, fleet, &last.forecast)?, csv)))
             .with_context(|| path.display().to_string())
     };
     let (from_s, path, mut table) = newest_whole(service, read)?;
     let next_s = period_unix_s + i64::from(settings.period_s);
     let next =
         tables::due_at(settings, next_s)?.into_iter().next().filter(|&(next_from_s, _)| next_from_s > from_s);
-    let next = next.and_then(|(_, path)| Some((read(&path).ok()?, path)));
+    let next = next.and_then(|(_, path)| Some((read(&path).ok()?.0, path)));
 
     let (mut charges, mut highest) = (BTreeMap::new(), last.forecast.session);
     let briefings = ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
@@ -139,13 +139,16 @@ fn next_issue(
 /// The newest table that is due and is not refused, with the time from which it serves.
 fn newest_whole(
     service: &Service,
-    read: impl Fn(&Path) -> Result<Submission>,
+    read: impl Fn(&Path) -> Result<(Submission, Vec<u8>)>,
 ) -> Result<(i64, PathBuf, Submission)> {
     let mut refusal = None;
     for (from_s, path) in tables::due_at(&service.settings, now_unix_s() as i64)? {
         let table = read(&path).map_err(|error| _ = refusal.get_or_insert(error));
         service.has_bad_table.store(refusal.is_some(), Relaxed);
-        if let Ok(table) = table {
+        if let Ok((table, csv)) = table {
+            if let Err(error) = tables::keep_if_latest(&service.settings, &path, from_s, &csv) {
+                log!("warning: no copy of {} is kept: {error:#}", path.display());
+            }
             refusal
                 .iter()
                 .for_each(|error| log!("warning: a table is refused, so an older one serves: {error:#}"));

@@ -9,8 +9,11 @@ use feederwide_publish::{Fleet, now_unix_s};
 use feederwide_table::{Cell, InputError, Table};
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+use tempfile::NamedTempFile;
 
 /// A table serves for this long from its time, or for one period if that is longer.
 const LASTS_S: u32 = 900;
@@ -21,6 +24,32 @@ const LOST_LOADS_SHARE: f64 = 0.02;
 /// The folder of the tables that came over HTTP.
 pub(crate) fn posted(settings: &Settings) -> PathBuf {
     settings.memory.join("posted")
+}
+
+/// A hidden file that is whole on the disk, and is yet to get its name.
+pub(crate) fn draft(dir: &Path, content: &[u8]) -> std::io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(dir)?;
+    file.write_all(content)?;
+    file.as_file().sync_all().map(|()| file)
+}
+
+/// The copy of the last `latest.csv` that has served. It serves on if a bad one takes that name.
+fn former_latest(settings: &Settings) -> PathBuf {
+    settings.memory.join("former-latest.csv")
+}
+
+fn is_latest(path: &Path) -> bool {
+    path.file_stem().is_some_and(|name| name == "latest")
+}
+
+/// Keeps such a copy of the table at `path`, if that is one.
+pub(crate) fn keep_if_latest(settings: &Settings, path: &Path, from_unix_s: i64, csv: &[u8]) -> Result<()> {
+    if is_latest(path) {
+        let copy = draft(&settings.memory, csv)?;
+        copy.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(from_unix_s.try_into()?))?;
+        copy.persist(former_latest(settings))?;
+    }
+    Ok(())
 }
 
 /// Whether a table that serves from this time does so now or later.
@@ -47,6 +76,8 @@ pub(crate) fn drop_spent(settings: &Settings) -> Result<()> {
 pub(crate) fn due_at(settings: &Settings, unix_s: i64) -> Result<Vec<(i64, PathBuf)>> {
     let (folder, mut tables) = (&settings.forecasts, Vec::new());
     let files = fs::read_dir(folder).with_context(|| folder.display().to_string())?;
+    let written_s = |path: &Path| path.metadata().ok().map(|file| file.mtime());
+    let is_due = |from_s: &i64| (0..LASTS_S.max(settings.period_s).into()).contains(&(unix_s - from_s));
     for entry in files.chain(fs::read_dir(posted(settings)).into_iter().flatten()) {
         let path = entry?.path();
         let name = path.file_stem().unwrap_or_default().to_string_lossy();
@@ -55,15 +86,14 @@ pub(crate) fn due_at(settings: &Settings, unix_s: i64) -> Result<Vec<(i64, PathB
             continue;
         }
         // Any other name may be meant for a time that has not come.
-        let from_s = if name == "latest" {
-            path.metadata().ok().map(|file| file.mtime())
-        } else {
-            parse_time(&name).ok()
-        };
-        let is_due = |from_s: &i64| (0..LASTS_S.max(settings.period_s).into()).contains(&(unix_s - from_s));
+        let from_s = if is_latest(&path) { written_s(&path) } else { parse_time(&name).ok() };
         tables.extend(from_s.filter(is_due).map(|from_s| (from_s, path)));
     }
-    tables.sort_by(|a, b| b.cmp(a));
+    let former = former_latest(settings);
+    if let Some(&(latest_s, _)) = tables.iter().find(|(_, path)| is_latest(path)) {
+        tables.extend(written_s(&former).filter(is_due).map(|from_s| (from_s.min(latest_s), former.clone())));
+    }
+    tables.sort_by_cached_key(|(from_s, path)| std::cmp::Reverse((*from_s, *path != former, path.clone())));
     Ok(tables)
 }
 
@@ -71,6 +101,7 @@ pub(crate) fn due_at(settings: &Settings, unix_s: i64) -> Result<Vec<(i64, PathB
 pub(crate) fn parse(csv: &[u8], prices: [Option<f64>; 2]) -> Result<Submission> {
     const PRICES: [&str; 2] = ["energy_price", "loss_price"];
     let mut table = Submission::from_csv(&Heading::default(), csv)?;
+    table.unread_columns.retain(|title| !PRICES.contains(&title.as_str()));
     let own = || {
         let (mut columns, mut own) = (Table::from_reader(Path::new(""), csv, PRICES, &PRICES)?, [None; 2]);
         while let Some(cells) = columns.next_row()? {
