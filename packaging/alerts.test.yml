@@ -285,3 +285,22 @@ tests:
         exp_alerts:
           - exp_labels: { job: feederwide, instance: a, why: unauthentic, severity: ticket }
             exp_annotations: { summary: "a keeps dropping datagrams: unauthentic." }
+
+  - name: an order
+    interval: 1m
+    input_series:
+      - { series: 'feederwide_noncompliant_devices{job="feederwide", instance="a"}', values: 0 1x5 }
+      - { series: 'feederwide_ordered_devices{job="feederwide", instance="a"}', values: 3x1450 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: OrderNotObeyed, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: OrderNotObeyed
+        exp_alerts:
+          - exp_labels: { job: feederwide, instance: a, severity: page }
+            exp_annotations: { summary: "A device of a does not comply with an order." }
+      - { eval_time: 23h, alertname: OrderForgotten, exp_alerts: [] }
+      - eval_time: 24h1m
+        alertname: OrderForgotten
+        exp_alerts:
+          - exp_labels: { job: feederwide, severity: ticket }
+            exp_annotations: { summary: "Devices have been under orders for a day." }

@@ -148,6 +148,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not hear a neighbour." }
 
+      - alert: OrderNotObeyed
+        expr: feederwide_noncompliant_devices > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A device of {{ $labels.instance }} does not comply with an order." }
+
+      - alert: OrderForgotten
+        expr: sum by (job) (feederwide_ordered_devices) > 0
+        for: 24h
+        labels: { severity: ticket }
+        annotations: { summary: "Devices have been under orders for a day." }
+
       - alert: BrokerLost
         expr: feederwide_broker_lost > 0
         for: 2m

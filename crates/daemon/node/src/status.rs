@@ -60,6 +60,9 @@ pub struct NodeStatus {
     /// How many of the devices that it drives are under an operator's order.
     #[serde(default)]
     pub ordered_devices: usize,
+    /// Those of them that are not known to have taken it, or are measured beyond it.
+    #[serde(default)]
+    pub noncompliant_devices: usize,
     /// At how many buses the newest proof does not describe what the devices do.
     pub proof_void_buses: usize,
     /// At how many buses a voltage or a current is measured beyond its limit.

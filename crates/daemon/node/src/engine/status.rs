@@ -4,7 +4,13 @@ use super::Engine;
 use crate::{BusStatus, NodeStatus, STORE_VERSION, clock};
 use feederwide_controller::WIRE_VERSION;
 use feederwide_model::BusId;
+use feederwide_supervisor::{Compliance, OrderStatus};
 use std::collections::BTreeMap;
+
+/// How each device that is under an order stands.
+fn orders_of(buses: &[BusStatus]) -> impl Iterator<Item = OrderStatus> {
+    buses.iter().flat_map(|bus| &bus.devices).filter_map(|device| device.order)
+}
 
 impl Engine {
     /// The status of one bus, if its controller is running here, or of all that are.
@@ -54,10 +60,9 @@ impl Engine {
             left_out_devices: committed().map(|applied| applied.left_out.len()).sum(),
             exposed_limits: applied().map(|applied| applied.exposed.len()).sum(),
             assumed_devices: committed().map(|applied| applied.assumed.len()).sum(),
-            ordered_devices: buses
-                .iter()
-                .flat_map(|bus| &bus.devices)
-                .flat_map(|device| device.order)
+            ordered_devices: orders_of(&buses).count(),
+            noncompliant_devices: orders_of(&buses)
+                .filter(|order| order.compliance < Compliance::Unmeasured)
                 .count(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),

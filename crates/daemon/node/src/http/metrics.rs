@@ -110,6 +110,9 @@ impl Page {
         self.count("assumed_devices", help, node.assumed_devices);
         let help = "Limits that a left-out device may break, if it does not do what is expected of it";
         self.count("exposed_limits", help, node.exposed_limits);
+        self.count("ordered_devices", "Devices that are under an operator's order", node.ordered_devices);
+        let help = "Devices that have not taken their order, or are measured beyond it";
+        self.count("noncompliant_devices", help, node.noncompliant_devices);
         let void = node.proof_void_buses;
         self.count("proof_void_buses", "Buses whose devices do not do what the newest proof counts on", void);
         let beyond = node.beyond_limit_buses;
