@@ -21,3 +21,5 @@ def test_the_operators_tutorial_works(program: Path, tmp_path: Path) -> None:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
     assert ",solar,order," in (tmp_path / "history.csv").read_text()
+    assert "room to export 0 kW" in (tmp_path / "service.log").read_text()
+    assert "export_max" in re.findall(r'"binding":"([^"]*)"', (tmp_path / "trial/report.html").read_text())[0]
