@@ -1,9 +1,18 @@
 # A dead timer went unseen under load
 
 **How it showed.** `a_device_whose_timer_is_dead_holds_its_neighbour_until_it_is_mended` failed once on a busy machine: the neighbour applied session 2 while the device still held session 1.
+It passed 64 of 64 times with cores to spare. With 64 copies on one core it failed so in 7 of the 59 that ended.
 
-**What is known.** It passed 64 of 64 times with cores to spare. With 64 copies on one core it failed so in 7 of the 59 that ended, and in 10 of 51 with the daemon from before the host's redesign.
+**The cause.** A dead timer showed only in a reading that was *asked for* after the timer should have run out, while any failure after that moment counted as a lapse.
+Our guess was one missed reading. In virtual time, `supervisor/tests/timers.rs` found three ways, and the first needs no reading to be missed:
 
-**Likely cause, not proved.** A dead timer shows only in a reading that is taken after it should have run out. If that one reading goes unanswered, the device counts as silent, and so as lapsed.
+| the failure that counted | first seen with |
+| --- | --- |
+| The release is refused just after the moment, and its reading was asked for just before. | answers that take 0.6 s, and a timer of 4 s |
+| The first reading after the moment goes unanswered. | two missed readings in a row |
+| The host stalls in each reading, and takes its own timeouts for silence. | stalls of 4 s |
 
-**Left to try.** A device that has answered since its last write should miss several readings in a row before it counts as lapsed. That would not delay one that has been silent all along.
+**The fix.** A device that last showed a setpoint lapses only when it has also missed three readings in a row, in none of which the host has stalled. A refused write counts for nothing.
+Three readings take 10 s, so that delays no device that has been silent for most of its timer.
+
+**What no rule can see** is a dead timer in a device that is silent too. The contract asks for timers that work, and a make whose timer does not can be given the `control` `untimed`.

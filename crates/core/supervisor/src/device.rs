@@ -715,6 +715,7 @@ impl DeviceVisits {
                     self.reporter.status.delivery = None;
                     self.reporter.record.set_age(self.recalled_age + (turn.now - self.read_at));
                     self.reporter.unordered.note_lost();
+                    self.lapse.note_missed(asked);
                     self.permit.lost();
                     self.fitness.note_lost();
                 }

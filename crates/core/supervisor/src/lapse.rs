@@ -1,7 +1,8 @@
 //! When a device has surely dropped its setpoint.
 //!
 //! Every setpoint is written with a revert timer. So a release is met when the device reads back as released, or when it
-//! cannot be read and its timer has run out. Three things could undo a release after it was confirmed:
+//! cannot be read and its timer has run out. One that answers is judged by what it shows, since its timer may be dead.
+//! Three things could undo a release after it was confirmed:
 //!
 //! | what could write | defence |
 //! | --- | --- |
@@ -19,6 +20,9 @@ const UNNOTICED_JUMP: Duration = DeviceTiming::ANSWER_TIME;
 /// A device's neighbours wait this long for it, and are left out if it may take longer. The default timers need 44 s at most.
 const LONGEST_WAIT: Duration = Duration::from_secs(50);
 
+/// A device that has shown a setpoint counts as silent only when it has missed this many readings in a row.
+const MISSED_READINGS: u8 = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
     timing: DeviceTiming,
@@ -30,6 +34,10 @@ pub(crate) struct Lapse {
     timer_started_by: Option<Instant>,
     /// How long this process has stalled while it waited for the timer, and how far that had put off the former holders' last write.
     stalled: (Duration, Instant),
+    /// When the last stall of this process ended.
+    woke_at: Instant,
+    /// How many more readings it must miss before the setpoint that it last showed is left to its timer.
+    readings_owed: u8,
     /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
     has_outstayed: bool,
     /// Whether it has been found with our setpoint and no timer, and none has been started since.
@@ -48,6 +56,8 @@ impl Lapse {
             unsettled_until: now,
             timer_started_by: Some(now),
             stalled: Default::default(),
+            woke_at: now,
+            readings_owed: 0,
             has_outstayed: false,
             is_untimed: false,
             has_shut_formers_out: false,
@@ -85,6 +95,7 @@ impl Lapse {
         let was_idle = self.idle.is_some();
         self.idle = (!is_in_force).then(|| [self.idle.map_or(now, |[since, _]| since), now]);
         self.is_untimed &= is_in_force;
+        self.readings_owed = if is_in_force { MISSED_READINGS } else { 0 };
         let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
         if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
             let sent_by = terms.formers_renew_until.min(now + DeviceTiming::ANSWER_TIME);
@@ -115,7 +126,7 @@ impl Lapse {
 
     /// Whether it may keep a setpoint for longer than its neighbours can wait, unless it is reached.
     pub fn may_linger(&self, now: Instant, terms: Terms) -> bool {
-        terms.former_until.is_some() && !self.has_lapsed(now + LONGEST_WAIT, terms)
+        terms.former_until.is_some() && !self.lapses_by(now + LONGEST_WAIT, terms)
     }
 
     /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.
@@ -123,8 +134,14 @@ impl Lapse {
         self.timer_started_by = self.timer_started_by.map(|started_by| started_by.max(asked));
     }
 
+    /// A reading that was `asked` for then has failed. After a stall, that may be this process's own doing.
+    pub fn note_missed(&mut self, asked: Instant) {
+        self.readings_owed = self.readings_owed.saturating_sub((self.woke_at <= asked).into());
+    }
+
     /// The process did not run from `since` to `now`, or its clock jumped. It cannot tell which, so that time does not count.
     pub fn note_stall(&mut self, since: Instant, now: Instant, terms: Terms) {
+        self.woke_at = now;
         if !self.is_timer_out(since, terms) {
             let formers = self.formers_started_timer_by(terms).unwrap_or(self.stalled.1);
             self.stalled = (self.stalled.0 + (now - since), formers + (now - since));
@@ -157,6 +174,11 @@ impl Lapse {
 
     /// Whether the device had no setpoint at this time, and will get none, whether or not it can be read.
     pub fn has_lapsed(&self, at: Instant, terms: Terms) -> bool {
+        self.readings_owed == 0 && self.lapses_by(at, terms)
+    }
+
+    /// The same, if it stays silent until then.
+    fn lapses_by(&self, at: Instant, terms: Terms) -> bool {
         self.is_settled(at, terms) && self.is_timer_out(at, terms) && !self.has_outstayed && !self.is_untimed
     }
 

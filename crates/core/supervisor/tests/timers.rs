@@ -1,0 +1,126 @@
+//! Devices whose revert timers are dead, or that have none.
+
+use feederwide_controller::{Order, Ticket};
+use feederwide_model::{Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session};
+use feederwide_plant::Registers;
+use feederwide_supervisor::{Answer, Cause, Failure, Output, Request, Supervisor, Terms, Writes};
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(100);
+const INVERTER: Device = Device::new(DeviceId(0), DeviceKind::Solar, 1.0);
+
+/// The device's clock stands still, so no timer ever runs out.
+struct Bench {
+    supervisor: Supervisor,
+    device: Registers,
+    now: Instant,
+    answer_time: Duration,
+    coming: Option<(Instant, Answer)>,
+    is_confirmed: bool,
+}
+
+impl Bench {
+    fn following(device: Device, revert_s: u64) -> Self {
+        let timing = DeviceTiming { revert: Duration::from_secs(revert_s), ..DeviceTiming::default() };
+        let mut bench = Self {
+            supervisor: Supervisor::new(&[device], &[], timing, Instant::default()),
+            device: Registers::default(),
+            now: Instant::default(),
+            answer_time: TICK,
+            coming: None,
+            is_confirmed: false,
+        };
+        bench.apply(Some(0.5));
+        bench.run(30, |_| None);
+        assert!(bench.is_confirmed);
+        bench
+    }
+
+    fn apply(&mut self, p: Option<f64>) {
+        let setpoints = vec![p.map(|p| Power { p, q: 0.0 }.into())];
+        self.order(&Order::Apply { session: Session(1), setpoints, positions: Vec::new() });
+    }
+
+    fn order(&mut self, order: &Order) {
+        self.is_confirmed = false;
+        self.supervisor.command(Ticket(0), order, &[]);
+    }
+
+    /// A request is carried out unless `fault` makes it fail.
+    fn run(&mut self, seconds: u32, mut fault: impl FnMut(Request) -> Option<Failure>) {
+        for _ in 0..10 * seconds {
+            self.now = self.now + TICK;
+            if let Some((_, answer)) = self.coming.take_if(|(at, _)| *at <= self.now) {
+                self.supervisor.on_answer(0, answer);
+            }
+            let terms = Terms {
+                change_until: Instant::NEVER,
+                confirmed_at: self.now,
+                former_until: Some(Instant::default()),
+                ..Terms::RENEW_ONLY
+            };
+            let mut outputs = Vec::new();
+            self.supervisor.poll(self.now, terms, &mut outputs);
+            for output in outputs {
+                match output {
+                    Output::Request(_, request) => {
+                        let served = || self.device.serve(Instant::default(), request).unwrap();
+                        let answer = fault(request).map_or_else(served, Err);
+                        self.coming = Some((self.now + self.answer_time, answer));
+                    }
+                    Output::Confirmed(_) => self.is_confirmed = true,
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+fn refusal(request: Request) -> Option<Failure> {
+    (request != Request::Read)
+        .then(|| Failure { cause: Cause::Faulty("refused".into()), writes: Writes::Settled })
+}
+
+#[test]
+fn a_dead_timer_is_seen_although_it_is_due_between_a_reading_and_the_write_that_is_refused() {
+    for ticks in 1..20 {
+        let mut bench = Bench { answer_time: ticks * TICK, ..Bench::following(INVERTER, 4) };
+        bench.order(&Order::Release);
+        bench.run(60, refusal);
+        assert!(!bench.is_confirmed, "with answers after {ticks} ticks");
+    }
+}
+
+#[test]
+fn a_dead_timer_is_seen_although_any_two_readings_in_a_row_are_missed() {
+    for (revert_s, first) in
+        [4, 30].into_iter().flat_map(|revert_s| (0..30).map(move |first| (revert_s, first)))
+    {
+        let (mut bench, mut readings) = (Bench::following(INVERTER, revert_s), 0..);
+        bench.order(&Order::Release);
+        bench.run(90, |request| {
+            let mut is_missed = || (first..first + 2).contains(&readings.next().unwrap());
+            refusal(request).or_else(|| is_missed().then(|| Failure::silence(request)))
+        });
+        assert!(!bench.is_confirmed, "from reading {first}, with a timer of {revert_s} s");
+    }
+}
+
+#[test]
+fn a_reading_does_not_count_as_missed_if_the_host_has_stalled_in_it() {
+    for answered_s in 20..26 {
+        let mut bench = Bench::following(INVERTER, 30);
+        bench.order(&Order::Release);
+        bench.run(answered_s, refusal);
+        bench.answer_time = DeviceTiming::ANSWER_TIME;
+        for _ in 0..60 {
+            bench.run(1, |request| Some(Failure::silence(request)));
+            if bench.coming.is_some() {
+                bench.now = bench.now + 2 * DeviceTiming::ANSWER_TIME;
+            }
+        }
+        assert!(!bench.is_confirmed, "after {answered_s} s");
+        bench.run(50, |request| Some(Failure::silence(request)));
+        assert!(bench.is_confirmed, "a silent device lapses");
+    }
+}
