@@ -121,7 +121,8 @@ class Case:
             machines = machines | self.devices["export_limit_kw"].notna()
         if "referral" in self.buses:  # a curve would be in the case's voltages, but an inverter measures real ones
             machines = machines | self.devices["bus"].isin(self.buses["bus"][(self.buses["referral"] - 1).abs() > 1e-4])
-        self.devices["control"] = ((self.devices["kind"] == "flex") | machines).map({True: "fixed", False: "curve"})
+        control = ((self.devices["kind"] == "flex") | machines).map({True: "fixed", False: "curve"})
+        self.devices["control"] = control.mask(self.devices.get("control", control).isin(["untimed"]), "untimed")
         self.limits = pd.DataFrame(self._checked().sized_margins())
         widest_pu, share = self.limits["v_margin_pu"].max(), self.limits["i_margin_share"].max()
         note = f"{CURVES_NOTE}, and sessions aim up to {widest_pu:g} pu and {share:.0%} inside the limits. Their forecasts should assume high sun"

@@ -65,6 +65,10 @@ pub struct Args {
     // Covers `Device::fallback_mw`. Its gain was not measured, and no journal entry covers this switch.
     #[arg(long, conflicts_with = "case")]
     caps: bool,
+    /// Take the revert timers from some of its devices, or from all.
+    // Covers `ControlMode::Untimed`. Off so that seeds draw what they always have. See journal/devices-without-timers.md.
+    #[arg(long, conflicts_with = "case")]
+    untimed: bool,
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
@@ -158,6 +162,7 @@ impl Args {
             false => small_scenario(seed),
         };
         let case = if self.curves { case.with_curves() } else { case };
+        let case = if self.untimed { case.with_untimed_devices(seed) } else { case };
         let case = if self.caps { case.with_solar_fallback(0.001 * (seed % 5) as f64) } else { case };
         let case = if self.unbalanced { case.unbalanced(seed) } else { case };
         let case = if self.zip { case.with_voltage_dependent_loads(seed) } else { case };
@@ -189,6 +194,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let case = args.case.as_ref().map(|case| format!(" {} --links {}", case.display(), args.links));
     let curves = if args.curves { " --curves" } else { "" };
     let caps = if args.caps { " --caps" } else { "" };
+    let caps = caps.to_owned() + if args.untimed { " --untimed" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned() + if args.upgrades { " --upgrades" } else { "" };
     let loads = if args.zip { " --zip" } else { "" };

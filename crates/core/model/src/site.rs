@@ -107,8 +107,9 @@ pub enum DeviceKind {
 }
 
 /// What a device does between sessions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 pub enum ControlMode {
     /// It is held at the proved point.
     #[default]
@@ -120,6 +121,11 @@ pub enum ControlMode {
     // against 1.6%. Turn it on for real inverters, together with margins and a forecast of high sun. See
     // journal/weather.md.
     Curve,
+    /// It is held at the proved point with no revert timer, and so stays there until it is seen to let go.
+    // Gains the makes that have no timer, or none that works: four of the seven whose controls are published. Off since
+    // such a device keeps its neighbours' devices out for as long as it is silent. Turn it on where `probe` asks for it.
+    // See journal/devices-without-timers.md.
+    Untimed,
 }
 
 impl ControlMode {

@@ -38,6 +38,11 @@ impl Register {
         Self { name, model: (model.addr, model.len), address, is_wide: point.length == 2 }
     }
 
+    /// Whether both are of one model.
+    pub fn is_beside(self, other: Self) -> bool {
+        self.model == other.model
+    }
+
     pub fn end(self) -> u16 {
         self.address + 1 + u16::from(self.is_wide)
     }
@@ -105,7 +110,7 @@ impl Connection {
     pub async fn excerpt(&mut self, registers: &[Register]) -> Result<Snapshot, Fault> {
         for &register in registers {
             if self.recall(register).is_none() {
-                let beside = registers.iter().filter(|other| other.model == register.model);
+                let beside = registers.iter().filter(|other| other.is_beside(register));
                 let mut points = Vec::from_iter(beside.map(|other| other.address..other.end()));
                 points.sort_by_key(|point| point.start);
                 points.dedup();

@@ -3,7 +3,7 @@
 use crate::Fault;
 use crate::connection::{Connection, Register};
 use crate::writer::Writer;
-use feederwide_model::Levels;
+use feederwide_model::{Device, Levels};
 
 pub(crate) const WATTS_PER_MEGAWATT: f64 = 1e6;
 
@@ -14,16 +14,20 @@ const MOST_RATING_W: f64 = 1e10;
 pub(crate) const DISABLED: i32 = 0;
 pub(crate) const ENABLED: i32 = 1;
 
-/// The registers of a control function with a revert timer.
+/// The registers of a control function.
 pub(crate) struct Control {
     /// Its mode, and what it does when the timer runs out. With a `cap`, the value and the switch that it then reverts to.
     pub settings: Vec<(Register, i32)>,
-    /// The timer's length in seconds.
-    pub timer: Register,
+    /// The length of its revert timer in seconds, if it has one.
+    pub timer: Option<Register>,
     pub value: Register,
+    /// For a setpoint that is made of two limits: the one on the other direction, which gets the negative of `value`.
+    pub opposite: Option<Register>,
     /// What `value` can express.
     pub levels: Levels,
     pub enable: Register,
+    /// What that holds while the function is on.
+    pub on: i32,
     /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
     /// off. It is released by going back to this value, as it does by itself when its timer runs out.
     pub cap: Option<i32>,
@@ -68,6 +72,26 @@ fn symmetric(step_w: f64, most_counts: f64) -> Levels {
 }
 
 impl Control {
+    /// With no timer and no settings.
+    pub fn new(value: Register, levels: Levels, enable: Register) -> Self {
+        Self {
+            settings: Vec::new(),
+            timer: None,
+            value,
+            opposite: None,
+            levels,
+            enable,
+            on: ENABLED,
+            cap: None,
+            reversion: None,
+        }
+    }
+
+    /// Whether `device` may be driven by it.
+    pub fn suits(&self, device: &Device) -> bool {
+        self.timer.is_some() || !device.has_timer()
+    }
+
     /// The register's value for this many MW or Mvar. Nothing is rounded, since the proof is about exactly these.
     pub fn counts_of(&self, quantity: f64) -> Result<i32, Fault> {
         let counts = self.levels.count(quantity).ok_or(Fault::inexpressible(self.value.name, quantity))?;
@@ -76,7 +100,7 @@ impl Control {
 
     /// Sets everything but the switch. The timer goes first, so that no value of ours is ever in force without it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
-        writer.ensure(self.timer, writer.mark.1).await?;
+        self.set_timer(writer, writer.timer_s).await?;
         for &(register, setting) in &self.settings {
             writer.ensure(register, setting).await?;
         }
@@ -87,11 +111,25 @@ impl Control {
             }
             self.enable(writer).await?;
         }
-        writer.ensure(self.value, counts).await
+        self.set_value(writer, counts).await
+    }
+
+    pub async fn set_timer(&self, writer: &mut Writer<'_>, seconds: i32) -> Result<(), Fault> {
+        writer.ensure_all(self.timer.map(|timer| (timer, seconds)).as_slice()).await
+    }
+
+    /// Of two limits, the one that rises goes first, since a device may refuse a pair that leaves it no power at all.
+    pub async fn set_value(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
+        let mut values = vec![(self.value, counts)];
+        values.extend(self.opposite.map(|opposite| (opposite, -counts)));
+        if counts < writer.device.read(self.value).await? {
+            values.reverse();
+        }
+        writer.ensure_all(&values).await
     }
 
     pub async fn enable(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        writer.set(self.enable, ENABLED).await
+        writer.set(self.enable, self.on).await
     }
 
     pub async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
@@ -126,17 +164,23 @@ impl Control {
             found.push(device.read(register).await?);
         }
         let has_settings = self.settings.iter().map(|(_, setting)| setting).eq(&found);
-        let (timer_s, counts) = (device.read(self.timer).await?, device.read(self.value).await?);
-        let is_enabled = device.read(self.enable).await? != DISABLED;
+        let timer_s =
+            device.snapshot(self.timer.as_slice()).await?.first().map_or(0, |&(_, seconds)| seconds);
+        let (counts, switch) = (device.read(self.value).await?, device.read(self.enable).await?);
+        let is_enabled = switch != DISABLED;
+        let value = f64::from(counts) * self.levels.step;
+        // Some makes show a value as not implemented until it has been written.
+        let has_value = self.levels.count(value).is_some()
+            && device.holds(self.opposite.map(|opposite| (opposite, -counts)).as_slice()).await?;
         // It may rest at a cap that was counted for another `WMax`, or another case.
         let is_at_cap = self.cap.is_some_and(|cap| counts == cap || found == [counts, ENABLED]);
         let has_former_cap = is_enabled && !has_settings && self.rests_at_former_cap(device).await?;
         Ok(Found {
             timer_s,
-            value: f64::from(counts) * self.levels.step,
+            value,
             is_in_force: is_enabled && !is_at_cap && !has_former_cap,
             has_former_cap,
-            is_set_up: is_enabled && has_settings,
+            is_set_up: switch == self.on && has_settings && has_value,
         })
     }
 }

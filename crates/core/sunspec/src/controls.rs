@@ -37,8 +37,11 @@ pub(crate) struct Controls {
     pub capability: Capability,
     pub cone: Option<Cone>,
     pub half_circle: Option<HalfCircle>,
+    /// The factor by which a limit in per cent grows, if `WMax` returns to the nameplate.
+    pub growth: f64,
     /// The most that it injects under no `power_limit`, also once a derating has passed.
     pub lasting_mw: f64,
+    /// Nothing if it is this driver's own in a device without timers. Only a release ends its setpoint, and writes any cap.
     pub power_limit: Option<PowerLimit>,
     /// Whether that is none of this driver's, so that it also holds under a setpoint.
     pub is_limit_foreign: bool,
@@ -85,8 +88,10 @@ impl Controls {
         if let Some(ramp) = self.ramp {
             is_whole &= device.read(ramp).await? == FREE_RAMP;
         }
+        let mut capping = real.is_set_up.then_some(&self.real);
         if let Some(control) = &self.separate_cap {
             let found = control.read(device).await?;
+            capping = found.is_set_up.then_some(control);
             let is_lifted =
                 control.counts_of(found.value).ok() == control.counts_of(control.levels.most).ok();
             is_whole &= found.is_set_up && is_lifted;
@@ -112,12 +117,14 @@ impl Controls {
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
         if let Some(limit) = &self.power_limit {
-            cap_mw = limit.lasting(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
+            cap_mw = limit.lasting(device).await?.map_or(cap_mw, |limit| (limit * self.growth).min(cap_mw));
             if self.is_limit_foreign
                 && let Some(limit) = limit.now(device).await?
             {
                 capability.p_max = capability.p_max.min(limit);
             }
+        } else if let Some(&Control { cap: Some(cap), levels, .. }) = capping {
+            cap_mw = cap_mw.min(f64::from(cap) * levels.step * self.growth);
         }
         if let Some(limit) = &self.older_limit {
             let mut own = Vec::new();
@@ -160,14 +167,14 @@ impl Controls {
                     writer.ensure(volt_var.timer, timer_s).await?;
                 }
                 for control in self.separate_cap.iter().chain(&self.reactive).chain([&self.real]) {
-                    writer.ensure(control.timer, timer_s).await?;
+                    control.set_timer(writer, timer_s).await?;
                 }
                 Ok(())
             }
             Change::Hold(session, setpoint, shed_mw) => self.hold(writer, session, setpoint, shed_mw).await,
             Change::Shed(setpoint, shed_mw) => {
-                writer
-                    .set(self.real.value, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?)
+                self.real
+                    .set_value(writer, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?)
                     .await?;
                 // A limit that keeps the fallback cap is never off, since the node might die just then.
                 if writer.quirks.latch == Latch::Seen && self.real.cap.is_none() {
@@ -200,7 +207,9 @@ impl Controls {
     /// The registers in which a successor's work shows.
     pub fn watched(&self) -> Vec<Register> {
         let controls = self.of_setpoint().chain(&self.separate_cap);
-        let registers = controls.flat_map(|control| [control.timer, control.value, control.enable]);
+        let registers = controls
+            .flat_map(|control| [control.timer, Some(control.value), Some(control.enable), control.opposite])
+            .flatten();
         registers.chain(self.volt_var.iter().flat_map(VoltVar::watched)).collect()
     }
 
@@ -285,7 +294,11 @@ impl Controls {
 
     /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.
     async fn switch_both(&self, writer: &mut Writer<'_>, to: i32) -> Result<bool, Fault> {
-        let Some(reactive) = self.reactive.as_ref().filter(|_| self.real.cap.is_none()) else {
+        let Some(reactive) = self
+            .reactive
+            .as_ref()
+            .filter(|reactive| self.real.cap.is_none() && reactive.enable.is_beside(self.real.enable))
+        else {
             return Ok(false);
         };
         writer.try_span([self.real.enable, reactive.enable], to).await

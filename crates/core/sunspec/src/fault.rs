@@ -24,6 +24,10 @@ pub enum Fault {
     Stranger { serial: String, expected: String },
     #[error("cannot be driven safely: it lacks {0}")]
     Lacks(&'static str),
+    #[error(
+        "cannot be driven safely: it lacks a revert timer for {0}. Give it the `control` `untimed` in its case"
+    )]
+    NoTimer(&'static str),
     #[error("cannot {verb} {point}: {error}")]
     Modbus { verb: &'static str, point: &'static str, error: CallError },
     #[error("{point} was set to {written} and reads back as {read}")]

@@ -12,6 +12,7 @@
 //! | `writer` | writes that are guarded and read back |
 //! | `models` | a unit's own list of models |
 //! | `discovery` | which registers control a device |
+//! | `functions` | where each model keeps a control function |
 //! | `control` | setting, reading and releasing one quantity |
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
@@ -30,6 +31,7 @@ mod control;
 mod controls;
 mod discovery;
 mod fault;
+mod functions;
 mod line;
 mod measuring;
 mod meter;

@@ -3,6 +3,7 @@
 //! | model | read |
 //! | --- | --- |
 //! | 701, or else 101 to 103, or else 111 to 113 | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
+//! | 802, without those | `W` |
 //! | 713, or else 802, or else 124 | a battery's state of charge |
 //! | 123, without 701 | whether it has been disconnected |
 
@@ -54,7 +55,11 @@ impl Sensors {
             unsigned(new, New::LLV, New::V_SF).or(Quantity::unsigned(old, Old::PP_VPH_AB, Old::V_SF));
         let connection = Quantity::state(new, New::CONN_ST);
         let quantities = [
-            watts.or(Quantity::float(floats, Floats::W)),
+            watts.or(Quantity::float(floats, Floats::W)).or(Quantity::signed(
+                models.at(),
+                Model802::W,
+                Model802::W_SF,
+            )),
             vars.or(Quantity::float(floats, Floats::V_AR)),
             to_neutral.or(Quantity::float(floats, Floats::PH_VPH_A)),
             between.or(Quantity::float(floats, Floats::PP_VPH_AB)),

@@ -4,14 +4,12 @@
 
 use crate::connection::Connection;
 use crate::{CallError, Fault};
+use feederwide_model::DeviceKind;
 use sunspec::models::model1::Model1;
 use sunspec::{DEFAULT_DISCOVERY_ADDRESSES, Model, ModelAddr, SUNS_IDENTIFIER, Value};
 
 /// What stands in the place of a model after the last. The standard says 0xFFFF, and some makes give zeros.
 const ENDS: [u16; 2] = [0xffff, 0];
-
-/// The models by which a device can be driven.
-const CONTROLS: [u16; 2] = [704, 123];
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -52,16 +50,17 @@ impl Models {
     }
 
     /// Those of the piece of equipment that has controls, so that no other's serial, ratings or state is taken for its own.
-    pub fn of_device(self) -> Result<Self, Fault> {
+    pub fn of_device(self, kind: DeviceKind) -> Result<Self, Fault> {
+        let controls = [704, if kind == DeviceKind::Solar { 123 } else { 124 }];
         let mut has_begun = false;
         let pieces = self.0.chunk_by(|before, next| {
             has_begun |= before.id == Model1::ID;
             next.id != Model1::ID || !has_begun
         });
         let pieces = pieces.map(|piece| Self(piece.to_vec()));
-        let mut controlled = pieces.filter(|piece| piece.count(&CONTROLS) > 0);
+        let mut controlled = pieces.filter(|piece| piece.count(&controls) > 0);
         let Some(own) = controlled.next() else { return Ok(self) };
-        if controlled.next().is_some() || CONTROLS.iter().any(|&id| own.count(&[id]) > 1) {
+        if controlled.next().is_some() || controls.iter().any(|&id| own.count(&[id]) > 1) {
             return Err(Fault::Discovery(
                 "it lists the controls of several devices, and each needs a unit of its own".into(),
             ));

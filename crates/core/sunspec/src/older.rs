@@ -29,6 +29,8 @@ pub(crate) struct OlderRatings {
     pub cone: Option<Cone>,
     /// `WMax` of model 121.
     pub w_max: Option<f64>,
+    /// What that may rise to, by model 120.
+    pub w_rated: Option<f64>,
 }
 
 impl OlderRatings {
@@ -80,7 +82,7 @@ impl OlderRatings {
             injecting: injecting.unwrap_or(either),
             absorbing: absorbing.unwrap_or(either),
         });
-        Ok(Self { capability: able, cone, w_max })
+        Ok(Self { capability: able, cone, w_max, w_rated: w_rated.filter(|&watts| watts > 0.0) })
     }
 }
 
@@ -90,7 +92,8 @@ async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2
     let (storage, bank) = (models.at(), models.at());
     let points = [
         Quantity::unsigned(storage, Storage::W_CHA_MAX, Storage::W_CHA_MAX_SF),
-        Quantity::state(storage, Storage::STOR_CTL_MOD),
+        // Without model 704, these limits are the driver's own setpoint.
+        Quantity::state(storage, Storage::STOR_CTL_MOD).filter(|_| models.count(&[704]) > 0),
         Quantity::signed(storage, Storage::IN_W_RTE, Storage::IN_OUT_W_RTE_SF),
         Quantity::signed(storage, Storage::OUT_W_RTE, Storage::IN_OUT_W_RTE_SF),
         Quantity::unsigned(bank, Bank::W_CHA_RTE_MAX, Bank::W_CHA_DIS_CHA_MAX_SF),

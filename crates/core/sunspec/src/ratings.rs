@@ -31,6 +31,21 @@ pub(crate) fn w_max(model: &Model702) -> Option<f64> {
     Some(f64::from(setting.or(nameplate)?) * 10_f64.powi(model.w_sf?.into()))
 }
 
+/// What a share of `VAMax` is a share of, in VA.
+pub(crate) fn va_max(model: &Model702) -> Option<f64> {
+    Some(scaled(sized(model.va_max).or(model.va_max_rtg)?, model.va_sf?))
+}
+
+/// Likewise the most reactive power, in var, if that is the same both ways.
+pub(crate) fn var_max(model: &Model702) -> Option<f64> {
+    let injected = model.var_max_inj.or(model.var_max_inj_rtg);
+    Some(scaled(injected.filter(|_| injected == model.var_max_abs.or(model.var_max_abs_rtg))?, model.var_sf?))
+}
+
+pub(crate) fn scaled(value: impl Into<f64>, factor: i16) -> f64 {
+    value.into() * 10_f64.powi(factor.into())
+}
+
 /// What `WMax` may rise to, in W.
 pub(crate) fn nameplate_w(model: &Model702) -> Option<f64> {
     Some(f64::from(real_size(model)[1]?) * 10_f64.powi(model.w_sf?.into()))
@@ -111,22 +126,19 @@ pub(crate) struct PowerLimit {
     enable: Register,
     value: Register,
     step_mw: f64,
-    /// The step is a share of `WMax`, and grows by this factor if that returns to the nameplate.
-    growth: f64,
     timer: Option<Register>,
     /// What the switch and the value become when the timer runs out.
     reversion: Option<[Register; 2]>,
 }
 
 impl PowerLimit {
-    pub fn of(model: &Model704, at: ModelAddr<Model704>, w_max: f64, nameplate_w: f64) -> Option<Self> {
+    pub fn of(model: &Model704, at: ModelAddr<Model704>, w_max: f64) -> Option<Self> {
         model.w_max_lim_pct_ena.and(model.w_max_lim_pct)?;
 
         Some(Self {
             enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
             value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
             step_mw: limit(model.w_max_lim_pct_sf?, w_max)?.step,
-            growth: (nameplate_w / w_max).max(1.0),
             timer: (model.w_max_lim_pct_rvrt_tms)
                 .map(|_| Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS)),
             reversion: model.w_max_lim_pct_ena_rvrt.and(model.w_max_lim_pct_rvrt).map(|_| {
@@ -143,12 +155,8 @@ impl PowerLimit {
         self.if_enabled([self.enable, self.value], device).await
     }
 
-    /// The most that it may be once nobody renews it, and any derating has passed.
+    /// The most that it may be once nobody renews it.
     pub async fn lasting(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
-        Ok(self.at_rest(device).await?.map(|limit_mw| limit_mw * self.growth))
-    }
-
-    async fn at_rest(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
         let Some(now) = self.now(device).await? else { return Ok(None) };
         match (self.timer, self.reversion) {
             (None, _) => Ok(Some(now)),

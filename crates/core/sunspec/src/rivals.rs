@@ -5,7 +5,7 @@
 //! | a constant power factor, or a constant reactive power in model 123 beside 704, where the case leaves `q` free | it is switched off, since the setpoint takes its place |
 //! | the same where the case fixes another power factor, or a constant power that the driver cannot use | reported |
 //! | a volt-var, watt-var or watt-power-factor curve | reported. It may be demanded of the device, and protects the feeder while no node does |
-//! | local control | reported |
+//! | local control, or a bar on charging from the grid | reported |
 //!
 //! Volt-watt, frequency-watt and dynamic reactive current act only on a disturbed grid, and are left alone.
 
@@ -18,7 +18,7 @@ use crate::quantity::{self, Quantity};
 use feederwide_model::Device;
 use sunspec::Group;
 use sunspec::models::model704::{Model704, PfwInj};
-use sunspec::models::{model123::Model123, model126::Model126, model131::Model131};
+use sunspec::models::{model123::Model123, model124::Model124, model126::Model126, model131::Model131};
 use sunspec::models::{model705::Model705, model712::Model712, model715::Model715};
 
 /// Two ratios of reactive to real power that differ by less are the same power factor.
@@ -65,6 +65,11 @@ impl Rivals {
         let older_switch = Register::of("VArPct_Ena", old, Model123::V_AR_PCT_ENA);
         // Model 123 may likewise mirror `VarSet`.
         let older_vars = older_vars && !vars && !own.drives(older_switch);
+        let storage = models.at::<Model124>();
+        let is_own = own.drives(Register::of("StorCtl_Mod", storage, Model124::STOR_CTL_MOD));
+        let [from_grid] =
+            quantity::read(unit, [Quantity::state(storage, Model124::CHA_GRI_SET).filter(|_| is_own)])
+                .await?;
         let power_factors = PowerFactor::all(unit, models).await?;
         let is_other = |ratio| power_factors.iter().any(|found| found.differs_from(ratio));
         let is_foreign = |is_on: bool, switch| is_on && !own.drives(switch);
@@ -87,6 +92,7 @@ impl Rivals {
             (older_volt_var, "a volt-var curve (model 126)"),
             (watt_var, "a watt-var curve (model 712)"),
             (watt_pf, "a watt-power-factor curve (model 131)"),
+            (from_grid == Some(0.0), "charging from the sun alone (ChaGriSet)"),
         ];
         let conflict = conflicts.into_iter().find(|&(is_found, _)| is_found);
         let displaced =

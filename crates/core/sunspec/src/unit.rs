@@ -42,7 +42,10 @@ impl Target {
                 device.fallback_mw = device.fallback_mw.into_iter().chain(cap.export_mw).reduce(f64::min);
             }
             Some(Restraint::HandBack) => {
-                (device.fallback_mw, device.control) = (None, ControlMode::Fixed);
+                device.fallback_mw = None;
+                if device.control == ControlMode::Curve {
+                    device.control = ControlMode::Fixed;
+                }
                 device.q_per_p.get_or_insert(0.0);
             }
             Some(Restraint::Cap(_) | Restraint::CapOnly(_)) | None => {}
@@ -103,7 +106,7 @@ impl Unit {
     /// Finds the device's registers, and checks any `serial`. It only reads, so it may be tried again over another line.
     pub async fn discover(&self, line: Box<dyn Line>, serial: Option<&str>) -> Result<Opened, Fault> {
         let mut connection = Connection::new(line, self.quirks.most_words);
-        let models = Models::list(&mut connection).await?.of_device()?;
+        let models = Models::list(&mut connection).await?.of_device(self.target.device.kind)?;
         let serial = models.identify(&mut connection, serial).await?;
         let controls =
             discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
@@ -125,7 +128,8 @@ impl Unit {
             connection.forget();
             let writer = &mut Writer {
                 device: connection,
-                mark: (controls.real.timer, holder.0.cast_signed()),
+                mark: controls.real.timer,
+                timer_s: holder.0.cast_signed(),
                 expected: &mut self.expected,
                 visited_at: self.began,
                 until,

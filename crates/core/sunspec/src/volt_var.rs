@@ -92,7 +92,7 @@ impl VoltVar {
 
     /// Stores a session's curve, and prepares the way back from it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
-        writer.ensure(self.timer, writer.mark.1).await?;
+        writer.ensure(self.timer, writer.timer_s).await?;
         self.store_fallback(writer).await?;
         self.store(writer, SESSION, curve, CURVE_RESPONSE_S).await
     }

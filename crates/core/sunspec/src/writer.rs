@@ -10,8 +10,9 @@ use feederwide_supervisor::Writes;
 /// Makes the writes of one request.
 pub(crate) struct Writer<'a> {
     pub device: &'a mut Connection,
-    /// The register of the revert timer, and what it must hold.
-    pub mark: (Register, i32),
+    /// The register of the revert timer, if there is one, and what it must hold.
+    pub mark: Option<Register>,
+    pub timer_s: i32,
     /// What the controls held at the last reading, with our own writes since.
     pub expected: &'a mut Snapshot,
     /// The clocks before the visit's first reading. After a pause, only a new visit may write.
@@ -35,7 +36,7 @@ impl Writer<'_> {
             .ok_or(Fault::Outdated)?
         {
             self.device.forget();
-            self.device.read(self.mark.0).await?;
+            self.device.read(self.expected.first().ok_or(Fault::Outdated)?.0).await?;
         }
         self.device.forget();
         Ok(())
@@ -128,7 +129,9 @@ impl Writer<'_> {
     async fn send_call(&mut self, name: &'static str, call: Call) -> Result<Writes, Fault> {
         // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
         // Nothing may be waited for from here to the write.
-        let is_ours = self.expected.contains(&self.mark) && self.device.holds(self.expected).await?;
+        let has_mark =
+            self.mark.map_or(!self.expected.is_empty(), |mark| self.expected.contains(&(mark, self.timer_s)));
+        let is_ours = has_mark && self.device.holds(self.expected).await?;
         let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
         let _fuse = line.light_fuse()?;
         let (now, until) =

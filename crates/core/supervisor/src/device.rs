@@ -160,10 +160,10 @@ impl DeviceVisits {
             answer: None,
             needs_reading: false,
             permit: Permit::default(),
-            lapse: Lapse::new(timing, now),
+            lapse: Lapse::of(device, timing, now),
             holder: Claim::default(),
             lasts: None,
-            mark: None,
+            mark: (!device.has_timer()).then(Claim::default),
             is_mark_blind: false,
             marked_at: None,
             own: None,
@@ -244,6 +244,10 @@ impl DeviceVisits {
             self.may_hold = None;
         }
         if let Goal::Hold(..) = goal {
+            // A successor leaves no mark in a device without a timer, so finding that unchanged proves nothing.
+            if !self.device.has_timer() {
+                self.permit.lost();
+            }
             self.may_hold = Some(Lingering::Ordered);
         }
         if goal != self.goal {
@@ -366,7 +370,7 @@ impl DeviceVisits {
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
         let can_wait = has_own_marks(self.timing, self.rank) && !self.is_order_open(now);
-        (now < self.own_until).then_some(if can_wait { due } else { now })
+        (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now })
     }
 
     fn take_reading(
@@ -400,7 +404,9 @@ impl DeviceVisits {
             self.marked_at = Some(Instant::default());
         }
         let was_marked = self.mark == Some(self.holder);
-        let shows_successor = was_marked && contents.holder == mark_after(self.holder, self.timing, None);
+        let shows_successor = was_marked
+            && self.device.has_timer()
+            && contents.holder == mark_after(self.holder, self.timing, None);
         let is_new_successor = shows_successor && !self.is_marked_over;
         self.is_marked_over = (self.is_marked_over || shows_successor) && self.mark != Some(contents.holder);
         self.permit.found(contents, turn.now);
@@ -472,7 +478,9 @@ impl DeviceVisits {
     /// Notes whose setpoint the device holds.
     fn recognise(&mut self, reading: &Reading, turn: &mut Turn) {
         let Contents { holder, lasts, values, is_in_force, is_whole, .. } = reading.contents;
-        if self.goal == Goal::Adopt && holder != Claim::default() {
+        if self.goal == Goal::Adopt
+            && (holder != Claim::default() || (is_whole && is_in_force && !self.device.has_timer()))
+        {
             (self.goal, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
         }
         if self.mark == Some(holder) && self.holder != holder {
@@ -576,7 +584,7 @@ impl DeviceVisits {
         let follows = self.follows(reading);
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
-        let renew_until = terms.renew_until.min(now + READING_LASTS);
+        let renew_until = self.renew_until(turn);
         let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
         let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
@@ -602,6 +610,11 @@ impl DeviceVisits {
             }
             _ => self.rest(DeviceState::Unconfirmed, asked, turn),
         }
+    }
+
+    /// Until when a write may be made that needs no lease. That rests on the mark, which a device without a timer lacks.
+    fn renew_until(&self, turn: &Turn) -> Instant {
+        if self.device.has_timer() { turn.terms.renew_until.min(turn.now + READING_LASTS) } else { turn.now }
     }
 
     fn state_when_released(&mut self, asked: Instant, terms: Terms) -> DeviceState {

@@ -9,9 +9,12 @@
 //! | a write of ours that got no answer, as in a gateway's queue | it counts as under way for the write delay |
 //! | a former incarnation that changes the device | it needs a lease, which we wait out, with the write delay |
 //! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops at our mark. With standbys, we wait it out if we cannot mark |
+//!
+//! A device without a timer never lapses from a setpoint that it may hold. Its case says that it has none, since a host
+//! that has lost its disk could not learn that from a silent device.
 
 use crate::Terms;
-use feederwide_model::{DeviceTiming, Instant};
+use feederwide_model::{Device, DeviceTiming, Instant};
 use std::time::Duration;
 
 /// A clock that jumps by less than the wait for an answer, or for a retry, only seems to end that wait.
@@ -26,6 +29,7 @@ const MISSED_READINGS: u8 = 3;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
     timing: DeviceTiming,
+    has_timer: bool,
     /// The longest timer that it has been found to hold a setpoint under, since it was last released.
     found_revert: Duration,
     /// Until when a write that was not seen to land may be under way.
@@ -52,6 +56,7 @@ impl Lapse {
     pub fn new(timing: DeviceTiming, now: Instant) -> Self {
         Self {
             timing,
+            has_timer: true,
             found_revert: Duration::ZERO,
             unsettled_until: now,
             timer_started_by: Some(now),
@@ -63,6 +68,10 @@ impl Lapse {
             has_shut_formers_out: false,
             idle: None,
         }
+    }
+
+    pub fn of(device: &Device, timing: DeviceTiming, now: Instant) -> Self {
+        Self { has_timer: device.has_timer(), ..Self::new(timing, now) }
     }
 
     pub fn found_revert(&self) -> Duration {
@@ -113,6 +122,7 @@ impl Lapse {
     /// It is known in some other way to hold no setpoint of a former holder.
     pub fn shut_formers_out(&mut self) {
         self.has_shut_formers_out = true;
+        self.timer_started_by.take_if(|_| !self.has_timer);
     }
 
     pub fn has_shut_formers_out(&self) -> bool {
@@ -204,7 +214,7 @@ impl Lapse {
         let Some(ours) = self.timer_started_by else { return true };
         let started_by = self.formers_started_timer_by(terms).map(|formers| formers.max(ours));
         let hold = self.longest(terms).longest_hold();
-        started_by.is_some_and(|started_by| started_by + hold + UNNOTICED_JUMP <= at)
+        self.has_timer && started_by.is_some_and(|started_by| started_by + hold + UNNOTICED_JUMP <= at)
     }
 
     /// Whoever wrote last has chosen the length of the timer.

@@ -1,6 +1,6 @@
 //! The registers of one simulated device, as its supervisor sees them. They carry on whatever becomes of its controller.
 //!
-//! Each setpoint comes with a revert timer. A device that is not written to again in time goes to its fallback.
+//! A device with a revert timer that is not written to again in time goes to its fallback.
 
 use crate::Mode;
 use feederwide_model::{Device, Instant, Position, Resolution, Session, Setpoint, Terminals};
@@ -87,7 +87,7 @@ impl Registers {
 
     /// When the timer runs out. Call [`take_changes`](Self::take_changes) then.
     pub fn expiry(&self) -> Option<Instant> {
-        self.expiry
+        self.expiry.filter(|&expiry| expiry < Instant::NEVER)
     }
 
     /// Each change since the last call: to a setpoint, to local control by a release, or to the fallback by the timer.
@@ -102,7 +102,8 @@ impl Registers {
     }
 
     fn write(&mut self, now: Instant, change: Change) {
-        let (before, restarted) = (self.mode(), Some(now + self.lasts().unwrap_or_default()));
+        let (before, restarted) =
+            (self.mode(), Some(self.lasts().map_or(Instant::NEVER, |lasts| now + lasts)));
         match change {
             Change::Claim(holder) => self.holder = holder,
             Change::Hold(session, setpoint, shed_mw) => {

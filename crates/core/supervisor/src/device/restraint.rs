@@ -6,7 +6,7 @@
 //! These writes only move a device towards what was ordered, so they need no more right than a renewal: the device must
 //! still have the claim under which this host has had it.
 
-use super::{DeviceVisits, Goal, Progress, READING_LASTS};
+use super::{DeviceVisits, Goal, Progress};
 use crate::delivery::Judge;
 use crate::permit::mark_after;
 use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Turn, Values};
@@ -136,7 +136,7 @@ impl DeviceVisits {
         turn: &mut Turn,
     ) -> bool {
         let is_permitted = self.permit.allows_change(turn.terms, turn.now);
-        let renew_until = turn.terms.renew_until.min(turn.now + READING_LASTS);
+        let renew_until = self.renew_until(turn);
         let change = match self.restrained.wanted {
             _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
             Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
@@ -173,7 +173,7 @@ impl DeviceVisits {
         };
         match self.goal {
             // Without a claim it would have no timer.
-            _ if contents.holder == Claim::default() => {
+            _ if contents.holder == Claim::default() && self.device.has_timer() => {
                 return Some(Change::Claim(self.mark.unwrap_or(mark_after(
                     contents.holder,
                     self.timing,
@@ -204,7 +204,8 @@ impl DeviceVisits {
         if !self.is_parked(reading) {
             return Some(Change::Hold(Session(0), self.parking(), None));
         }
-        (done.is_none() && self.renewals.due(turn.terms) <= turn.now).then_some(Change::Renew)
+        (done.is_none() && self.device.has_timer() && self.renewals.due(turn.terms) <= turn.now)
+            .then_some(Change::Renew)
     }
 
     /// Whether it has yet to comply with a recent order.

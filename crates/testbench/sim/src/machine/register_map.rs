@@ -176,6 +176,11 @@ impl RegisterMap {
         if has_curve {
             map.add_curves(volt_amperes.2);
         }
+        // An untimed device lacks the timer of its reactive power, or all.
+        let lacks_timer = |one: &&Function| !device.has_timer() && (make != 0 || one.role == Role::Reactive);
+        for function in map.functions.iter().filter(lacks_timer) {
+            map.words[function.timer.clone()].fill(0xffff);
+        }
         map.add_measurements(watts.1);
         map.words.extend([0xffff, 0]);
         map

@@ -286,7 +286,8 @@ fn read_devices(
             control: match control.optional(Cell::text)? {
                 None | Some("fixed") => ControlMode::Fixed,
                 Some("curve") => ControlMode::Curve,
-                Some(_) => return Err(control.error("but must be fixed or curve")),
+                Some("untimed") => ControlMode::Untimed,
+                Some(_) => return Err(control.error("but must be fixed or curve, or else untimed")),
             },
         };
         if let Some(earlier) = rows.insert(device.id, id.row()) {

@@ -38,6 +38,17 @@ impl Case {
         })
     }
 
+    /// The same case, with a share of its devices in [`ControlMode::Untimed`]. Both are drawn from `seed`.
+    pub fn with_untimed_devices(self, seed: u64) -> Self {
+        let mut sampler = Sampler::new(seed, 46);
+        let share = sampler.pick(&[0.2, 0.5, 1.0]);
+        self.with_each_bus(|spec| {
+            for device in spec.devices.iter_mut().filter(|_| sampler.between(0.0, 1.0) < share) {
+                device.control = ControlMode::Untimed;
+            }
+        })
+    }
+
     /// The same case, with every solar inverter and battery in [`ControlMode::Curve`].
     pub fn with_curves(self) -> Self {
         self.with_each_bus(|spec| {

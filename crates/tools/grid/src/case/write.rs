@@ -135,7 +135,7 @@ impl Case {
             any(|one| one.fallback_mw),
             self.holds_energy(),
             self.holds_energy(),
-            self.network.has_curves(),
+            self.network.devices().iter().any(|(_, one)| one.control != ControlMode::Fixed),
             any(|one| one.q_min_mvar),
             any(|one| one.q_max_mvar),
         ];
@@ -150,7 +150,7 @@ impl Case {
                 device.fallback_mw.map(kilo).unwrap_or_default(),
                 charge.map(|charge| kilo(charge.capacity_mwh)).unwrap_or_default(),
                 optional(charge.map(|charge| charge.soc)),
-                if device.control == ControlMode::Curve { "curve" } else { "fixed" }.to_owned(),
+                <&str>::from(device.control).to_owned(),
             ]);
             row.extend(
                 [device.q_min_mvar, device.q_max_mvar].map(|limit| limit.map(kilo).unwrap_or_default()),
