@@ -26,7 +26,7 @@ mod watch;
 
 use crate::exit::Exit;
 use clap::Subcommand;
-use feederwided::commands::{install, run as node, status, validate};
+use feederwided::commands::{install, probe, run as node, status, validate};
 
 /// The commands, by who uses them.
 #[derive(Subcommand)]
@@ -71,6 +71,8 @@ pub enum Operate {
     Provision(provision::Args),
     /// Check bundles and their stores, without starting or changing anything.
     Validate(validate::Args),
+    /// Say what a SunSpec device can do, and what would stop a node from driving it.
+    Probe(probe::Args),
     /// Deliver one session's forecast to every host, through a broker or over HTTP.
     Publish(publish::Args),
     /// Publish a session every five minutes, report each one's outcome, and archive the history.
@@ -132,6 +134,7 @@ impl Command {
             Self::Operate(Operate::Register(args)) => register::run(&args),
             Self::Operate(Operate::Provision(args)) => provision::run(&args),
             Self::Operate(Operate::Validate(args)) => validate::run(&args, feederwide_testnode::load),
+            Self::Operate(Operate::Probe(args)) => probe::run(&args),
             Self::Operate(Operate::Publish(args)) => publish::run(&args),
             Self::Operate(Operate::Serve(args)) => serve::run(args),
             Self::Operate(Operate::History(args)) => history::run(&args),

@@ -213,6 +213,16 @@ impl Controls {
         registers.chain(self.volt_var.iter().flat_map(VoltVar::watched)).collect()
     }
 
+    /// All that a fixed setpoint, its timer or its release may change. No switch comes before a value that it puts in force.
+    pub fn written(&self) -> Vec<Register> {
+        let controls = || self.of_setpoint().chain(&self.displaced);
+        let values =
+            controls().flat_map(|control| [control.timer, Some(control.value), control.opposite]).flatten();
+        let settings = controls().flat_map(|control| &control.settings).map(|&(register, _)| register);
+        let others = self.leftovers.iter().rev().chain(&self.rivals.switches).map(|&(register, _)| register);
+        values.chain(settings).chain(controls().map(|control| control.enable)).chain(others).collect()
+    }
+
     /// Whether the driver sets, or at least switches off, the function with this switch.
     pub fn drives(&self, switch: Register) -> bool {
         let switches = self.of_setpoint().chain(&self.displaced).map(|control| control.enable);

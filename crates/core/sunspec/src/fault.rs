@@ -16,6 +16,8 @@ pub enum Fault {
     Busy,
     #[error("the write is no longer permitted")]
     Outdated,
+    #[error("it was interrupted")]
+    Interrupted,
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
     #[error(

@@ -23,6 +23,7 @@
 //! | `measuring` | what a device measures |
 //! | `service` | whether a device has tripped, or is asleep |
 //! | `unit` | the visits to one device |
+//! | `probe` | what one device can do, for its commissioning |
 //! | `meter` | what a line's meter measures |
 //! | `stepper` | regulators and capacitors, over plain Modbus |
 
@@ -38,6 +39,7 @@ mod meter;
 mod models;
 mod older;
 mod permission;
+mod probe;
 mod quantity;
 mod quirks;
 mod ratings;
@@ -52,5 +54,6 @@ pub use fault::Fault;
 pub use line::{Call, CallError, Line, Pending, Table};
 pub use meter::{Meter, MeterSetup};
 pub use permission::Permission;
+pub use probe::{Dial, Finding, Verdict, probe};
 pub use stepper::{Point, StepperPoints};
 pub use unit::{Opened, REQUEST_TIME, Target, Unit};

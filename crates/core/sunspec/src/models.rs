@@ -68,6 +68,16 @@ impl Models {
         Ok(own)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = u16> {
+        self.0.iter().map(|entry| entry.id)
+    }
+
+    /// Its maker, model and version, if it gives those as text.
+    pub async fn make(&self, unit: &mut Connection) -> Option<String> {
+        let Model1 { mn, md, vr, .. } = self.read(unit).await.ok()??;
+        Some([mn, md, vr.unwrap_or_default()].map(|part| part.trim().to_owned()).join(" "))
+    }
+
     /// How many are one of these.
     pub fn count(&self, ids: &[u16]) -> usize {
         self.0.iter().filter(|entry| ids.contains(&entry.id)).count()
@@ -75,7 +85,7 @@ impl Models {
 
     /// The first that is one of these.
     pub fn first_of(&self, ids: &[u16]) -> Option<u16> {
-        self.0.iter().map(|entry| entry.id).find(|id| ids.contains(id))
+        self.ids().find(|id| ids.contains(id))
     }
 
     /// Where the first `M` is. Its length is 0 if there is none.

@@ -73,8 +73,8 @@ pub struct Unit {
 
 /// A connection, and what has been discovered over it.
 pub struct Opened {
-    connection: Connection,
-    controls: Controls,
+    pub(crate) connection: Connection,
+    pub(crate) controls: Controls,
     sensors: Sensors,
     serial: Option<String>,
 }
@@ -111,6 +111,23 @@ impl Unit {
         let controls =
             discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), serial })
+    }
+
+    /// Gives registers the values that they were `found` with, in that order, whoever has claimed the device.
+    pub(crate) async fn restore(&mut self, opened: &mut Opened, found: &Snapshot) -> Result<(), Fault> {
+        let mut writer = Writer {
+            device: &mut opened.connection,
+            mark: None,
+            timer_s: 0,
+            expected: &mut self.expected,
+            visited_at: self.began,
+            until: Instant::NEVER,
+            permission: &Permission::default(),
+            unpaused_since: Instant::default(),
+            writes: &mut Writes::None,
+            quirks: &mut self.quirks,
+        };
+        writer.ensure_all(found).await
     }
 
     /// A setpoint waits for the lease to be confirmed after `unpaused_since`. The `writes` are kept up to date at every

@@ -4,7 +4,7 @@ use feederwide_model::{DeviceTiming, Instant, Setpoint};
 use std::time::Duration;
 
 /// A changeover takes about as long as five readings, and must fit into a session.
-const SLOWEST_READING: Duration = Duration::from_secs(7);
+pub const SLOWEST_READING: Duration = Duration::from_secs(7);
 
 /// A setpoint that has failed this many times in a row, with a good reading between, is refused.
 const TRIES: u32 = 2;

@@ -38,6 +38,7 @@ pub use delivery::Delivery;
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
+pub use fitness::SLOWEST_READING;
 pub use orders::{Cap, Compliance, OrderStatus, Restraint};
 pub use permit::Terms;
 pub use record::DeviceRecord;

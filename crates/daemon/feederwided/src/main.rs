@@ -3,7 +3,7 @@
 use clap::Parser;
 use feederwide_node::Bundle;
 use feederwide_node::extensions::Extensions;
-use feederwided::commands::{Load, install, run, status, validate};
+use feederwided::commands::{Load, install, probe, run, status, validate};
 use feederwided::exit;
 use std::process::ExitCode;
 
@@ -19,6 +19,8 @@ enum Command {
     Status(status::Args),
     /// Check and install the bundle that `feederwide deliver` sends, and reload the node.
     Install(install::Args),
+    /// Say what a SunSpec device can do, and what would stop a node from driving it.
+    Probe(probe::Args),
 }
 
 /// In the field nothing is plugged into a node.
@@ -29,6 +31,7 @@ fn main() -> ExitCode {
         Command::Run(args) => run::run(&args, LOAD),
         Command::Validate(args) => validate::run(&args, LOAD),
         Command::Install(args) => install::run(&args, LOAD),
+        Command::Probe(args) => probe::run(&args),
         Command::Status(args) => status::run(&args),
     };
     outcome.unwrap_or_else(|error| exit::report(&error)).into()

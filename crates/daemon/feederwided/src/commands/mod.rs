@@ -1,6 +1,7 @@
 //! The subcommands. Each has its arguments and a `run` in a module of its own.
 
 pub mod install;
+pub mod probe;
 pub mod run;
 pub mod status;
 pub mod validate;

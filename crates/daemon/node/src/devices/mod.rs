@@ -6,6 +6,8 @@
 mod bundled;
 mod sunspec;
 
+pub use self::sunspec::probe;
+pub use feederwide_sunspec::{Finding, Verdict};
 pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};

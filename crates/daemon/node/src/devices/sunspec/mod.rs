@@ -6,6 +6,7 @@
 //! | `greeting` | whether a unit needs a moment after it is connected to |
 //! | `modbus` | one connection |
 //! | `fuse` | stopping a write that a pause has made late |
+//! | `probe` | the connections of `feederwided probe` |
 //! | `meter`, `stepper` | the tasks of meters, and of regulators and capacitors |
 
 mod fuse;
@@ -13,9 +14,12 @@ mod gateway;
 mod greeting;
 mod meter;
 mod modbus;
+mod probe;
 mod stepper;
 #[cfg(test)]
 mod tests;
+
+pub use probe::probe;
 
 use super::{Answers, Extension};
 use crate::{StepperUnit, SunSpecMeter, SunSpecUnit, clock};
