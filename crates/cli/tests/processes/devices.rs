@@ -513,6 +513,46 @@ fn a_device_that_cannot_be_driven_safely_is_named_and_left_alone() {
 }
 
 #[test]
+fn a_silent_device_without_a_timer_holds_its_neighbour_although_the_disk_is_lost() {
+    let rig = Rig::new(&[("untimed solar", "704-timerless"), ("solar", "123"), ("solar", "704")], 4);
+    let first = rig.run_session(1);
+    rig.inverters.set_mood(0, "gone");
+    rig.host.kill();
+    std::fs::remove_dir_all(rig.host.path("data")).unwrap();
+    rig.host.start();
+    wait_until("it has failed for long", || rig.bus_of(0)["devices"][0]["failures"].as_u64() >= Some(7));
+    rig.host.give(2);
+    wait_until("the third follows", || rig.follows(2, rig.inverters.look()[2], 2));
+    let seen = rig.inverters.look();
+    assert_eq!((seen[0].p, seen[0].q, seen[1].p), (first[0].p, first[0].q, None));
+    rig.inverters.set_mood(0, "well");
+    wait_until("it has let go", || rig.bus_of(0)["devices"][0]["state"] == "released");
+    rig.run_session(3);
+    assert_says(&rig.bench.succeed("change case --remove-device 0 --bundles bundles"), "has no revert timer");
+}
+
+#[test]
+fn a_probe_tests_the_timer_and_the_response_of_a_device() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"].into_iter());
+    let host = bench.one_host();
+    let inverters = Inverters::start("inverters.py", host.ip(), &["704"]);
+    // Its reactive power is always the same.
+    let said =
+        bench.exits(&format!("probe {}:{} --unit 7 --test --revert-s 4", host.ip(), inverters.ports[0]), 1);
+    for text in [
+        "WSet, in steps of 0.01 kW",
+        "told 450 kW, and gave 450 kW",
+        "told -500 kvar, and gave -50 kvar",
+        "dropped its setpoint within",
+        "every register is as it was",
+    ] {
+        assert_says(&said, text);
+    }
+    assert!(matches!(inverters.look()[0], Seen { p: None, q: None, .. }));
+}
+
+#[test]
 fn every_device_must_have_a_unit_of_its_own() {
     let rig = Rig::new(&[("solar", "704"), ("solar", "704")], 60);
     let (original, ports) = (rig.host.read("node.toml"), &rig.inverters.ports);

@@ -91,6 +91,7 @@ pub fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
         let bus = device + 1;
         buses += &format!("{bus},{device},0.004,0.004,,0.95,1.05\n");
         let (control, kind) = kind.strip_prefix("curved ").map_or(("", kind), |kind| ("curve", kind));
+        let (control, kind) = kind.strip_prefix("untimed ").map_or((control, kind), |kind| ("untimed", kind));
         let (kind, cap_kw) = kind.split_once(" capped at ").unwrap_or((kind, ""));
         devices += &format!("{device},{bus},{kind},1400,,0,200,50,{cap_kw},{control}\n");
         for (session, kw) in [(1, 1000), (2, 600), (3, 800)] {

@@ -1,13 +1,14 @@
 //! Devices whose revert timers are dead, or that have none.
 
-use feederwide_controller::{Order, Ticket};
-use feederwide_model::{Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session};
+use feederwide_controller::{Lingering, Order, Ticket};
+use feederwide_model::{ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Session};
 use feederwide_plant::Registers;
 use feederwide_supervisor::{Answer, Cause, Failure, Output, Request, Supervisor, Terms, Writes};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
 const INVERTER: Device = Device::new(DeviceId(0), DeviceKind::Solar, 1.0);
+const UNTIMED: Device = Device { control: ControlMode::Untimed, ..INVERTER };
 
 /// The device's clock stands still, so no timer ever runs out.
 struct Bench {
@@ -17,6 +18,9 @@ struct Bench {
     answer_time: Duration,
     coming: Option<(Instant, Answer)>,
     is_confirmed: bool,
+    lingering: Option<Lingering>,
+    /// The lease looks live after this, as after a pause, but nobody confirms it.
+    cut_off_at: Instant,
 }
 
 impl Bench {
@@ -29,11 +33,19 @@ impl Bench {
             answer_time: TICK,
             coming: None,
             is_confirmed: false,
+            lingering: None,
+            cut_off_at: Instant::NEVER,
         };
         bench.apply(Some(0.5));
         bench.run(30, |_| None);
         assert!(bench.is_confirmed);
         bench
+    }
+
+    /// With an empty disk.
+    fn restart(&mut self) {
+        self.supervisor = Supervisor::new(&[UNTIMED], &[], DeviceTiming::default(), self.now);
+        self.coming = None;
     }
 
     fn apply(&mut self, p: Option<f64>) {
@@ -55,7 +67,7 @@ impl Bench {
             }
             let terms = Terms {
                 change_until: Instant::NEVER,
-                confirmed_at: self.now,
+                confirmed_at: self.now.min(self.cut_off_at),
                 former_until: Some(Instant::default()),
                 ..Terms::RENEW_ONLY
             };
@@ -69,11 +81,16 @@ impl Bench {
                         self.coming = Some((self.now + self.answer_time, answer));
                     }
                     Output::Confirmed(_) => self.is_confirmed = true,
+                    Output::Facts(_, facts) => self.lingering = facts.lingering,
                     _ => {}
                 }
             }
         }
     }
+}
+
+fn silence(request: Request) -> Option<Failure> {
+    Some(Failure::silence(request))
 }
 
 fn refusal(request: Request) -> Option<Failure> {
@@ -114,13 +131,69 @@ fn a_reading_does_not_count_as_missed_if_the_host_has_stalled_in_it() {
         bench.run(answered_s, refusal);
         bench.answer_time = DeviceTiming::ANSWER_TIME;
         for _ in 0..60 {
-            bench.run(1, |request| Some(Failure::silence(request)));
+            bench.run(1, silence);
             if bench.coming.is_some() {
                 bench.now = bench.now + 2 * DeviceTiming::ANSWER_TIME;
             }
         }
         assert!(!bench.is_confirmed, "after {answered_s} s");
-        bench.run(50, |request| Some(Failure::silence(request)));
+        bench.run(50, silence);
         assert!(bench.is_confirmed, "a silent device lapses");
     }
+}
+
+#[test]
+fn a_silent_device_without_a_timer_lingers_until_it_is_seen_to_let_go_whatever_its_host_has_forgotten() {
+    for restarts in [false, true] {
+        let mut bench = Bench::following(UNTIMED, 30);
+        if restarts {
+            bench.restart();
+        }
+        bench.order(&Order::Release);
+        bench.run(4000, silence);
+        assert_eq!((bench.is_confirmed, bench.lingering), (false, Some(Lingering::Ordered)));
+        bench.run(5, |_| None);
+        assert_eq!((bench.is_confirmed, bench.lingering), (true, None));
+    }
+}
+
+#[test]
+fn one_that_is_known_to_hold_nothing_holds_nobody_up() {
+    for restarts in [false, true] {
+        let mut bench = Bench::following(UNTIMED, 30);
+        bench.order(&Order::Release);
+        bench.run(5, |_| None);
+        if restarts {
+            bench.restart();
+            bench.apply(None);
+        }
+        bench.run(300, silence);
+        bench.order(&Order::Release);
+        bench.run(1, silence);
+        assert_eq!((bench.is_confirmed, bench.lingering), (true, None));
+    }
+}
+
+#[test]
+fn it_gets_no_write_under_one_setpoint_and_a_successor_watches_that() {
+    let mut bench = Bench::following(UNTIMED, 30);
+    let only_reads = |request| (request != Request::Read).then(|| panic!("{request:?}"));
+    bench.run(600, only_reads);
+    bench.restart();
+    bench.run(600, only_reads);
+    assert!(bench.supervisor.statuses(bench.now)[0].was_found_following);
+}
+
+#[test]
+fn finding_it_unchanged_is_no_evidence_that_there_is_no_successor() {
+    let mut bench = Bench::following(UNTIMED, 30);
+    bench.order(&Order::Release);
+    bench.run(5, |_| None);
+    bench.cut_off_at = bench.now;
+    bench.apply(Some(0.7));
+    bench.run(60, |_| None);
+    assert!(!bench.is_confirmed);
+    bench.cut_off_at = Instant::NEVER;
+    bench.run(1, |_| None);
+    assert!(bench.is_confirmed);
 }

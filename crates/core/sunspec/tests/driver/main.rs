@@ -1,10 +1,12 @@
 //! The driver against devices that are nothing but their registers, in virtual time.
 
 mod fallbacks;
+mod functions;
 mod limits;
 mod makes;
 mod meters;
 mod older;
+mod probe;
 mod rivals;
 mod states;
 mod writes;

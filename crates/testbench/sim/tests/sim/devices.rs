@@ -160,6 +160,15 @@ fn the_driver_keeps_curves_and_caps_through_faults() {
 }
 
 #[test]
+fn a_short_sweep_with_untimed_devices_finds_nothing() {
+    let totals = crate::clean_sweep(0..24, |seed| {
+        let (case, options) = feederwide_sim::small_failover_scenario(seed);
+        (case.with_untimed_devices(seed), if seed % 4 == 0 { answering_in(20, options) } else { options })
+    });
+    assert!(totals.applied > 50 && totals.takeovers > 10, "{totals:?}");
+}
+
+#[test]
 fn a_short_sweep_with_faults_between_registers_finds_nothing() {
     for scenario in [feederwide_sim::small_scenario, feederwide_sim::small_failover_scenario] {
         crate::clean_sweep(0..15, |seed| {
