@@ -5,8 +5,15 @@
 use crate::timings::{HOLDOVER, LAST_RENEWAL, LONGEST_HOLDOVER};
 use std::time::Duration;
 
-/// Visits for each length of the revert timer, so that one or two can fail.
+/// Visits for each length of a short revert timer, so that one or two can fail.
 const VISITS_PER_REVERT: u32 = 4;
+
+/// However long its timer is, a device is read this often. That wears nothing out.
+const LONGEST_VISIT_INTERVAL: Duration = Duration::from_millis(7500);
+
+/// A write may wear a device's flash memory. So renewals are this far apart, if that leaves the timer this reserve.
+const SPARING_INTERVAL: Duration = Duration::from_secs(80);
+const RESERVE: Duration = Duration::from_secs(40);
 
 /// How much slower than ours a device's clock may run.
 const SLOW_CLOCK: f64 = 1.05;
@@ -62,8 +69,13 @@ impl DeviceTiming {
     }
 
     /// The wait after a visit that went well.
+    pub fn visit_interval(self) -> Duration {
+        (self.revert / VISITS_PER_REVERT).min(LONGEST_VISIT_INTERVAL)
+    }
+
+    /// The time between two renewals of a setpoint.
     pub fn renewal_interval(self) -> Duration {
-        self.revert / VISITS_PER_REVERT
+        (self.revert / VISITS_PER_REVERT).max(SPARING_INTERVAL.min(self.revert.saturating_sub(RESERVE)))
     }
 
     /// The time after a write has been carried out by which the device has surely dropped that setpoint.

@@ -809,7 +809,7 @@ impl DeviceVisits {
         self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
-        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.renewal_interval());
+        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.visit_interval());
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);

@@ -7,8 +7,12 @@ use crate::Terms;
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
-/// In a holdover, a renewal waits until this share of the timer is left. By default that allows for one visit that fails.
+/// In a holdover, a renewal waits until this share of the timer is left, or this time. That allows for one visit that fails.
 const MARGIN_SHARE: f64 = 0.2;
+const LONGEST_MARGIN: Duration = Duration::from_secs(8);
+
+/// Otherwise it waits no longer than until this is left, or two thirds of a short timer.
+const RESERVE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Renewals {
@@ -28,9 +32,10 @@ impl Renewals {
         timing: DeviceTiming,
     ) {
         // It may be a former incarnation's timer, and much shorter than our own.
-        self.due = asked + timing.renewal_interval().min(timer / 3);
+        self.due = asked + timing.renewal_interval().min(timer.saturating_sub(RESERVE).max(timer / 3));
         let timer = timer.min(timing.revert);
-        let margin = timer.mul_f64(MARGIN_SHARE).max(DeviceTiming::ANSWER_TIME) + 2 * reading_time;
+        let margin =
+            timer.mul_f64(MARGIN_SHARE).clamp(DeviceTiming::ANSWER_TIME, LONGEST_MARGIN) + 2 * reading_time;
         self.due_in_holdover = self.due.max(asked + timer.saturating_sub(margin));
     }
 

@@ -364,7 +364,7 @@ impl StepperVisits {
         };
         self.reporter.status.position = Some(at);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
-        self.read_due = now + if self.resting_at.is_some() { self.timing.renewal_interval() } else { WATCH };
+        self.read_due = now + if self.resting_at.is_some() { self.timing.visit_interval() } else { WATCH };
         self.report(condition, problem.map(Into::into), turn);
     }
 

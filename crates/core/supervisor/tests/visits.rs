@@ -292,6 +292,25 @@ fn a_restart_with_a_longer_timer_renews_the_shorter_one_in_time() {
     }
 }
 
+/// Each start gives it another mark, and so another length of timer.
+#[test]
+fn a_timer_of_two_minutes_needs_a_tenth_of_the_renewals_and_outlasts_a_whole_holdover() {
+    let mut bench = Bench::default();
+    for start in 0..20 {
+        let (mut own, mut expiries) = (with_timer(120), Vec::new());
+        bench.change_over(&mut own, 1);
+        for _ in 0..799 {
+            bench.run(&mut own, 1.0);
+            expiries.push(bench.device.expiry());
+        }
+        expiries.dedup();
+        assert_eq!(expiries.len(), 10, "start {start}");
+        (own.holds_over, own.is_cut_off) = (true, true);
+        bench.run(&mut own, 360.0);
+        assert_eq!(bench.modes, [], "start {start}");
+    }
+}
+
 #[test]
 fn a_restart_with_a_shorter_timer_waits_out_the_longer_one_that_it_has_found() {
     let mut bench = Bench::default();
