@@ -90,10 +90,11 @@ impl OlderRatings {
 async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2], Fault> {
     use {Model124 as Storage, Model802 as Bank};
     let (storage, bank) = (models.at(), models.at());
+    // The limits of model 124 are then the driver's own setpoint, as shares of `WChaMax`.
+    let is_driven = models.count(&[704]) == 0;
     let points = [
         Quantity::unsigned(storage, Storage::W_CHA_MAX, Storage::W_CHA_MAX_SF),
-        // Without model 704, these limits are the driver's own setpoint.
-        Quantity::state(storage, Storage::STOR_CTL_MOD).filter(|_| models.count(&[704]) > 0),
+        Quantity::state(storage, Storage::STOR_CTL_MOD).filter(|_| !is_driven),
         Quantity::signed(storage, Storage::IN_W_RTE, Storage::IN_OUT_W_RTE_SF),
         Quantity::signed(storage, Storage::OUT_W_RTE, Storage::IN_OUT_W_RTE_SF),
         Quantity::unsigned(bank, Bank::W_CHA_RTE_MAX, Bank::W_CHA_DIS_CHA_MAX_SF),
@@ -106,7 +107,10 @@ async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2
         }
         _ => f64::MAX,
     };
-    Ok([least([full, bank_in]).min(limit(1, in_pct)), least([bank_out]).min(limit(2, out_pct))])
+    Ok([
+        least([full, bank_in]).min(limit(1, in_pct)),
+        least([bank_out, full.filter(|_| is_driven)]).min(limit(2, out_pct)),
+    ])
 }
 
 /// `WMaxLimPct` of model 123, in a device that is driven by model 704.

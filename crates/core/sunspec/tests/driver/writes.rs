@@ -72,6 +72,7 @@ fn a_device_with_an_impossible_scale_or_a_missing_point_is_not_driven() {
     for (address, word) in [(scale, 400), (scale, -400), (mode, -1), (value, i16::MIN)] {
         let rig = Rig::new();
         rig.served().words[address] = word.cast_unsigned();
+        rig.put(CONTROLS, Model704::VAR_SET_PCT, i16::MIN.into());
         let cause = rig.unit(DEVICE).read().unwrap_err().cause;
         assert!(matches!(&cause, Cause::Faulty(problem) if problem.contains("lacks VarSet")), "{cause:?}");
     }
