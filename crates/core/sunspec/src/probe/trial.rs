@@ -132,7 +132,7 @@ async fn watch_response(
             Some((first, _)) if !misses(first, told) => {
                 (Verdict::Note, "gave about that before. Test it again at another output".to_owned())
             }
-            Some((_, last)) => (Verdict::Ok, format!("gave {} {unit} after {waited_s} s", kilo(last))),
+            Some((_, last)) => (Verdict::Ok, format!("gave {} {unit} within {waited_s} s", kilo(last))),
         };
         findings.add(topic, verdict, format!("it was told {} {unit}, and {outcome}", kilo(told)));
     }
@@ -147,12 +147,14 @@ async fn let_run_out(
     findings: &mut Findings,
 ) -> Result<(), Fault> {
     let (mut visit, timer_s) = (Visit::begin(dial, device).await?, timer.as_secs() as u32);
-    visit.write(Change::Claim(Claim(timer_s))).await?;
     if !visit.reading.contents.is_whole {
         findings.add("timer", Verdict::Stop, "it has dropped its setpoint before the timer was due");
         return Ok(());
     }
-    visit.write(Change::Renew).await?;
+    // A shorter timer may be counted from the last renewal.
+    for change in [Change::Renew, Change::Claim(Claim(timer_s)), Change::Renew] {
+        visit.write(change).await?;
+    }
     drop(visit);
     dial.wait(DeviceTiming { revert: timer, ..DeviceTiming::NONE }.longest_hold()).await?;
     if Visit::begin(dial, device).await?.reading.contents.is_in_force {

@@ -74,7 +74,7 @@ fn a_test_leaves_every_register_as_it_was_wherever_it_is_interrupted_or_refused(
             rig.served().rule = Box::new(move |_| writes.next() != refused);
             tested(&rig, interruption);
             assert!(rig.served().words == before, "{interruption:?} {refused:?}");
-            assert_eq!(rig.served().history.is_empty(), interruption.or(refused) == Some(0));
+            assert!(interruption.or(refused) == Some(0) || !rig.served().history.is_empty());
         }
     }
 }
