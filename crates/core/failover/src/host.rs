@@ -558,6 +558,15 @@ impl Failover {
                 .map(Seat::home)
                 .collect(),
             stuck: run_by_both.clone().filter(|seat| seat.inbox.is_stuck(now)).map(Seat::home).collect(),
+            outbid: run_by_both
+                .clone()
+                .filter_map(|seat| {
+                    Some((
+                        seat.home(),
+                        seat.member.outbids(process?, self.peers[place].claim_to(seat.home())?)?,
+                    ))
+                })
+                .collect(),
             unclaimable: run_by_both
                 .filter(|seat| !seat.member.hears_quorum(is_up))
                 .map(Seat::home)

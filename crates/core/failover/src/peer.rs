@@ -1,7 +1,7 @@
 //! What a host knows of one other host that shares a group with it, and when to send to it.
 
 use crate::beat::Said;
-use crate::lease::Process;
+use crate::lease::{Claim, Process};
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
 use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode, is_beat};
@@ -67,6 +67,8 @@ pub(crate) struct Peer {
     fragment_copies: u16,
     /// The newest stamp from its present process.
     stamp: Option<Moment>,
+    /// The nonce of the process that that one has taken the place of.
+    former: Option<u64>,
     heard_at: Option<Instant>,
     /// Since when it has been ready, and heard without a break, and its state has been the same.
     up_since: Option<Instant>,
@@ -116,6 +118,7 @@ impl Peer {
             newest: None,
             fragment_copies: 1,
             stamp: None,
+            former: None,
             heard_at: None,
             up_since: None,
             round_trip: Duration::ZERO,
@@ -134,6 +137,11 @@ impl Peer {
     /// Its present process, once that has been heard.
     pub fn process(&self) -> Option<Process> {
         self.stamp.map(|stamp| Process { host: self.host, nonce: stamp.nonce })
+    }
+
+    /// Its claim to a shard, as of its newest message.
+    pub fn claim_to(&self, shard: HostId) -> Option<Claim> {
+        self.newest.as_ref()?.news.claims.iter().find(|(of, _)| *of == shard).map(|&(_, claim)| claim)
     }
 
     /// Whether messages have been getting through both ways.
@@ -176,9 +184,11 @@ impl Peer {
     pub fn receive(&mut self, message: &Message, own_nonce: u64, now: Instant) -> Arrival {
         let fresh_echo = message.echo.filter(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
         let is_same_process = self.stamp.is_some_and(|known| known.nonce == message.stamp.nonce);
-        // A replay from a former process must not displace a live one.
+        let is_former = self.former == Some(message.stamp.nonce);
+        // A replay from a former process must not displace a live one. Nor must a former copy that overhears the stamps.
         let is_newest = match self.stamp {
             Some(known) if is_same_process => message.stamp.at > known.at,
+            _ if is_former => !self.is_heard(now),
             _ => fresh_echo.is_some() || !self.is_heard(now),
         };
         // A process that has been rolled back cannot echo anything until it is written to in its version. A replay can only
@@ -191,6 +201,12 @@ impl Peer {
             self.said.forget();
         }
         if is_newest {
+            if !is_same_process {
+                // Of two that have turned up together, either may be the later.
+                let has_lasted = self.up_since.is_some_and(|since| since + FRESH_FOR <= now);
+                self.former =
+                    self.stamp.filter(|_| has_lasted && !is_former).map(|stamp| stamp.nonce).or(self.former);
+            }
             (self.stamp, self.newest) = (Some(message.stamp), Some(message.without_copies()));
             self.wall = fresh_echo.map(|echo| Reading::new(message.news.wall, echo.at, now));
             self.round_trip = fresh_echo.map_or(Duration::ZERO, |echo| now - echo.at);
@@ -450,6 +466,7 @@ mod tests {
         let (mut now, mut holder) = (Instant::default(), Process::new(0, 1));
         let mut copies = [Process::new(1, 2), Process::new(1, 3)];
         for copy in [0, 1, 0] {
+            now = now + DOWN_AFTER;
             let sent = [(); 3].map(|()| exchange(&mut holder, &mut copies[copy], &mut now));
             assert_eq!(sent[2], [(true, true); 2]);
         }

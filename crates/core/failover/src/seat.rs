@@ -124,6 +124,16 @@ impl Seat {
         if message.news.stuck.contains(&home) && arrival == Arrival::Newest {
             self.copy_all_to(from.host, RECENT, now);
         }
+        // A majority that has restarted with clocks that are behind can choose too low an epoch. The lease would then have no
+        // spare, and this standby could never say that it has left the devices.
+        for &(_, epoch) in message.news.outbid.iter().filter(|(of, _)| *of == home) {
+            let counts = arrival == Arrival::Newest && self.has_candidate(from.host);
+            let is_higher = self.member.lease(now).is_some_and(|lease| lease.epoch <= epoch);
+            if counts && is_higher && epoch.0 <= credible.0 - CLOCKS_DIFFER_MS {
+                self.member.learn_of(epoch);
+                self.member.release(now);
+            }
+        }
         for &(_, claim) in message.news.claims.iter().filter(|(of, _)| *of == home) {
             let counts = match claim.stage {
                 // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.

@@ -6,7 +6,7 @@ use crate::replication::{Entry, Fragment, Run};
 use feederwide_link::{
     FRAMING, Key, KeyReply, KeyRequest, Layout, LinkKeys, Reader, TAG_BYTES, WireVersions, Writer, layout,
 };
-use feederwide_model::{HostId, Instant, UnixTime};
+use feederwide_model::{Epoch, HostId, Instant, UnixTime};
 use std::collections::BTreeMap;
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
@@ -28,7 +28,7 @@ layout! {
 
     struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
 
-    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck };
+    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid };
 
     struct HostState { is_ready, has_working_disk, device_timing_s, holdover_s, revisions };
 
@@ -86,6 +86,8 @@ pub(crate) struct LeaseNews {
     pub unclaimable: Vec<HostId>,
     /// Those whose copies the sender cannot follow until their stream begins anew.
     pub stuck: Vec<HostId>,
+    /// Those whose claims by the receiver it will never grant, with the epoch that it knows of.
+    pub outbid: Vec<(HostId, Epoch)>,
 }
 
 /// What a host says of itself.
@@ -304,6 +306,6 @@ mod tests {
         }
         let lengths =
             [length::<Message>(), length::<Forward>(), length::<RefillNews>(), length::<Fragment>()];
-        assert_eq!(lengths, [186, 4, 2, 7].map(Some));
+        assert_eq!(lengths, [189, 4, 2, 7].map(Some));
     }
 }

@@ -229,6 +229,22 @@ fn so_it_does_after_a_neighbour_has_told_of_the_last_epoch() {
 }
 
 #[test]
+fn a_majority_that_has_forgotten_the_epoch_learns_it_from_a_standby() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.restart(0, Epoch(1 << 30));
+    fleet.run_for(Duration::from_secs(30));
+    let away = fleet.hosts[1].take();
+    [0, 2].into_iter().for_each(|host| fleet.restart(host, Epoch(1)));
+    fleet.run_for(Duration::from_secs(10));
+    fleet.hosts[1] = away;
+    fleet.run_for(Duration::from_secs(60));
+    fleet.hosts[2] = None;
+    fleet.stops = 0;
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!((fleet.holders(0), fleet.stops), (vec![0], 0));
+}
+
+#[test]
 fn a_host_that_becomes_a_standby_gets_the_records_although_it_took_its_bundle_first() {
     let mut fleet = Fleet::new(5, Duration::from_millis(50), None);
     fleet.run_for(Duration::from_secs(30));

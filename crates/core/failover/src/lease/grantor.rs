@@ -24,11 +24,11 @@ impl Grantor {
 
     /// Takes a claim that left its sender at `stamp`. Returns whether that changes more than the stamp of the answer.
     pub fn hear(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
+        // A holder whose clock has stood still goes on renewing a lease that has passed to another.
+        if self.outbids(from, claim).is_some() {
+            return false;
+        }
         if let Stage::Chosen(epoch) = claim.stage {
-            // A holder whose clock has stood still goes on renewing a lease that has passed to another.
-            if epoch <= self.highest && self.highest_by != Some((from, claim.number)) {
-                return false;
-            }
             (self.highest, self.highest_by) = (epoch, Some((from, claim.number)));
         }
         let before =
@@ -44,6 +44,12 @@ impl Grantor {
         };
         self.granted = Some((from, claim, stamp));
         before.is_none_or(|(_, known, _)| known.stage != claim.stage)
+    }
+
+    /// The highest epoch that it knows of, if that keeps it from ever granting this claim.
+    pub fn outbids(&self, from: Process, claim: Claim) -> Option<Epoch> {
+        let Stage::Chosen(epoch) = claim.stage else { return None };
+        (epoch <= self.highest && self.highest_by != Some((from, claim.number))).then_some(self.highest)
     }
 
     pub fn learn_of(&mut self, epoch: Epoch) {

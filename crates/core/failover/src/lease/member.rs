@@ -127,6 +127,11 @@ impl Member {
         self.grantor.answer(process)
     }
 
+    /// The epoch that keeps this process from ever granting a claim, if one does.
+    pub fn outbids(&self, from: Process, claim: Claim) -> Option<Epoch> {
+        self.grantor.outbids(from, claim)
+    }
+
     /// Takes another host's claim, which left at `stamp` on that host's clock. Returns whether to answer at once.
     pub fn on_claim(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
         let Some(their_rank) = self.group.rank_of(from.host) else { return false };

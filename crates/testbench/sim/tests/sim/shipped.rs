@@ -60,13 +60,22 @@ fn a_host_that_is_replaced_while_it_runs_costs_no_session() {
 }
 
 #[test]
-#[should_panic(expected = "a former copy costs a session")]
-fn known_issue_a_former_copy_that_is_heard_again_can_cost_a_session() {
+fn a_former_copy_that_is_heard_again_costs_no_session() {
     let run = |seed| endings(&chains(&[6]), &Options { seed, ..replacing_a_host("heard_after_s = 250") });
     let all = Vec::from_iter((1..=16).flat_map(run));
-    let late = all.iter().filter(|&&ending| ending != Applied).count();
-    assert!(late <= 4, "it has become worse: {all:?}");
-    assert_eq!(late, 0, "a former copy costs a session");
+    assert_eq!(all, [Applied; 64]);
+}
+
+/// It cannot tell which of the two is the later.
+#[test]
+#[should_panic(expected = "a former copy costs a session")]
+fn known_issue_a_former_copy_can_cost_a_session_once_its_neighbour_has_restarted() {
+    let script = at_bus(5, "session = 1; after_s = 100; for_s = 600", "'second_copy', heard_after_s = 250")
+        + &at_bus(4, "session = 2; after_s = 100; for_s = 5", "'kill'");
+    for seed in 1..=32 {
+        let all = endings(&chains(&[6]), &Options { seed, ..with_witnesses(&script) });
+        assert_eq!(all, [Applied; 4], "a former copy costs a session");
+    }
 }
 
 #[test]

@@ -508,6 +508,7 @@ recovers! {
 }
 
 recovers! {
+    a_standby_that_knows_a_higher_epoch_is_not_waited_out: "epoch-too-low", 300 s, Field, 865000012, 3 machines;
     a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
