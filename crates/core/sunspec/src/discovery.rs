@@ -186,10 +186,11 @@ async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) 
 fn add_cap(limit: Option<&mut Control>, device: &Device) -> Result<(), CapProblem> {
     let Some(cap_mw) = device.fallback_mw else { return Ok(()) };
     let limit = limit.filter(|limit| limit.suits(device)).ok_or(CapProblem::Unsupported)?;
-    if cap_mw >= limit.levels.most {
+    let allowed_mw = cap_mw + tolerance::DEVICE_MW / 2.0;
+    if allowed_mw >= limit.levels.most {
         return Ok(());
     }
-    let counts = ((cap_mw + tolerance::DEVICE_MW / 2.0) / limit.levels.step).floor().max(0.0);
+    let counts = (allowed_mw / limit.levels.step).floor().max(0.0);
     if device.has_timer() {
         let [value, enable] = limit.reversion.ok_or(CapProblem::Unsupported)?;
         limit.settings = vec![(value, counts as i32), (enable, ENABLED)];
