@@ -4,7 +4,7 @@ use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use feederwide_family::{Member, Quirk};
-use feederwide_faults::{AreaOutage, Script};
+use feederwide_faults::{AreaOutage, Layout, Script};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{
     REGION_BUSES, REGION_TREES, Recipe, Shape, generate, generate_region, generate_trees, region_depth,
@@ -145,18 +145,13 @@ fn write(case: &Case, folder: &Path) -> Result<()> {
 /// Writes a region's hosts and outages beside its case.
 fn write_fleet(case: &Case, seed: u64, folder: &Path) -> Result<()> {
     let count = case.sites().len().div_ceil(BUSES_A_HOST).max(LEAST_HOSTS);
-    // Neighbours share a mast, and five masts a backhaul. None has more than a seventh of the fleet.
-    let [mast, backhaul] = [10, 50].map(|hosts: usize| hosts.min(count / LEAST_HOSTS));
-    let hosts = Host::on_loopback(count, 0, DEFAULT_PORT).into_iter().enumerate().map(|(nth, host)| {
-        format!("{} zone=backhaul-{}/mast-{}\n", host.address, nth / backhaul, nth % backhaul / mast)
-    });
     let options = Options { machines: Some(count), failover: true, ..Options::default() };
     let files = options.with_layout(case, |layout| {
         let (usual, largest) = (Script::outages(layout, seed), &case.network().trees()[0]);
         let with =
             |kind| usual.clone().with_area_outage(kind, layout, largest.buses.clone(), seed).to_string();
         [
-            ("hosts.txt", hosts.collect()),
+            ("hosts.txt", list_of_hosts(layout)),
             ("outages.toml", usual.to_string()),
             ("area-sites.toml", with(AreaOutage::Sites)),
             ("area-devices.toml", with(AreaOutage::Devices)),
@@ -166,4 +161,15 @@ fn write_fleet(case: &Case, seed: u64, folder: &Path) -> Result<()> {
         std::fs::write(&path, text).with_context(|| format!("writing {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Neighbours along the lines share a mast, and five masts a backhaul. None has more than a seventh of the fleet.
+fn list_of_hosts(layout: &Layout) -> String {
+    let along = layout.machines_along(0..layout.sites.len());
+    let [mast, backhaul] = [10, 50].map(|hosts: usize| hosts.min(along.len() / LEAST_HOSTS));
+    let mut hosts = Host::on_loopback(along.len(), 0, DEFAULT_PORT);
+    for (nth, machine) in along.into_iter().enumerate() {
+        hosts[machine].zone = format!("backhaul-{}/mast-{}", nth / backhaul, nth % backhaul / mast);
+    }
+    hosts.iter().map(|host| format!("{} zone={}\n", host.address, host.zone)).collect()
 }

@@ -17,6 +17,7 @@ mod operating;
 mod orders;
 mod provisional;
 mod publish;
+mod region;
 mod register;
 mod releases;
 mod run;

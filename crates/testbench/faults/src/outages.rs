@@ -1,12 +1,12 @@
 //! The outages of a fleet on cellular and home links, at rates that were fitted to published studies of those.
 
+use crate::schedule::Places;
 use crate::{DiskDamage, Effect, Fault, Layout, Script, Who};
 use feederwide_model::{Session, Site};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp1, StandardNormal};
 use rand_pcg::Pcg64Mcg;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 const DAY_S: f64 = 86_400.0;
@@ -21,7 +21,7 @@ const MEAN_S: f64 = 420.0;
 /// An outage of much of one tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AreaOutage {
-    /// 15% of its sites, in a row, for 40 minutes.
+    /// 15% of its sites for 40 minutes. They are those of a subtree, or of its first part, with live sites beyond.
     Sites,
     /// 30% of its devices, anywhere, for 20 minutes.
     Devices,
@@ -31,8 +31,8 @@ impl Script {
     /// The outages of an ordinary time. Those that began before the run are there from its lead-in on.
     pub fn outages(layout: &Layout, seed: u64) -> Self {
         let mut draw = Draw { layout, random: Pcg64Mcg::seed_from_u64(seed.rotate_left(24)) };
-        let offline =
-            Fault::once(Session(1), Who::Share(OFFLINE_DEVICE_SHARE), Effect::Unreachable {}, 0.0, 0.0);
+        let offline = draw.devices(layout.sites, OFFLINE_DEVICE_SHARE);
+        let offline = Fault::once(Session(1), offline, Effect::Unreachable {}, 0.0, 0.0);
         let mut faults = vec![Fault { for_s: None, ..offline }];
         let mut rates = Vec::from_iter(SITE_OUTAGES_A_DAY.into_iter().cycle().take(layout.machine_count()));
         rates.shuffle(&mut draw.random);
@@ -61,17 +61,8 @@ impl Script {
         let mut draw = Draw { layout, random: Pcg64Mcg::seed_from_u64(!seed.rotate_left(24)) };
         let from_s = draw.random.random_range(0.0..draw.run_s() / 4.0);
         let (who, effect, for_s) = match kind {
-            AreaOutage::Sites => {
-                let machines = Vec::from_iter(BTreeSet::from_iter(layout.machines[buses].iter().copied()));
-                let count = (machines.len() * 15).div_ceil(100);
-                let first = draw.random.random_range(0..=machines.len() - count);
-                (Who::Machines(machines[first..first + count].to_vec()), draw.darkness(), 2400.0)
-            }
-            AreaOutage::Devices => {
-                let all = Vec::from_iter(layout.sites[buses].iter().flat_map(Site::equipment));
-                let lost = all.choose_multiple(&mut draw.random, (all.len() * 30).div_ceil(100));
-                (Who::Devices(lost.copied().collect()), Effect::Unreachable {}, 1200.0)
-            }
+            AreaOutage::Sites => (draw.area(buses, 0.15), draw.darkness(), 2400.0),
+            AreaOutage::Devices => (draw.devices(&layout.sites[buses], 0.3), Effect::Unreachable {}, 1200.0),
         };
         self.faults.push(draw.fault(who, effect, from_s..from_s + for_s));
         self
@@ -100,6 +91,23 @@ impl Draw<'_> {
             let until_s = from_s + MEDIAN_S * (sigma * self.random.sample::<f64, _>(StandardNormal)).exp();
             spans_s.extend((until_s > 0.0).then_some(from_s.max(0.0)..until_s));
         }
+    }
+
+    /// This `share` of the devices at these `sites`, which does not count their steppers.
+    fn devices(&mut self, sites: &[Site], share: f64) -> Who {
+        let all = Vec::from_iter(sites.iter().flat_map(|site| &site.devices).map(|device| device.id));
+        let count = (share * all.len() as f64).ceil() as usize;
+        Who::Devices(all.choose_multiple(&mut self.random, count).copied().collect())
+    }
+
+    /// This `share` of the machines of the tree that has these `buses`: the first that lie beyond some bus.
+    fn area(&mut self, buses: Range<usize>, share: f64) -> Who {
+        let (layout, places) = (self.layout, Places::new(self.layout));
+        let count = (share * layout.machines_along(buses.clone()).len() as f64).ceil() as usize;
+        let mut heads = Vec::from_iter(buses);
+        heads.shuffle(&mut self.random);
+        let beyond = |head| Some(layout.machines_along(places.fed_by(head)).get(..count)?.to_vec());
+        Who::Machines(heads.into_iter().find_map(beyond).expect("all lie beyond the source"))
     }
 
     fn darkness(&mut self) -> Effect {

@@ -35,6 +35,12 @@ impl Layout<'_> {
         self.machines.iter().max().map_or(1, |last| last + 1)
     }
 
+    /// The machines of these `buses`, in the order in which one meets them along the lines.
+    pub fn machines_along(&self, buses: Range<usize>) -> Vec<usize> {
+        let mut seen = BTreeSet::new();
+        self.machines[buses].iter().copied().filter(|&machine| seen.insert(machine)).collect()
+    }
+
     /// The other machines that have a bus next to one on the machine of `bus`.
     pub(crate) fn adjacent_machines(&self, bus: usize) -> Vec<usize> {
         let (own, placed) = (self.machines[bus], || self.sites.iter().zip(self.machines.iter().copied()));
@@ -208,8 +214,11 @@ pub fn write_lists(faults: &[ScheduledFault], sites: &[Site], folder: &Path) -> 
     let write = |name, numbers: BTreeSet<u64>| {
         fs::write(folder.join(name), String::from_iter(numbers.iter().map(|number| format!("{number}\n"))))
     };
-    let devices = faults.iter().filter_map(|fault| sites[fault.bus].equipment().nth(fault.device?));
-    write("unreachable.txt", devices.map(|device| device.0).collect())?;
+    let devices = faults.iter().flat_map(|fault| {
+        let is_hidden = |nth| fault.device == Some(nth) || fault.effect == Effect::SiteCutOff {};
+        sites[fault.bus].equipment().enumerate().filter(move |&(nth, _)| is_hidden(nth))
+    });
+    write("unreachable.txt", devices.map(|(_, device)| device.0).collect())?;
     let held_up = faults.iter().filter(|fault| fault.holds_up_forecast());
     write("unforecast.txt", held_up.map(|fault| sites[fault.bus].bus.0).collect())
 }
@@ -221,7 +230,7 @@ type Misfit = (&'static str, String);
 type Target = (usize, Option<usize>);
 
 /// A layout, with what it takes to look things up in it.
-struct Places<'a> {
+pub(crate) struct Places<'a> {
     layout: &'a Layout<'a>,
     buses: BTreeMap<BusId, usize>,
     devices: BTreeMap<DeviceId, Target>,
@@ -230,7 +239,7 @@ struct Places<'a> {
 }
 
 impl<'a> Places<'a> {
-    fn new(layout: &'a Layout) -> Self {
+    pub fn new(layout: &'a Layout) -> Self {
         let machines = vec![Vec::new(); layout.machine_count()];
         let mut places = Self { layout, buses: BTreeMap::new(), devices: BTreeMap::new(), machines };
         for (bus, site) in layout.sites.iter().enumerate() {
@@ -242,7 +251,7 @@ impl<'a> Places<'a> {
     }
 
     /// A bus and all that it feeds, which follow it in the layout.
-    fn fed_by(&self, bus: usize) -> Range<usize> {
+    pub fn fed_by(&self, bus: usize) -> Range<usize> {
         let is_fed =
             |site: &&Site| site.parent_port().is_some_and(|port| self.buses[&site.neighbours[port]] >= bus);
         bus..bus + 1 + self.layout.sites[bus + 1..].iter().take_while(is_fed).count()

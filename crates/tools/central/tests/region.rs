@@ -4,7 +4,7 @@ use feederwide_central::optimum;
 use feederwide_grid::generate::{Recipe, Sampler, generate_region, region_depth};
 use feederwide_model::Session;
 
-const BUSES: usize = 1500;
+const BUSES: usize = 2400;
 
 /// Whether a limit binds at the optimum, with 5% of the devices offline and those of 120 buses in a row too.
 fn binds(start_hour: f64, seed: u64) -> bool {

@@ -30,7 +30,7 @@ pub fn generate_region(recipe: &Recipe, trees: usize) -> Result<Case, RecipeErro
         let mut sampler = Sampler::new(recipe.seed, tree << 32);
         let plan = Plan::draw(specs.len(), buses, (depth as usize).min(buses / 10), &mut sampler);
         specs.extend(sizing::build(&plan, &mut sampler));
-        loads.extend(plan.buses.iter().map(|bus| PhaseLoad::new(bus.connection(), bus.peak)));
+        loads.extend(plan.buses.iter().map(|bus| PhaseLoad::new(bus.connection, bus.peak)));
     }
     let network = Network::new(specs).expect("each tree has been built once already");
     let loads = Vec::from_iter(network.sites().iter().map(|site| loads[site.bus.0 as usize]));

@@ -4,10 +4,14 @@
 //! source ── three-phase feeders with laterals ─┬─ delta-wye transformer ── street mains ── homes on one phase, and shops
 //!                                              └─ single-wire spur ── one-phase transformers ── farms
 //! ```
+//!
+//! Some customers are metered on the mains or on a feeder itself, so buses with devices are not all leaves. Each trunk has a
+//! switched capacitor, and a long one has regulators.
 
 use crate::generate::Sampler;
 use crate::generate::customers::priced_device;
-use feederwide_model::{Connection, Device, DeviceId, DeviceKind, Power};
+use feederwide_model::{Connection, Device, DeviceId, DeviceKind, Power, Stepper, StepperKind};
+use std::ops::Range;
 
 /// The depth of each feeder, as a share of the deepest. The first two make the diameter.
 const FEEDER_DEPTHS: [f64; 10] = [1.0, 0.6, 0.45, 0.4, 0.35, 0.3, 0.3, 0.25, 0.2, 0.2];
@@ -17,6 +21,15 @@ const SPUR_SHARE: f64 = 0.25;
 const MEAN_HOME_PEAK_MW: f64 = 0.002;
 /// What a solar inverter may give on each phase without a setpoint.
 const FALLBACK_MW: f64 = 0.0015;
+/// The share of the poles in a street at which a home is metered, and of those on a feeder at which a business is.
+const METERED_MAINS_SHARE: f64 = 0.15;
+const METERED_FEEDER_SHARE: f64 = 0.04;
+/// A business is as large as this many homes.
+const BUSINESS_SIZE: f64 = 8.0;
+/// The spans from one regulator of a trunk to the next.
+const SPANS_A_REGULATOR: usize = 80;
+/// Each bus has so many numbers for its equipment. The last is for a stepper.
+const NUMBERS_A_BUS: usize = 5;
 
 /// What the branch into a bus is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,14 +52,22 @@ pub(super) struct Bus {
     /// The fixed load at the evening peak.
     pub peak: Power,
     pub devices: Vec<Device>,
+    /// Of its load and its devices.
+    pub connection: Connection,
+    pub stepper: Option<Stepper>,
     depth: usize,
 }
 
 impl Bus {
-    /// Of its load and its devices.
-    pub fn connection(&self) -> Connection {
-        self.phase.map_or(Connection::Wye, Connection::Ground)
+    /// One with nothing connected.
+    fn new(parent: usize, branch: Branch, phase: Option<u8>, section: usize, depth: usize) -> Self {
+        let (peak, devices, stepper) = Default::default();
+        Self { parent, branch, phase, section, peak, devices, connection: connection(phase), stepper, depth }
     }
+}
+
+fn connection(phase: Option<u8>) -> Connection {
+    phase.map_or(Connection::Wye, Connection::Ground)
 }
 
 pub(super) struct Plan {
@@ -57,8 +78,7 @@ pub(super) struct Plan {
 
 impl Plan {
     pub fn draw(first_bus: usize, buses: usize, depth: usize, sampler: &mut Sampler) -> Self {
-        let (branch, peak, devices) = (Branch::Feeder, Power::default(), Vec::new());
-        let source = Bus { parent: 0, branch, phase: None, section: 0, peak, devices, depth: 0 };
+        let source = Bus::new(0, Branch::Feeder, None, 0, 0);
         let mut growth = Growth { plan: Self { buses: vec![source], first_bus }, sampler, until: 1, depth };
         let shares = &FEEDER_DEPTHS[..(buses / BUSES_A_FEEDER).clamp(2, FEEDER_DEPTHS.len())];
         for (nth, share) in shares.iter().enumerate() {
@@ -104,6 +124,31 @@ impl Growth<'_> {
                 self.streets(end);
             }
         }
+        for tap in taps {
+            if self.sampler.chance(METERED_FEEDER_SHARE) {
+                self.connect(tap, None, BUSINESS_SIZE, 0.5);
+            }
+        }
+        self.add_steppers(first..end);
+    }
+
+    /// A capacitor two thirds along the `trunk` of a feeder that is whole, and its regulators. All begin as if they were not there.
+    fn add_steppers(&mut self, trunk: Range<usize>) {
+        let peak_mvar: f64 = self.plan.buses[trunk.start..].iter().map(|bus| bus.peak.q).sum();
+        let capacitor = (trunk.start + trunk.len() * 2 / 3, StepperKind::Capacitor, 0.1 * peak_mvar, 0, 1);
+        let regulators = trunk.step_by(SPANS_A_REGULATOR).skip(1);
+        let regulators = regulators.map(|place| (place, StepperKind::Regulator, 0.00625, -16, 16));
+        let all = (peak_mvar > 0.0).then_some(capacitor).into_iter().chain(regulators);
+        for (place, kind, step, lowest, highest) in all {
+            let (id, connection) = (self.number(place, NUMBERS_A_BUS - 1), Connection::Wye);
+            let (position, wear, travel_s) = (0, 0.1, None);
+            self.plan.buses[place].stepper =
+                Some(Stepper { id, kind, connection, step, lowest, highest, position, wear, travel_s });
+        }
+    }
+
+    fn number(&self, place: usize, nth: usize) -> DeviceId {
+        DeviceId((NUMBERS_A_BUS * (self.plan.first_bus + place) + nth) as u64)
     }
 
     /// A single wire with a farm every few spans, and one at its end. Nothing if the feeder is full before that.
@@ -113,7 +158,8 @@ impl Growth<'_> {
             pole = self.add(pole, Branch::SingleWire, phase)?;
             if span == spans || self.sampler.chance(0.25) {
                 let transformer = self.add(pole, Branch::Transformer, phase)?;
-                self.customer(transformer, phase, 1.5, 0.5)?;
+                let meter = self.add(transformer, Branch::Service, phase)?;
+                self.connect(meter, phase, 1.5, 0.5);
             }
         }
         Some(())
@@ -122,27 +168,30 @@ impl Growth<'_> {
     /// A transformer with its mains. Streets differ in how much solar they have, and in how fairly homes share the phases.
     fn streets(&mut self, from: usize) -> Option<()> {
         let transformer = self.add(from, Branch::Transformer, None)?;
-        let solar_share = self.sampler.between(0.08, 0.78);
+        let solar_share = self.sampler.between(0.08, 0.7);
         let (favourite, bias) = (self.sampler.pick(&[1, 2, 3]), self.sampler.between(0.0, 0.2));
         for _ in 0..self.sampler.index(1..5) {
             let mut pole = transformer;
             for _ in 0..self.sampler.index(8..28).min(self.depth - self.plan.buses[transformer].depth - 1) {
                 pole = self.add(pole, Branch::Mains, None)?;
-                for _ in 0..self.sampler.pick(&[1, 1, 2, 2, 2, 3, 1]) {
+                for nth in 0..self.sampler.pick(&[1, 1, 2, 2, 2, 3, 1]) {
                     let any = self.sampler.pick(&[1, 2, 3]);
                     let phase = if self.sampler.chance(bias) { favourite } else { any };
                     let (phase, size) =
-                        if self.sampler.chance(0.01) { (None, 8.0) } else { (Some(phase), 1.0) };
-                    self.customer(pole, phase, size, solar_share)?;
+                        if self.sampler.chance(0.01) { (None, BUSINESS_SIZE) } else { (Some(phase), 1.0) };
+                    let is_at_pole = nth == 0 && self.sampler.chance(METERED_MAINS_SHARE);
+                    let meter = if is_at_pole { pole } else { self.add(pole, Branch::Service, phase)? };
+                    self.connect(meter, phase, size, solar_share);
                 }
             }
         }
         Some(())
     }
 
-    /// A meter, whose load and solar are about `size` times those of a home.
-    fn customer(&mut self, from: usize, phase: Option<u8>, size: f64, solar_share: f64) -> Option<()> {
-        let (meter, sampler) = (self.add(from, Branch::Service, phase)?, &mut *self.sampler);
+    /// Gives the bus `meter` a customer, whose load and solar are about `size` times those of a home.
+    fn connect(&mut self, meter: usize, phase: Option<u8>, size: f64, solar_share: f64) {
+        let ids: [_; NUMBERS_A_BUS - 1] = std::array::from_fn(|nth| self.number(meter, nth));
+        let sampler = &mut *self.sampler;
         let has_solar = sampler.chance(solar_share);
         let offers = [
             (has_solar, DeviceKind::Solar, size * sampler.pick(&[3.0, 5.0, 5.0, 5.0, 8.0, 10.0])),
@@ -150,15 +199,14 @@ impl Growth<'_> {
             (sampler.chance(0.1), DeviceKind::Flex, sampler.pick(&[3.7, 7.4])),
             (sampler.chance(0.15), DeviceKind::Flex, sampler.pick(&[1.8, 2.4, 3.6])),
         ];
-        let ids = (offers.len() * (self.plan.first_bus + meter)..).map(|id| DeviceId(id as u64));
         let bus = &mut self.plan.buses[meter];
+        bus.connection = connection(phase);
         bus.peak = lagging(size * MEAN_HOME_PEAK_MW * sampler.factor(0.7));
         for ((_, kind, kva), id) in offers.into_iter().zip(ids).filter(|((is_there, ..), _)| *is_there) {
             let cap_mw = FALLBACK_MW * if phase.is_some() { 1.0 } else { 3.0 };
             let fallback_mw = (kind == DeviceKind::Solar).then_some(cap_mw);
             bus.devices.push(Device { fallback_mw, ..priced_device(id, kind, kva / 1e3, sampler) });
         }
-        Some(())
     }
 
     /// Three-phase spans in a row, as far as there is room. Returns the last bus.
@@ -172,8 +220,7 @@ impl Growth<'_> {
         let is_head = parent == 0 || (above.branch == Branch::Feeder && branch != Branch::Feeder);
         let (section, depth) = (if is_head { place } else { above.section }, above.depth + 1);
         (place < self.until).then(|| {
-            let (peak, devices) = Default::default();
-            self.plan.buses.push(Bus { parent, branch, phase, section, peak, devices, depth });
+            self.plan.buses.push(Bus::new(parent, branch, phase, section, depth));
             place
         })
     }

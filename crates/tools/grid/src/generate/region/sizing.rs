@@ -103,8 +103,8 @@ fn first_spec(plan: &Plan, place: usize, load_mw: f64, sampler: &mut Sampler) ->
         tap_side: TapSide::Primary,
         shunt: DMatrix::zeros(count, count),
         angles_deg: if place == 0 { vec![0.0, -120.0, 120.0] } else { Vec::new() },
-        connections: bus.devices.iter().map(|device| (device.id, bus.connection())).collect(),
-        steppers: Vec::new(),
+        connections: bus.devices.iter().map(|device| (device.id, bus.connection)).collect(),
+        steppers: Vec::from_iter(bus.stepper),
     };
     let (v_min_pu, v_max_pu) =
         if place == 0 { (SOURCE_VOLTAGE_PU, SOURCE_VOLTAGE_PU) } else { VOLTAGE_BAND_PU };
@@ -126,7 +126,7 @@ fn extremes(plan: &Plan, specs: &[BusSpec]) -> [Vec<PhaseState>; 2] {
             Conditions { loads: vec![Power::default(); specs.len()], ranges, ..Conditions::default() };
         for (spec, bus) in specs.iter().zip(&plan.buses) {
             let load = Power { p: demand * bus.peak.p, q: demand * bus.peak.q };
-            conditions.add_phase_load(index(spec), PhaseLoad::new(bus.connection(), load));
+            conditions.add_phase_load(index(spec), PhaseLoad::new(bus.connection, load));
         }
         let fallbacks = Vec::from_iter(network.devices().iter().map(|(_, device)| {
             let p = match device.kind {
