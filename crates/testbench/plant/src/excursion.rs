@@ -21,6 +21,9 @@ pub enum Stage {
     Changeover,
     /// All are at the new setpoints. If the forecast was exact, an excursion here breaks the first promise.
     Applied,
+    /// The changeover is over, but some devices have had no order, as at a dark site and next to it. If the session left
+    /// those out, an excursion here breaks that promise too.
+    PartlyApplied,
     /// Still nothing, and the deadline has passed.
     Failed,
     /// Whatever they do, part of the tree has no supply or is picking up its load, unlike any forecast.
@@ -101,7 +104,7 @@ impl Excursion {
     pub fn applied(&self) -> Option<ExcursionRow> {
         let &Self { start_s, duration_s, source, session, voltage_pu, current_share, .. } = self;
         let row = ExcursionRow { start_s, duration_s, source, session, voltage_pu, current_share };
-        (self.stage == Stage::Applied).then_some(row)
+        matches!(self.stage, Stage::Applied | Stage::PartlyApplied).then_some(row)
     }
 
     pub(crate) fn take_worst(&mut self, other: &Self) {
@@ -135,7 +138,14 @@ pub fn totals(excursions: &[Excursion]) -> Vec<StageTotal> {
             worst_current_share: own().map(|excursion| excursion.current_share).fold(0.0, f64::max),
         }
     };
-    let stages = [Stage::Solving, Stage::Changeover, Stage::Applied, Stage::Failed, Stage::PowerCut];
+    let stages = [
+        Stage::Solving,
+        Stage::Changeover,
+        Stage::Applied,
+        Stage::PartlyApplied,
+        Stage::Failed,
+        Stage::PowerCut,
+    ];
     stages.map(total).into_iter().filter(|total| total.excursions > 0).collect()
 }
 

@@ -8,6 +8,7 @@ use crate::{Excursion, Stage};
 use feederwide_grid::{PowerFlow, Problem};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceRange, Power, Session};
+use std::collections::BTreeSet;
 
 const STEP_S: f64 = 1.0;
 
@@ -25,6 +26,8 @@ pub(crate) struct Feeder {
     deadline_s: f64,
     /// When a device last had an order, if any has since the session began.
     ordered_s: Option<f64>,
+    /// The devices that have been released from this session's own setpoints, and so are in a changeover again.
+    released_again: BTreeSet<usize>,
     /// Whether a power cut or its pickup is felt.
     is_cut: bool,
     /// When the power flow is next due.
@@ -43,6 +46,7 @@ impl Feeder {
             session: Session(1),
             deadline_s: f64::INFINITY,
             ordered_s: None,
+            released_again: BTreeSet::new(),
             is_cut: false,
             sample_s: f64::INFINITY,
             open: None,
@@ -53,6 +57,7 @@ impl Feeder {
     pub fn begin(&mut self, time_s: f64, session: Session, problem: &Problem) {
         self.run_until(time_s, problem);
         (self.session, self.ordered_s) = (session, None);
+        self.released_again.clear();
         (self.sample_s, self.deadline_s) = (time_s, time_s + DEADLINE.as_secs_f64());
     }
 
@@ -65,6 +70,11 @@ impl Feeder {
 
     pub fn steer(&mut self, time_s: f64, device: usize, mode: Mode, problem: &Problem) {
         self.run_until(time_s, problem);
+        if matches!(mode, Mode::Setpoint(..) | Mode::Fallback) {
+            self.released_again.remove(&device);
+        } else if matches!(self.units[device].mode, Mode::Setpoint(session, _) if session == self.session) {
+            self.released_again.insert(device);
+        }
         if self.units[device].steer(time_s, mode) {
             if mode != Mode::Fallback {
                 self.ordered_s = Some(time_s);
@@ -130,8 +140,13 @@ impl Feeder {
         self.sample_s = match stage {
             _ if !at_rest => time_s + STEP_S,
             Stage::Solving => self.deadline_s.min(cut_off_s),
+            Stage::Changeover => self.ramped_s().map_or(cut_off_s, |at_s| cut_off_s.min(at_s + STEP_S)),
             _ => cut_off_s,
         };
+    }
+
+    fn ramped_s(&self) -> Option<f64> {
+        self.ordered_s.map(|ordered_s| ordered_s + LONGEST_RAMP_S)
     }
 
     fn stage(&self, time_s: f64, at_rest: bool) -> Stage {
@@ -140,7 +155,7 @@ impl Feeder {
             Mode::Fallback => self.ordered_s.is_some(),
             Mode::Setpoint(session, _) => session == self.session,
         };
-        let is_overdue = self.ordered_s.is_some_and(|ordered_s| time_s > ordered_s + LONGEST_RAMP_S);
+        let is_overdue = self.ramped_s().is_some_and(|ramped_s| time_s > ramped_s);
         // A fallback curve is much slower than any other.
         let is_falling_back = |unit: &Unit| unit.mode == Mode::Fallback && !unit.is_at_rest();
         let has_ramped = at_rest || (is_overdue && !self.units.iter().any(is_falling_back));
@@ -148,6 +163,8 @@ impl Feeder {
             Stage::PowerCut
         } else if has_ramped && self.units.iter().all(is_current) {
             Stage::Applied
+        } else if has_ramped && is_overdue && self.released_again.is_empty() {
+            Stage::PartlyApplied
         } else if self.ordered_s.is_some() {
             Stage::Changeover
         } else if time_s < self.deadline_s {

@@ -39,6 +39,20 @@ fn wrong_setpoints_show_as_an_excursion_once_applied() {
 }
 
 #[test]
+fn they_do_so_too_while_some_device_gets_no_order() {
+    let case = sunny();
+    let mut plant = Plant::new(&case);
+    plant.forecast(0.0, Session(1));
+    let preferred = case.problem(&case.network().trees()[0], Session(1)).preferred_setpoints();
+    for (device, power) in preferred.into_iter().enumerate().skip(1) {
+        plant.steer(30.0, device, Mode::Setpoint(Session(1), power.into()));
+    }
+    let last = plant.finish(300.0).pop().unwrap();
+    assert_eq!((last.stage, last.start_s), (Stage::PartlyApplied, 91.0));
+    assert!(last.applied().is_some());
+}
+
+#[test]
 fn after_a_failed_session_local_control_softens_the_excursion() {
     let [solving, failed] = totals(&excursions(None))[..] else { panic!("two stages") };
     assert_eq!((solving.duration_s, failed.duration_s, failed.stage), (60.0, 240.0, Stage::Failed));

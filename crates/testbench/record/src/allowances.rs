@@ -40,6 +40,9 @@ pub struct Allowances {
     /// When session 1 was issued, if that is known. It dates them all, even if none was put on record promptly.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_issue_s: Option<f64>,
+    /// The length of the devices' revert timers, if that is known. It bounds the time for which a lost device needs buffers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revert_s: Option<f64>,
     /// When the fleet was first started, if that is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub started_s: Option<f64>,
@@ -198,6 +201,7 @@ impl Default for Allowances {
             clock_error_s: 0.0,
             period_s: 300.0,
             first_issue_s: None,
+            revert_s: None,
             started_s: None,
             withheld: Vec::new(),
             by_tree: BTreeMap::new(),

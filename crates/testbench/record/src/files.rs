@@ -267,7 +267,7 @@ pub(crate) fn read_excursions(
     let columns = ["start_s", "duration_s", "source", "session", "stage", "voltage_pu", "current_share"];
     let excess = |cell: Cell| if cell.text()? == "inf" { Ok(f64::INFINITY) } else { cell.number() };
     let read = |[start, duration, source, session, stage, voltage, current]: [Cell; 7]| {
-        if stage.text()? != "applied" {
+        if !matches!(stage.text()?, "applied" | "partly_applied") {
             return Ok(());
         }
         let row = ExcursionRow {

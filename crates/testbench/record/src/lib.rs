@@ -8,6 +8,7 @@
 //! The files are described in `docs/study/records.md`.
 
 mod allowances;
+mod buffers;
 mod entry;
 mod fallbacks;
 mod files;
@@ -21,6 +22,7 @@ mod votes;
 pub use allowances::{
     AFTERMATH_S, Allowances, ClockLeap, FaultTimes, Hit, Outage, Shard, StoppedClock, TreeAllowances,
 };
+pub use buffers::is_buffer;
 pub use entry::{Entry, What};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use recorder::Recorder;

@@ -89,6 +89,11 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
+    /// What has been given the rows so far.
+    pub fn sink(&self) -> &S {
+        &self.sink
+    }
+
     /// Adds the committed setpoints that never reached their devices, and ends the record.
     pub fn finish(mut self) -> io::Result<S> {
         for ((session, device), setpoint) in self.owed {

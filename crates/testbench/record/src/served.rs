@@ -191,6 +191,16 @@ impl<'a> ServedCounter<'a> {
         &mut fates[device - own.start]
     }
 
+    /// Whether the commit of `session` left out the device with this index in the network.
+    pub fn is_left_out(&self, session: Session, device: usize) -> bool {
+        let tree = self.network.tree_of(self.network.devices()[device].0);
+        let nth = device - self.network.trees()[tree].devices.start;
+        matches!(
+            self.sessions.get(&(tree, session)).and_then(|own| own.devices.get(nth)),
+            Some(Fate::LeftOut)
+        )
+    }
+
     /// A row for each tree and each of these `sessions`. If the faults' times are not known, every device counts as reachable.
     pub fn count(
         &self,

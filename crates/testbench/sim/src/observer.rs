@@ -98,8 +98,11 @@ impl<'a, S: Sink> Observer<'a, S> {
 
     /// The summary lacks what only a plant can tell.
     pub fn finish(self, run: &Run) -> io::Result<(S, Summary)> {
-        let mut sessions: Vec<_> =
-            run.posed.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
+        let mut sessions: Vec<_> = run
+            .posed
+            .sessions()
+            .flat_map(|session| self.tally.outcomes(session, &self.recorder.sink().0))
+            .collect();
         for (outcome, tree) in sessions.iter_mut().zip(self.case.network().trees().iter().cycle()) {
             if outcome.outcome == Verdict::Unheard
                 && self.deliveries.is_withheld(tree.buses.clone(), outcome.session)

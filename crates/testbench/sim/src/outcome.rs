@@ -3,9 +3,10 @@
 use crate::Options;
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::{Event, EventKind, Order};
-use feederwide_grid::Case;
+use feederwide_grid::{Case, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Instant, Session};
+use feederwide_record::{ServedCounter, is_buffer};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// Every bus applied it within the deadline.
+    /// Every bus but the buffers applied it within the deadline.
     Applied,
     /// It was committed, but a fault made some bus apply it late or never.
     Late,
@@ -40,7 +41,7 @@ pub struct Outcome {
     pub voted_s: Option<f64>,
     /// When the centre decided to commit. A fault can still keep that from taking effect.
     pub decided_s: Option<f64>,
-    /// When the last bus applied it.
+    /// When the last bus applied it. Nothing waits for a buffer.
     pub applied_s: Option<f64>,
     /// That, as a multiple of the floor: the least delay of a link times the tree's diameter.
     pub floors: Option<f64>,
@@ -58,7 +59,7 @@ pub struct Outcome {
     pub provisional: usize,
     /// The buses that reported it as in doubt.
     pub in_doubt: usize,
-    /// The buses that applied it after the deadline.
+    /// The buses that applied it after the deadline, and were no buffers.
     pub late_applies: usize,
     /// The longest that a bus went from its release until it applied this session.
     pub changeover_s: f64,
@@ -84,7 +85,30 @@ struct Row {
     is_heard: bool,
     committed: bool,
     voters: usize,
-    appliers: usize,
+    /// By the tree's own index. Empty until the first bus releases.
+    buses: Vec<ByDeadline>,
+    /// When each bus applied it that did so after the deadline.
+    late_s: BTreeMap<usize, f64>,
+}
+
+/// How far a bus has come with a commit by its deadline.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ByDeadline {
+    Nothing,
+    Released,
+    Applied,
+}
+
+impl Row {
+    fn note(&mut self, tree: &Tree, bus: usize, reached: ByDeadline) {
+        self.buses.resize(tree.buses.len(), ByDeadline::Nothing);
+        let own = &mut self.buses[bus - tree.buses.start];
+        *own = reached.max(*own);
+    }
+
+    fn has_reached(&self, tree: &Tree, bus: usize, least: ByDeadline) -> bool {
+        self.buses.get(bus - tree.buses.start) >= Some(&least)
+    }
 }
 
 /// Enough to count each bus once in each session.
@@ -123,15 +147,26 @@ impl<'a> OutcomeCounter<'a> {
         }
     }
 
-    /// The outcome so far of one session, in each tree.
-    pub fn outcomes(&self, session: Session) -> impl Iterator<Item = Outcome> {
+    /// The outcome of one session, in each tree. The `counter` knows the devices that it left out.
+    pub fn outcomes(&self, session: Session, counter: &ServedCounter) -> impl Iterator<Item = Outcome> {
         self.case.network().trees().iter().enumerate().map(move |(index, tree)| {
             let source = tree.source;
             let Some(row) = self.rows.get(&(session, index)).filter(|row| row.is_heard || row.committed)
             else {
                 return Outcome { source, session, ..Outcome::default() };
             };
-            let Outcome { applied_s, late_applies, .. } = row.outcome;
+            let is_awaited = |&bus: &usize| {
+                let is_left_out = |device| counter.is_left_out(session, device);
+                let has_released = |bus| row.has_reached(tree, bus, ByDeadline::Released);
+                !row.has_reached(tree, bus, ByDeadline::Applied)
+                    && !is_buffer(self.case.network(), bus, is_left_out, has_released)
+            };
+            let late_s =
+                Vec::from_iter(tree.buses.clone().filter(is_awaited).map(|bus| row.late_s.get(&bus)));
+            let late_applies = late_s.iter().flatten().count();
+            let last_s =
+                late_s.iter().flatten().copied().chain(&row.outcome.applied_s).copied().reduce(f64::max);
+            let applied_s = last_s.filter(|_| late_applies == late_s.len());
             let floor_s = self.min_delay.as_secs_f64() * tree.diameter as f64;
             let outcome = match (row.committed, applied_s, late_applies) {
                 (false, ..) => Verdict::Failed,
@@ -140,7 +175,16 @@ impl<'a> OutcomeCounter<'a> {
             };
             let floors = applied_s.filter(|_| floor_s > 0.0).map(|applied_s| applied_s / floor_s);
             let reason = row.outcome.reason.clone().filter(|_| !row.committed);
-            Outcome { source, session, outcome, floors, reason, ..row.outcome.clone() }
+            Outcome {
+                source,
+                session,
+                outcome,
+                applied_s,
+                late_applies,
+                floors,
+                reason,
+                ..row.outcome.clone()
+            }
         })
     }
 
@@ -152,7 +196,6 @@ impl<'a> OutcomeCounter<'a> {
         let (age, outcome) = (at - issued, &mut row.outcome);
         let is_first =
             |newest: &mut Session| std::mem::replace(newest, event.session.max(*newest)) < event.session;
-        let if_all = |count: usize| (count == tree.buses.len()).then_some(age.as_secs_f64());
         row.committed |= matches!(event.kind, EventKind::Decide | EventKind::Release | EventKind::Apply);
         let is_decision =
             event.kind == EventKind::Converged && (event.gap_share.is_some() || event.is_unproved);
@@ -166,18 +209,26 @@ impl<'a> OutcomeCounter<'a> {
             EventKind::Forecast => row.is_heard = true,
             EventKind::Converged if is_first(&mut bus.voted) => {
                 row.voters += 1;
-                outcome.voted_s = if_all(row.voters);
+                outcome.voted_s = (row.voters == tree.buses.len()).then_some(age.as_secs_f64());
             }
-            EventKind::Release => _ = bus.released_at.get_or_insert(at),
+            EventKind::Release => {
+                bus.released_at.get_or_insert(at);
+                if age <= DEADLINE {
+                    row.note(tree, index, ByDeadline::Released);
+                }
+            }
             EventKind::Apply => {
                 let changeover = bus.released_at.take().map_or(Duration::ZERO, |released| at - released);
                 outcome.changeover_s = outcome.changeover_s.max(changeover.as_secs_f64());
                 if is_first(&mut bus.applied) {
-                    row.appliers += 1;
                     outcome.exceeded += event.exceeded.len();
                     outcome.exposed += event.exposed.len();
-                    outcome.late_applies += usize::from(age > DEADLINE);
-                    outcome.applied_s = if_all(row.appliers);
+                    if age <= DEADLINE {
+                        outcome.applied_s = Some(age.as_secs_f64());
+                        row.note(tree, index, ByDeadline::Applied);
+                    } else {
+                        row.late_s.insert(index, age.as_secs_f64());
+                    }
                 }
             }
             EventKind::InDoubt => outcome.in_doubt += usize::from(is_first(&mut bus.doubted)),

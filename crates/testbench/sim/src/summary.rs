@@ -70,6 +70,7 @@ impl Summary {
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),
+            revert_s: Some(options.devices.timing.revert.as_secs_f64()),
             started_s: Some(self.started_s),
             withheld: withheld.map(|session| session.session).collect(),
             by_tree: self.by_tree.clone(),

@@ -117,6 +117,7 @@ impl<'a> Run<'a> {
             fault_times: (!self.scheduled_faults.is_empty()).then_some(fault_times),
             min_delay_s: self.options.min_delay().as_secs_f64(),
             period_s: self.options.period.as_secs_f64(),
+            revert_s: Some(self.options.devices.timing.revert.as_secs_f64()),
             ..Allowances::default()
         };
         allowances.write(out)?;

@@ -60,7 +60,7 @@ fn is_with_all_obeying(history: &History, own: &SessionHistory, row: &ExcursionR
     })
 }
 
-/// Whether each device that was not left out had its setpoint throughout this time.
+/// Whether each device that was not left out had its setpoint throughout this time, and each that was assumed had none.
 fn devices_obey(history: &History, own: &SessionHistory, span_s: Range<f64>) -> bool {
     let mut told_s = vec![None; history.tree.devices.len()];
     for order in own.orders.iter().filter(|order| order.time_s.is_some_and(|time_s| time_s <= span_s.start)) {
@@ -71,6 +71,18 @@ fn devices_obey(history: &History, own: &SessionHistory, span_s: Range<f64>) -> 
     };
     (0..told_s.len()).all(|device| told_s[device].is_some() || own.left_out.contains(&device))
         && !history.fallbacks.iter().any(is_lost)
+        && !own
+            .ranges
+            .iter()
+            .any(|(&device, range)| range.is_assumed && has_setpoint(history, device, span_s.start))
+}
+
+fn has_setpoint(history: &History, device: usize, at_s: f64) -> bool {
+    let orders = history.sessions.values().flat_map(|own| &own.orders).filter(|order| order.device == device);
+    let told_s = orders.filter_map(|order| order.time_s.filter(|&time_s| time_s <= at_s)).reduce(f64::max);
+    told_s.is_some_and(|told_s| {
+        !history.fallbacks.iter().any(|&(time_s, own)| own == device && (told_s..=at_s).contains(&time_s))
+    })
 }
 
 /// Whether each stepper had long been in its committed position by `end_s`.

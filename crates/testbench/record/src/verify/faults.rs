@@ -2,6 +2,7 @@
 
 use super::{Allowances, Change, History, NEVER};
 use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage, Shard};
+use feederwide_model::timings::LONGEST_HOLDOVER;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{HostId, Session};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,13 +16,15 @@ pub struct Faults<'a> {
     /// With standbys, the shard of each bus, and the faults of each machine.
     shards: Vec<Option<&'a Shard>>,
     by_machine: BTreeMap<HostId, Vec<Outage>>,
+    /// Those that take a machine away together with its devices.
+    dark: Vec<Outage>,
 }
 
 impl<'a> Faults<'a> {
     pub fn new(history: &'a History, allowances: &'a Allowances) -> Self {
         let first_issue_s =
             allowances.first_issue_s.unwrap_or_else(|| history.issued_by_s(Session(1), allowances.period_s));
-        let (mut shard_of, mut by_machine) = (BTreeMap::new(), BTreeMap::new());
+        let (mut shard_of, mut by_machine, mut dark) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         if let Some(times) = &allowances.fault_times {
             let ids = BTreeSet::from_iter((0..history.tree.buses.len()).map(|bus| history.bus_id(bus)));
             let span = ids.first().copied().unwrap_or_default()..=ids.last().copied().unwrap_or_default();
@@ -35,13 +38,18 @@ impl<'a> Faults<'a> {
             for shard in times.shards.iter().filter(|shard| members.contains(&shard.home)) {
                 let outages = shard.buses.iter().filter_map(|bus| times.by_bus.get(bus)).flatten().copied();
                 let own: &mut Vec<Outage> = by_machine.entry(shard.home).or_default();
-                for outage in outages.filter(|outage| outage.hit == Hit::Machine) {
+                for outage in outages.clone().filter(|outage| outage.hit == Hit::Machine) {
                     own.extend(Some(outage).filter(|outage| !own.contains(outage)));
                 }
+                let hides_devices = |whole: &&Outage| {
+                    let mut of_devices = outages.clone().filter(|outage| outage.hit == Hit::Device);
+                    of_devices.any(|outage| (outage.from_s, outage.until_s) == (whole.from_s, whole.until_s))
+                };
+                dark.extend(own.iter().filter(hides_devices));
             }
         }
         let shards = (0..history.tree.buses.len()).map(|bus| shard_of.get(&history.bus_id(bus)).copied());
-        Self { history, allowances, first_issue_s, shards: shards.collect(), by_machine }
+        Self { history, allowances, first_issue_s, shards: shards.collect(), by_machine, dark }
     }
 
     /// From the issue of `session`, for `span_s`.
@@ -50,9 +58,33 @@ impl<'a> Faults<'a> {
         issued_s..issued_s + span_s
     }
 
+    /// The longest that a host which is cut off can keep a setpoint in a device, if the timers are known.
+    pub fn longest_hold_s(&self) -> Option<f64> {
+        self.allowances.revert_s.map(|revert_s| LONGEST_HOLDOVER.as_secs_f64() + 2.0 * revert_s)
+    }
+
     /// Whether any fault in the tree bears on this time.
     pub fn hit_tree(&self, span_s: Range<f64>) -> bool {
         self.hit(0..self.history.tree.buses.len(), span_s, |_| true)
+    }
+
+    /// Whether one does that can hold up a commit anywhere. A device cannot, and nor can a site that has long been dark.
+    pub fn may_delay_tree(&self, span_s: &Range<f64>) -> bool {
+        let is_unsettled = |outage: &Outage| outage.hit != Hit::Device && !self.is_steady(outage, span_s);
+        self.hit(0..self.shards.len(), span_s.clone(), |hit| hit != Hit::Device)
+            && self.any(|_| self.in_groups().any(is_unsettled))
+    }
+
+    /// Whether a fault of `bus`, or of a machine that its lease rests on, can have changed anything in this time.
+    pub fn may_unsettle(&self, bus: usize, span_s: &Range<f64>) -> bool {
+        self.any(|_| self.in_group_of(bus).any(|outage| !self.is_steady(outage, span_s)))
+    }
+
+    /// Whether it does not bear on this time, or has hidden its site or device since well before, and throughout.
+    fn is_steady(&self, outage: &Outage, span_s: &Range<f64>) -> bool {
+        let covers = self.first_issue_s + outage.from_s + AFTERMATH_S <= span_s.start
+            && outage.until_s.is_none_or(|until_s| self.first_issue_s + until_s > span_s.end);
+        !self.bears(outage, span_s) || (covers && (outage.hit == Hit::Device || self.dark.contains(outage)))
     }
 
     /// Whether any fault in the tree does, or of any machine that its leases rest on.
@@ -71,9 +103,13 @@ impl<'a> Faults<'a> {
     }
 
     fn in_groups(&self) -> impl Iterator<Item = &Outage> {
-        let buses = (0..self.shards.len()).map(|bus| self.history.bus_id(bus));
-        let own = buses.filter_map(|bus| self.allowances.fault_times.as_ref()?.by_bus.get(&bus));
-        let members = self.shards.iter().flatten().flat_map(|shard| &shard.group);
+        (0..self.shards.len()).flat_map(|bus| self.in_group_of(bus))
+    }
+
+    fn in_group_of(&self, bus: usize) -> impl Iterator<Item = &Outage> {
+        let id = self.history.bus_id(bus);
+        let own = self.allowances.fault_times.iter().filter_map(move |times| times.by_bus.get(&id));
+        let members = self.shards[bus].into_iter().flat_map(|shard| &shard.group);
         own.chain(members.filter_map(|host| self.by_machine.get(host))).flatten()
     }
 

@@ -11,6 +11,9 @@ use std::ops::Range;
 /// A bus learns within this time that a device has taken its release.
 const CONFIRMED_WITHIN_S: f64 = 1.0;
 
+/// Neighbours wait 50 s for a lost device. It takes them some seconds to learn that this will do.
+const SHORT_WAIT_S: f64 = 40.0;
+
 /// For some devices, each time that they were told a setpoint (`true`) or fell back (`false`).
 type Changes = BTreeMap<usize, Vec<(f64, bool)>>;
 
@@ -38,8 +41,25 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
 fn may_leave_out(history: &History, faults: &Faults, session: Session, device: usize) -> bool {
     let (bus, span_s) = (history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()));
     let is_hit = |bus| faults.hit_devices(bus, span_s.clone());
-    is_hit(bus)
-        || history.neighbours(bus).any(|other| is_hit(other) && may_linger(history, session, other, &span_s))
+    let needs_buffer = |other| {
+        is_hit(other)
+            && may_linger(history, session, other, &span_s)
+            && (faults.hit_host(bus, span_s.clone()) || !is_waited_out(history, faults, session, other))
+    };
+    is_hit(bus) || history.neighbours(bus).any(needs_buffer)
+}
+
+/// Whether the controller of `bus` knew, when `session` was issued, that its neighbours could wait for its lost devices.
+/// It did if it has released soon afterwards with no news, or has had none for longer than any setpoint lasts.
+fn is_waited_out(history: &History, faults: &Faults, session: Session, bus: usize) -> bool {
+    let Range { start: issued_s, end: due_s } = faults.since_issue(session, DEADLINE.as_secs_f64());
+    let has_no_news = |span_s: Range<f64>| {
+        !faults.may_unsettle(bus, &span_s)
+            && !history.changes.iter().any(|(time_s, at, _)| *at == bus && span_s.contains(time_s))
+    };
+    let released_s = history.first_where(session, |event| event.kind == Kind::Release)[bus];
+    (released_s < issued_s + SHORT_WAIT_S && has_no_news(issued_s..released_s))
+        || faults.longest_hold_s().is_some_and(|hold_s| has_no_news(issued_s - hold_s..due_s))
 }
 
 /// Whether `session` leaves out a device of `bus` that its controller cannot know to have dropped its setpoint. One that has

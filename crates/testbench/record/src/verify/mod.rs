@@ -5,6 +5,7 @@
 //! simulator checks that part of the fourth promise itself, and leaves what it finds in the record's folder.
 
 mod applied;
+mod completion;
 mod faults;
 mod left_out;
 mod ranges;

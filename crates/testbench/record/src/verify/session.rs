@@ -1,5 +1,6 @@
 //! Judging one session of one tree: its votes, its deadline, its reports and its setpoints.
 
+use super::completion::Completion;
 use super::ranges;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
@@ -118,11 +119,12 @@ impl SessionCheck<'_> {
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
-            row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
+            let completion = Completion::of(self.history, self.session, start_s);
+            row.seconds = Some(completion.at_s() - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
             row.floors = row.seconds.filter(|_| floor_s > 0.0).map(|seconds| seconds / floor_s);
             row.late = !row.is_on_time();
-            self.check_timely(decided_s - start_s, row.late);
+            self.check_timely(decided_s - start_s, &completion);
             self.check_first_showing(decided_s, start_s + DEADLINE_S + REPORT_GRACE_S);
         } else if !self.faults.hit_tree(self.faults.since_issue(self.session, DEADLINE_S + REPORT_GRACE_S)) {
             let (forecast, failed) = (self.first(Kind::Forecast), self.first(Kind::Failed));
@@ -196,14 +198,14 @@ impl SessionCheck<'_> {
         self.forbid(Promise::Recovery, offence, |bus| strayed[bus] < NEVER);
     }
 
-    fn check_timely(&mut self, decided_after_s: f64, is_late: bool) {
+    fn check_timely(&mut self, decided_after_s: f64, completion: &Completion) {
         if decided_after_s > DEADLINE_S + self.allowances.clock_error_s {
             self.breach(Promise::SafeFailure, format!("it was committed after {decided_after_s:.3} s"));
         }
         let failed = self.first(Kind::Failed);
         let offence = "reported a committed session as failed";
         self.forbid(Promise::SafeFailure, offence, |bus| failed[bus] < NEVER);
-        if is_late && !self.faults.hit_tree(self.faults.since_issue(self.session, DEADLINE_S)) {
+        if completion.is_late_without_cause(self.faults) {
             let detail = "it was committed, but not applied everywhere by the deadline";
             self.breach(Promise::SafeFailure, detail);
         }
@@ -366,16 +368,6 @@ impl SessionCheck<'_> {
         let lacking =
             |at: usize| format!("the record lacks the committed setpoint of device {}", devices[at].1.id);
         setpoints.into_iter().enumerate().map(|(at, setpoint)| setpoint.ok_or_else(|| lacking(at))).collect()
-    }
-
-    /// When the last bus applied, and the last device was told.
-    fn completed_s(&self) -> f64 {
-        let mut told = vec![NEVER; self.history.tree.devices.len()];
-        self.own.left_out.iter().for_each(|&device| told[device] = f64::NEG_INFINITY);
-        for order in &self.own.orders {
-            told[order.device] = told[order.device].min(order.time_s.unwrap_or(NEVER));
-        }
-        told.into_iter().chain(self.first(Kind::Apply)).fold(f64::NEG_INFINITY, f64::max)
     }
 
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.

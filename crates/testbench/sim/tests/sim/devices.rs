@@ -6,7 +6,7 @@ use crate::{
 use feederwide_grid::Case;
 use feederwide_model::{DeviceId, DeviceKind, DeviceTiming, Resolution, Session, Setpoint};
 use feederwide_record::Kind;
-use feederwide_sim::Verdict::{Applied, Late};
+use feederwide_sim::Verdict::Applied;
 use feederwide_sim::{DeviceOptions, Options, Outcome, Summary, Trial};
 use std::time::Duration;
 
@@ -87,10 +87,11 @@ fn a_long_revert_timer_delays_only_the_buses_around_the_device() {
     let case = capped(3);
     let timing = DeviceTiming { revert: Duration::from_secs(120), ..DeviceTiming::default() };
     let devices = DeviceOptions { timing, ..DeviceOptions::default() };
-    let sessions = checked(&case, &Options { devices, ..with_script(&losing_it(&case, "session = 2")) });
-    assert_eq!(verdicts(&sessions), [Applied, Late, Applied]);
+    let trial = passed(&case, &Options { devices, ..with_script(&losing_it(&case, "session = 2")) });
+    assert_eq!(verdicts(&trial.summary.sessions), [Applied; 3]);
+    let applies = crate::events(&trial.record, feederwide_record::Kind::Apply);
     let bus = case.sites().iter().find(|site| site.bus.0 == largest_solar(&case).1).unwrap();
-    assert_eq!(sessions[1].late_applies, 1 + bus.neighbours.len());
+    assert_eq!(applies.filter(|row| row.time_s % 300.0 > 60.0).count(), 1 + bus.neighbours.len());
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod client_mistakes;
 mod cost;
 mod curves;
 mod dark;
+mod dark_checks;
 mod delivery;
 mod devices;
 mod failover;
@@ -32,6 +33,7 @@ mod scripted;
 mod seeds;
 mod shipped;
 mod sites;
+mod split_search;
 mod steppers;
 mod three_bus;
 mod time_scale;
@@ -116,6 +118,12 @@ fn clean_sweep(seeds: Range<u64>, scenario: impl Fn(u64) -> (Case, Options) + Sy
         trial(&case, &options).inspect(|trial| assert_eq!(trial.findings, [], "seed {seed}"))
     });
     totals.unwrap()
+}
+
+/// Every sequence of this `length`.
+fn words<T: Copy>(letters: &[T], length: usize) -> Vec<Vec<T>> {
+    let longer = |word: Vec<T>| letters.iter().map(move |&letter| [&word[..], &[letter]].concat());
+    (0..length).fold(vec![Vec::new()], |words, _| words.into_iter().flat_map(longer).collect())
 }
 
 /// A run without the checks.

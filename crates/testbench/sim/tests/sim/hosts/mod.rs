@@ -7,6 +7,7 @@ mod fleet;
 mod forecasts;
 mod groups;
 mod holdover;
+mod holdover_search;
 mod lost_inverters;
 mod moved_devices;
 mod orders;

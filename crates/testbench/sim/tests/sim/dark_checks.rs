@@ -1,0 +1,72 @@
+//! What the simulator and `verify` make of sessions that go round a dark site.
+
+use crate::{on_machines, passed, script};
+use feederwide_channel::LinkLayout;
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::Session;
+use feederwide_record::{EventRow, Kind, Record, Verdict, verify};
+use feederwide_sim::{Options, Trial};
+use std::sync::LazyLock;
+
+/// Two sites are cut off for good. Their devices linger in sessions 2 and 3, and no longer in session 4.
+static RUN: LazyLock<(Case, Options, Trial)> = LazyLock::new(|| {
+    let recipe = Recipe { buses: 70, depth: 14, sessions: 4, start_hour: 8.0, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().with_solar_fallback(0.0015);
+    let fault = script("who = { machines = [4, 5] }; session = 1; after_s = 170", "'site_cut_off'");
+    let options = Options { layout: LinkLayout::Real, ..on_machines(14, &fault) };
+    let trial = passed(&case, &options);
+    (case, options, trial)
+});
+
+fn verdict(tamper: impl FnOnce(&mut Record)) -> Verdict {
+    let (case, options, trial) = &*RUN;
+    let mut record = trial.record.clone();
+    tamper(&mut record);
+    verify(case, &record, &trial.summary.allowances(options)).unwrap()
+}
+
+#[track_caller]
+fn assert_found(words: &str, tamper: impl FnOnce(&mut Record)) {
+    let breaches = verdict(tamper).breaches;
+    assert!(breaches.iter().any(|breach| breach.detail.contains(words)), "{breaches:#?}");
+}
+
+#[test]
+fn they_are_not_late_for_their_buffers() {
+    let summary = &RUN.2.summary;
+    assert!(summary.served[1].devices.left_out > 0);
+    assert_eq!(summary.applied(), 4);
+    assert!(verdict(|_| {}).sessions.iter().all(|row| row.is_on_time() && !row.late));
+}
+
+#[test]
+fn a_site_that_has_long_been_dark_excuses_no_late_bus_elsewhere() {
+    assert_found("not applied everywhere", |record| {
+        let is_it = |row: &&mut EventRow| (row.kind, row.session) == (Kind::Apply, Some(Session(2)));
+        record.events.iter_mut().filter(is_it).for_each(|row| row.time_s += 60.0);
+    });
+}
+
+#[test]
+fn a_buffer_is_needless_beside_a_bus_that_releases_at_once() {
+    assert_found("was left out, although", |record| {
+        let release = |bus| EventRow::new(320.0, bus, Kind::Release, Some(Session(2)));
+        record.events.extend(record.assumed.iter().map(|row| release(row.bus)));
+    });
+}
+
+#[test]
+fn so_is_one_that_outlasts_every_setpoint() {
+    assert_found("was left out, although", |record| {
+        let again = Vec::from_iter(record.assumed.iter().copied().filter(|row| row.session == Session(2)));
+        let is_left_out = |bus| again.iter().any(|row| row.bus == bus);
+        record.events.retain(|row| {
+            row.time_s < 300.0 || !matches!(row.kind, Kind::Release | Kind::Apply) || !is_left_out(row.bus)
+        });
+        for mut row in again {
+            row.session = Session(4);
+            record.assumed.push(row);
+        }
+    });
+}
