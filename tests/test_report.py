@@ -406,7 +406,7 @@ def test_a_commit_on_an_assumed_point_is_marked(command, visit, tmp_path):
 
 def test_it_gives_each_plant_s_loss_and_what_the_rule_cost(command, tmp_path, visit):
     case = tmp_path / "case"
-    command("generate", case, "--buses", "120", "--depth", "20", "--start", "12", "--sessions", "3", "--seed", "4511")
+    command("generate", case, "--buses", "120", "--depth", "20", "--start", "12", "--sessions", "6", "--seed", "4511")
     buses, lost = pd.read_csv(case / "buses.csv", dtype=str), {}
     for rule in ("least_cost", "proportional"):
         buses.assign(fairness=buses.parent.isna().map({True: rule})).to_csv(case / "buses.csv", index=False)

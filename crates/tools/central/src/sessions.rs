@@ -3,7 +3,7 @@
 use crate::{Stalled, optimum, violation};
 use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress};
-use feederwide_grid::{Case, Problem, SESSIONS_AN_HOUR, Tree};
+use feederwide_grid::{Case, Problem, Tree};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -70,9 +70,9 @@ pub fn solve_sessions(
     };
     let (trees, mut losses) = (case.network().trees(), Losses::default());
     let (counter, mut solved) = (JobCounter::new(progress, trees.len() * sessions.len()), Vec::new());
-    // Under that rule, each session's costs follow from the optima before it.
-    let is_evened = trees.iter().any(|tree| case.rule_at(tree.buses.start) == Rule::Evened);
-    for together in sessions.chunks(if is_evened { 1 } else { usize::MAX }) {
+    // Under a rule of fairness, each session's costs follow from the optima before it.
+    let has_rule = trees.iter().any(|tree| case.rule_at(tree.buses.start) != Rule::LeastCost);
+    for together in sessions.chunks(if has_rule { 1 } else { usize::MAX }) {
         let each = together.par_iter().map(|&session| {
             let mut conditions = case.conditions(session).clone();
             conditions.costs.extend(losses.offers(case, &conditions));
@@ -85,7 +85,7 @@ pub fn solve_sessions(
         for (place, (row, setpoints, lost)) in
             each.collect::<Result<Vec<Vec<_>>, SolveError>>()?.into_iter().flatten()
         {
-            lost.into_iter().for_each(|(device, loss)| losses.add(device, SESSIONS_AN_HOUR.recip(), loss));
+            lost.into_iter().for_each(|(device, loss)| losses.add(device, loss));
             solved.push((place, (row, setpoints)));
         }
     }

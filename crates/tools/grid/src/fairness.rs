@@ -8,40 +8,42 @@ use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Off
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// What it costs to curtail a plant's first MWh and its last, as shares of the price of a MWh that is lost in the lines.
-///
-/// Below the first, sun would be curtailed just to save losses. Above 1, it would pay to waste power in the lines.
-pub const CURTAILING_SHARES: [f64; 2] = [0.15, 0.9];
+/// What it costs to curtail the first MWh of a plant that is spared, and any plant's last, as shares of the price of a MWh
+/// that is lost in the lines. Above 1 it would pay to waste power, and sessions could not be proved.
+const CURTAILING_SHARES: [f64; 2] = [0.85, 0.98];
 
-/// A loss of this long ago counts for 1/e.
-const MEMORY_H: f64 = 30.0 * 24.0;
+/// A plant gives way for another's voltage only if it has this share of that one's effect on it.
+const LEAST_EFFECT: f64 = 0.3;
+
+/// To give way first, a plant asks this share of what its effect is worth. The rest covers the difference in their line losses.
+const UNDERBID: f64 = 0.8;
 
 /// Smaller shares of the sun, or of a rating, count as none.
 const LEAST_SHARE: f64 = 1e-3;
 
 /// Who gives way first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, strum::Display, strum::EnumString)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display, strum::EnumString,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum Rule {
     /// Those whose power matters most to the limit, by the devices' own costs.
     #[default]
     LeastCost,
-    /// All behind a limit, each by a share of its sun.
+    /// Those who have lost the smallest share of the day's sun.
     Proportional,
-    /// Those who have lost the least in the last weeks.
+    /// Those who have lost the smallest share of the month's.
     Evened,
 }
 
 impl Rule {
-    /// The prices at its bus at which a plant begins to give way, and at which it has given all.
-    ///
-    /// Its `standing` is 0 if it has lost the least of its tree, and near 1 if the most. Nothing if its own costs hold.
-    pub fn prices(self, energy_price: f64, loss_price: f64, standing: f64) -> Option<[f64; 2]> {
-        let (price_of_losses, [least, last]) = (energy_price + loss_price, CURTAILING_SHARES);
-        let first = least * (last / least).powf(0.9 * standing);
-        (self != Self::LeastCost && price_of_losses > 0.0)
-            .then(|| [first, last].map(|share| energy_price - share * price_of_losses))
+    /// Those that go by what plants have lost.
+    pub const WITH_MEMORY: [Self; 2] = [Self::Proportional, Self::Evened];
+
+    /// The part of a loss that still counts after so many `hours`.
+    pub fn left_after(self, hours: f64) -> f64 {
+        (-hours / if self == Self::Evened { 30.0 * 24.0 } else { 6.0 }).exp()
     }
 }
 
@@ -86,60 +88,92 @@ impl Loss {
     }
 }
 
-/// What each plant has lost in the last weeks.
+/// What each plant has lost, as each rule remembers it.
 #[derive(Clone, Debug, Default)]
-pub struct Losses(BTreeMap<DeviceId, Loss>);
+pub struct Losses(pub BTreeMap<(DeviceId, Rule), Loss>);
 
 impl Losses {
-    /// Adds a plant's next `hours`.
-    pub fn add(&mut self, device: DeviceId, hours: f64, loss: Loss) {
-        let own = self.0.entry(device).or_default();
-        *own = own.and(Self::left_after(hours), loss);
-    }
-
-    /// The part of a loss that still counts after so many `hours`.
-    pub fn left_after(hours: f64) -> f64 {
-        (-hours / MEMORY_H).exp()
-    }
-
-    /// The share of its sun that a plant has lost.
-    pub fn share_of(&self, device: DeviceId) -> f64 {
-        self.0.get(&device).map_or(0.0, |loss| loss.share())
+    /// Adds a plant's next session.
+    pub fn add(&mut self, device: DeviceId, loss: Loss) {
+        for rule in Rule::WITH_MEMORY {
+            let own = self.0.entry((device, rule)).or_default();
+            *own = own.and(rule.left_after(SESSIONS_AN_HOUR.recip()), loss);
+        }
     }
 
     /// By device index, the offer of each plant that has sun, a rule, and no cost in the `forecast`.
     pub fn offers(&self, case: &Case, forecast: &Conditions) -> BTreeMap<usize, Offer> {
-        let (devices, mut offers) = (case.network().devices(), BTreeMap::new());
-        let lost = |index: usize| self.share_of(devices[index].1.id);
-        for tree in case.network().trees() {
-            let rule = case.rule_at(tree.buses.start);
-            let plants = tree.devices.clone().filter(|&index| devices[index].1.kind == DeviceKind::Solar);
-            let mut shares = Vec::from_iter(
-                plants.clone().map(lost).filter(|&share| rule == Rule::Evened && share > LEAST_SHARE),
+        let plant = |(index, &(bus, device)): (usize, &(usize, Device))| {
+            let rule = Some(case.rule_at(bus))
+                .filter(|&rule| rule != Rule::LeastCost && device.kind == DeviceKind::Solar)?;
+            Some((
+                index,
+                bus,
+                self.0.get(&(device.id, rule)).map_or(0.0, |loss| loss.share()).max(LEAST_SHARE),
+            ))
+        };
+        let plants = Vec::from_iter(case.network().devices().iter().enumerate().filter_map(plant));
+        let worst = Worst::of(case, plants.iter().map(|&(_, bus, lost)| (bus, lost)));
+        let (price, price_of_losses) = (forecast.energy_price, forecast.energy_price + forecast.loss_price);
+        let offer = |(index, bus, lost): (usize, usize, f64)| {
+            let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
+            let [first, last] = CURTAILING_SHARES.map(|share| share * price_of_losses);
+            let (first, sun) = (first * worst.discount(case, bus, lost), sun_mw(&device, range));
+            let cost_pp = (last - first) / (2.0 * sun);
+            let cost_p = price - first + 2.0 * cost_pp * (range.p_ref - sun);
+            // Sun that is not worth its own cost is curtailed for the price, and not for a limit.
+            let is_wanted =
+                sun > LEAST_SHARE * device.s_max_mva && price > device.cost_p && price_of_losses > 0.0;
+            (is_wanted && !forecast.costs.contains_key(&index))
+                .then_some((index, Offer { cost_p: Some(cost_p), cost_pp: Some(cost_pp) }))
+        };
+        plants.into_iter().filter_map(offer).collect()
+    }
+}
+
+/// By bus index: the resistance from the source, and the plant at or below the bus that has lost the most.
+struct Worst {
+    resistance: Vec<f64>,
+    /// Its share, and its own resistance from the source.
+    below: Vec<(f64, f64)>,
+}
+
+impl Worst {
+    /// Of plants at these buses that have lost these shares.
+    fn of(case: &Case, plants: impl Iterator<Item = (usize, f64)>) -> Self {
+        let (mut resistance, mut below) = (Vec::<f64>::new(), vec![(0.0, 0.0); case.sites().len()]);
+        for (bus, site) in case.sites().iter().enumerate() {
+            resistance.push(
+                case.parent(bus).zip(site.line).map_or(0.0, |(parent, line)| resistance[parent] + line.r_pu),
             );
-            shares.sort_by(f64::total_cmp);
-            for index in plants.filter(|index| !forecast.costs.contains_key(index)) {
-                let (device, range) = (devices[index].1, forecast.ranges[index]);
-                let sun = sun_mw(&device, range);
-                let standing =
-                    shares.partition_point(|&share| share <= lost(index)) as f64 / shares.len().max(1) as f64;
-                let prices = rule.prices(forecast.energy_price, forecast.loss_price, standing);
-                // Sun that is not worth its own cost is curtailed for the price, and not for a limit.
-                let is_wanted = sun > LEAST_SHARE * device.s_max_mva && forecast.energy_price > device.cost_p;
-                if let Some([first, last]) = prices.filter(|_| is_wanted) {
-                    let cost_pp = (first - last) / (2.0 * sun);
-                    offers.insert(
-                        index,
-                        Offer {
-                            cost_p: Some(first + 2.0 * cost_pp * (range.p_ref - sun)),
-                            cost_pp: Some(cost_pp),
-                        },
-                    );
+        }
+        for (bus, lost) in plants {
+            for at in way_up(case, bus) {
+                if below[at] >= (lost, resistance[bus]) {
+                    break;
                 }
+                below[at] = (lost, resistance[bus]);
             }
         }
-        offers
+        Self { resistance, below }
     }
+
+    /// The share of the full price that a plant asks. One that has lost half as much as another underbids that one.
+    ///
+    /// So the worst plant of an area asks the full price. A lower one would only make it lose sun that reactive power can save.
+    fn discount(&self, case: &Case, bus: usize, lost: f64) -> f64 {
+        let against = |at: usize| {
+            let (most_lost, effect) = (self.below[at].0, self.resistance[at] / self.below[at].1);
+            // Behind a rating, all have the same effect.
+            let worth = if (LEAST_EFFECT..=1.0).contains(&effect) { effect } else { 1.0 };
+            (UNDERBID * worth).powf((2.0 * (1.0 - lost / most_lost)).min(1.0))
+        };
+        way_up(case, bus).map(against).fold(1.0, f64::min)
+    }
+}
+
+fn way_up(case: &Case, bus: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(bus), |&bus| case.parent(bus))
 }
 
 /// Sun beyond a plant's rating or its `range` is not its to give.

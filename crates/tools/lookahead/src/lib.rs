@@ -117,9 +117,6 @@ impl Planner {
                     self.lines[place].room.narrow(market, needs[place], storage);
                 }
             }
-            if let Some([first, _]) = case.rule_at(bus).prices(*energy_price, day.loss_price, 0.0) {
-                markets.iter_mut().for_each(|market| market.curtails_above.1 = first);
-            }
             Step { hours: span.end.min(end) - span.start, markets }
         };
         let steps = Vec::from_iter(day.stretches.iter().take_while(|own| own.span.start < end).map(step));

@@ -50,6 +50,6 @@ impl Offers {
 
     /// Counts what a plant has lost in one period. Call it after [`of`](Self::of): it then changes no offer of that session.
     pub fn count(&self, device: DeviceId, loss: Loss) {
-        self.losses.lock().expect(UNPOISONED).add(device, SESSIONS_AN_HOUR.recip(), loss);
+        self.losses.lock().expect(UNPOISONED).add(device, loss);
     }
 }

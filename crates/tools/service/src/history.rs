@@ -5,7 +5,7 @@ use crate::Settings;
 use crate::ledger::open_database;
 use anyhow::{Result, ensure};
 use feederwide_client::ask_all;
-use feederwide_grid::fairness::{Loss, Losses};
+use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_model::DeviceId;
 use feederwide_node::{ACCOUNT_COLUMNS, packing};
 use feederwide_publish::{Fleet, Route, now_unix_s};
@@ -37,7 +37,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS hours (host TEXT NOT NULL, unix_s INTEGER NOT NULL, account BLOB NOT NULL, UNIQUE (host, unix_s));
     CREATE INDEX IF NOT EXISTS by_time ON hours (unix_s);
     CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS losses (device INTEGER PRIMARY KEY, available_kwh REAL NOT NULL, curtailed_kwh REAL NOT NULL);";
+    CREATE TABLE IF NOT EXISTS losses (device INTEGER, rule TEXT, available_kwh REAL, curtailed_kwh REAL, PRIMARY KEY (device, rule)) WITHOUT ROWID;";
 
 /// A row with the [`ACCOUNT_COLUMNS`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,14 +144,18 @@ fn count_losses<'a>(archive: &Connection, rows: impl Iterator<Item = &'a Row>) -
         let own = losses.entry(row.device).or_default();
         *own = own.and(1.0, Loss { available_kwh, curtailed_kwh });
     }
-    let add = "INSERT INTO losses VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET available_kwh = ?4 * available_kwh + ?2, curtailed_kwh = ?4 * curtailed_kwh + ?3";
-    for (device, loss) in losses {
-        archive.prepare_cached(add)?.execute(params![
-            device.0.cast_signed(),
-            loss.available_kwh,
-            loss.curtailed_kwh,
-            Losses::left_after(1.0)
-        ])?;
+    let add = "INSERT INTO losses VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET available_kwh = ?5 * available_kwh + ?3, curtailed_kwh = ?5 * curtailed_kwh + ?4";
+    for (device, Loss { available_kwh, curtailed_kwh }) in losses {
+        for rule in Rule::WITH_MEMORY {
+            let values = params![
+                device.0.cast_signed(),
+                rule.to_string(),
+                available_kwh,
+                curtailed_kwh,
+                rule.left_after(1.0)
+            ];
+            archive.prepare_cached(add)?.execute(values)?;
+        }
     }
     Ok(())
 }
@@ -159,11 +163,14 @@ fn count_losses<'a>(archive: &Connection, rows: impl Iterator<Item = &'a Row>) -
 /// What each solar plant has lost, by the archive in `memory`.
 pub(crate) fn losses(memory: &Path) -> Result<Losses> {
     let (archive, mut losses) = (open_database(memory, FILE, SCHEMA)?, Losses::default());
-    for row in
-        archive.prepare("SELECT * FROM losses")?.query_map([], |row| <(i64, f64, f64)>::try_from(row))?
+    for row in archive
+        .prepare("SELECT * FROM losses")?
+        .query_map([], |row| <(i64, String, f64, f64)>::try_from(row))?
     {
-        let (device, available_kwh, curtailed_kwh) = row?;
-        losses.add(DeviceId(device.cast_unsigned()), 0.0, Loss { available_kwh, curtailed_kwh });
+        let (device, rule, available_kwh, curtailed_kwh) = row?;
+        losses
+            .0
+            .insert((DeviceId(device.cast_unsigned()), rule.parse()?), Loss { available_kwh, curtailed_kwh });
     }
     Ok(losses)
 }
@@ -308,7 +315,7 @@ mod tests {
             let csv = format!("{ACCOUNT_COLUMNS}\n{hour_s},7,1,solar,session,900,1,4,0,0,{curtailed_kwh},1");
             store(&mut archive, "a", &(hour_s..hour_s + HOUR_S), &rows_of(csv.as_bytes()).unwrap()).unwrap();
         }
-        let share = losses(folder.path()).unwrap().share_of(DeviceId(7));
+        let share = losses(folder.path()).unwrap().0[&(DeviceId(7), Rule::Evened)].share();
         assert!((0.5..0.501).contains(&share), "{share}");
     }
 }

@@ -2,6 +2,8 @@
 
 use crate::{checked, record_of, verdicts};
 use feederwide_grid::Case;
+use feederwide_grid::fairness::{Loss, Losses};
+use feederwide_model::{DeviceId, Session};
 use feederwide_sim::{Options, Verdict};
 
 const SESSIONS: usize = 24;
@@ -51,13 +53,13 @@ fn lost(case: &Case) -> [f64; 6] {
 }
 
 #[test]
-fn each_rule_spares_the_worst_plant_more_than_the_one_before_and_is_proved() {
+fn each_rule_spares_the_worst_plant_and_is_proved() {
     let [least, proportional, evened] = ["least_cost", "Proportional", "evened"].map(|rule| {
         let case = street(rule, "", "").unwrap();
         assert_eq!(verdicts(&checked(&case, &Options::default())), [Verdict::Applied; SESSIONS], "{rule}");
         lost(&case).into_iter().fold(0.0, f64::max)
     });
-    assert!(proportional < 0.6 * least && evened < 0.85 * proportional, "{least} {proportional} {evened}");
+    assert!(proportional.max(evened) < 0.5 * least, "{least} {proportional} {evened}");
 }
 
 #[test]
@@ -74,4 +76,19 @@ fn a_rule_is_written_back_and_a_bad_one_is_named() {
     assert!(street("even", "", "").unwrap_err().contains("must be least_cost, proportional or evened"));
     assert!(street("", "evened", "").unwrap_err().contains("only a source"));
     assert!(street("", "", "-1").unwrap_err().contains("cost_pp"));
+}
+
+#[test]
+fn only_the_evened_rule_spares_a_plant_for_what_it_lost_days_ago() {
+    let mut losses = Losses::default();
+    for session in 0..3 * 288 {
+        losses.add(DeviceId(1), Loss { available_kwh: 1.0, curtailed_kwh: f64::from(session < 288) });
+        losses.add(DeviceId(6), Loss { available_kwh: 1.0, curtailed_kwh: 0.1 });
+    }
+    let gives_way_first = ["proportional", "evened"].map(|rule| {
+        let case = street(rule, "", "").unwrap();
+        let offers = losses.offers(&case, case.conditions(Session(1)));
+        offers[&0].cost_p > offers[&5].cost_p
+    });
+    assert_eq!(gives_way_first, [true, false]);
 }
