@@ -8,9 +8,8 @@ use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Off
 use serde::Serialize;
 use std::collections::BTreeMap;
 
-/// What it costs to curtail the first MWh of a plant that is spared, and any plant's last, as shares of the price of a MWh
-/// that is lost in the lines. Above 1 it would pay to waste power, and sessions could not be proved.
-const CURTAILING_SHARES: [f64; 2] = [0.85, 0.98];
+/// No plant underbids to less than this share of the price of line losses, or it would be curtailed just to save those.
+const LEAST_PRICE_SHARE: f64 = 0.15;
 
 /// A plant gives way for another's voltage only if it has this share of that one's effect on it.
 const LEAST_EFFECT: f64 = 0.3;
@@ -101,7 +100,7 @@ impl Losses {
         }
     }
 
-    /// By device index, the offer of each plant that has sun, a rule, and no cost in the `forecast`.
+    /// By device index, the offer of each plant that is to give way for another, and has no cost in the `forecast`.
     pub fn offers(&self, case: &Case, forecast: &Conditions) -> BTreeMap<usize, Offer> {
         let plant = |(index, &(bus, device)): (usize, &(usize, Device))| {
             let rule = Some(case.rule_at(bus))
@@ -117,14 +116,14 @@ impl Losses {
         let (price, price_of_losses) = (forecast.energy_price, forecast.energy_price + forecast.loss_price);
         let offer = |(index, bus, lost): (usize, usize, f64)| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
-            let [first, last] = CURTAILING_SHARES.map(|share| share * price_of_losses);
-            let (first, sun) = (first * worst.discount(case, bus, lost), sun_mw(&device, range));
+            let sun = sun_mw(&device, range);
+            // No price is above the plant's own, since it might then pay to waste power, and no session could be proved.
+            let [own, last] =
+                [sun, 0.0].map(|p| price - device.cost_p + 2.0 * device.cost_pp * (range.p_ref - p));
+            let first = (own * worst.discount(case, bus, lost)).max(LEAST_PRICE_SHARE * price_of_losses);
             let cost_pp = (last - first) / (2.0 * sun);
             let cost_p = price - first + 2.0 * cost_pp * (range.p_ref - sun);
-            // Sun that is not worth its own cost is curtailed for the price, and not for a limit.
-            let is_wanted =
-                sun > LEAST_SHARE * device.s_max_mva && price > device.cost_p && price_of_losses > 0.0;
-            (is_wanted && !forecast.costs.contains_key(&index))
+            (first < own && sun > LEAST_SHARE * device.s_max_mva && !forecast.costs.contains_key(&index))
                 .then_some((index, Offer { cost_p: Some(cost_p), cost_pp: Some(cost_pp) }))
         };
         plants.into_iter().filter_map(offer).collect()
@@ -158,9 +157,9 @@ impl Worst {
         Self { resistance, below }
     }
 
-    /// The share of the full price that a plant asks. One that has lost half as much as another underbids that one.
+    /// The share of its own price that a plant asks. One that has lost half as much as another underbids that one.
     ///
-    /// So the worst plant of an area asks the full price. A lower one would only make it lose sun that reactive power can save.
+    /// So the worst plant of an area asks its own price. A lower one would only make it lose sun that reactive power can save.
     fn discount(&self, case: &Case, bus: usize, lost: f64) -> f64 {
         let against = |at: usize| {
             let (most_lost, effect) = (self.below[at].0, self.resistance[at] / self.below[at].1);

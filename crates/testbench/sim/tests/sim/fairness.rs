@@ -88,7 +88,7 @@ fn only_the_evened_rule_spares_a_plant_for_what_it_lost_days_ago() {
     let gives_way_first = ["proportional", "evened"].map(|rule| {
         let case = street(rule, "", "").unwrap();
         let offers = losses.offers(&case, case.conditions(Session(1)));
-        offers[&0].cost_p > offers[&5].cost_p
+        [0, 5].map(|plant| offers.contains_key(&plant))
     });
-    assert_eq!(gives_way_first, [true, false]);
+    assert_eq!(gives_way_first, [[true, false], [false, true]]);
 }
