@@ -4,12 +4,14 @@
 //! worth. So no message passes between buses, and a wrong outlook can cost money but make no commit unsafe.
 //! `docs/study/lookahead.md` is the manual, and `journal/lookahead.md` has what was tried.
 
+mod experience;
 mod losses;
 mod offers;
 mod room;
 mod table;
 mod worth;
 
+pub use experience::Experience;
 pub use offers::Offers;
 pub use table::{plan_table, pose};
 
@@ -22,7 +24,7 @@ use std::ops::Range;
 use worth::{Market, Step};
 
 /// For how many hours an error of the outlook lasts: in its loads and its sun, and in its price.
-const ERROR_LASTS_H: [f64; 2] = [6.0, 4.0];
+const ERROR_LASTS_H: [f64; 2] = [4.0, 2.5];
 
 /// What a case's outlook says of its lines. It serves all sessions.
 pub struct Planner {
@@ -75,17 +77,25 @@ impl Planner {
     }
 
     /// The outlook from this `hour` of its day on, corrected by the forecast of the session that begins then.
-    pub fn day(&self, case: &Case, hour: f64, forecast: &Conditions) -> Day {
+    ///
+    /// It is also corrected by `experience`, to which that forecast is added.
+    pub fn day(&self, case: &Case, hour: f64, forecast: &Conditions, experience: &mut Experience) -> Day {
         let prices = Vec::from_iter(case.outlook().iter().map(|hour| hour.energy_price));
         let (present, seen) = (hour + 0.5 / SESSIONS_AN_HOUR, Below::each_bus(case, forecast));
+        let errors = Vec::from_iter(self.lines.iter().map(|Line { bus, room, .. }| {
+            experience.learn(case.sites()[*bus].bus, hour, room.error_mw(present, seen[*bus]))
+        }));
         let stretch = |span: Range<f64>| {
             let middle = hour + span.start.midpoint(span.end);
-            let [trust, trust_in_price] = ERROR_LASTS_H.map(|hours| ((present - middle) / hours).exp());
+            let [trust, trust_in_price] =
+                ERROR_LASTS_H.map(|hours| (-((middle - present) / hours).powi(2)).exp());
             let needs = worth::SURPRISES.map(|(surprise, _)| {
                 let surprise = surprise * (1.0 - trust * trust).max(0.0).sqrt();
                 let mut needs = vec![Needs::default(); self.lines.len()];
                 for (place, Line { bus, room, inner, .. }) in self.lines.iter().enumerate().rev() {
-                    let below = room.expected(middle, (present, seen[*bus]), trust).surprised(surprise);
+                    let below = room
+                        .expected(middle, (present, seen[*bus]), trust, &errors[place])
+                        .surprised(surprise);
                     needs[place] =
                         room.needs(below, inner.iter().map(|&at| (&self.lines[at].room, needs[at])));
                 }

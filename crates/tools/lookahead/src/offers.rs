@@ -1,6 +1,6 @@
 //! The offers of a case's own sessions, for a run of it.
 
-use crate::{Day, Planner};
+use crate::{Day, Experience, Planner};
 use feederwide_grid::fairness::{Loss, Losses};
 use feederwide_grid::{Case, SESSIONS_AN_HOUR, Storage};
 use feederwide_model::{DeviceId, Offer, Session};
@@ -13,6 +13,7 @@ const UNPOISONED: &str = "nothing panics while it is held";
 #[derive(Default)]
 pub struct Offers {
     planner: OnceLock<Option<Planner>>,
+    experience: Mutex<Experience>,
     losses: Mutex<Losses>,
     latest: Mutex<Option<Arc<Plan>>>,
 }
@@ -32,8 +33,10 @@ impl Offers {
             let mut latest = self.latest.lock().expect(UNPOISONED);
             latest.take_if(|plan| plan.session != session);
             let new = || {
-                let day =
-                    planner.map(|own| own.day(case, f64::from(session.0 - 1) / SESSIONS_AN_HOUR, conditions));
+                let experience = &mut self.experience.lock().expect(UNPOISONED);
+                let day = planner.map(|own| {
+                    own.day(case, f64::from(session.0 - 1) / SESSIONS_AN_HOUR, conditions, experience)
+                });
                 Plan { session, day, plants: self.losses.lock().expect(UNPOISONED).offers(case, conditions) }
                     .into()
             };

@@ -14,7 +14,7 @@ const GREATEST_SURPRISE: f64 = 2.0;
 /// An area is near its voltage limits if its flows may grow by less than this factor on average.
 const NEAR_LIMITS: f64 = 1.2;
 
-/// A line carries this many times more real power once the inverters behind it supply the reactive power.
+/// A line carries up to this many times more real power once the inverters behind it supply the reactive power.
 const REACTIVE_GAIN: f64 = 1.06;
 
 /// Inverters are taken to support the voltage with this share of their ratings, which costs far less than real power.
@@ -83,7 +83,7 @@ impl Room {
             [Limit::VoltageLow, Limit::VoltageHigh].map(|kind| limits_mw(case, hours, kind));
         let room =
             |(bus, [batteries, stores, power, flex, shedding, solar, curtailing]): (usize, [f64; 7])| {
-                let limits_mw = [imports[bus], exports[bus]].map(|limit| limit * REACTIVE_GAIN);
+                let limits_mw = [imports[bus], exports[bus]];
                 let could_bind = hours.iter().any(|hour| {
                     let flow = GREATEST_SURPRISE * hour[bus].net();
                     power + flow > limits_mw[0] || power - flow > limits_mw[1]
@@ -102,15 +102,25 @@ impl Room {
         sum_below(case, own).into_iter().enumerate().map(room).collect()
     }
 
+    /// How much more demand has been `seen` at this hour than the outlook has.
+    pub fn error_mw(&self, hour: f64, seen: Below) -> f64 {
+        seen.demand - at_hour(&self.outlook[0], hour)
+    }
+
     /// The outlook for this hour, with this much `trust` that the error that has been `seen` at another still lasts.
-    pub fn expected(&self, hour: f64, (seen_at, seen): (f64, Below), trust: f64) -> Below {
+    ///
+    /// Its demand has had these `errors` on earlier days.
+    pub fn expected(&self, hour: f64, (seen_at, seen): (f64, Below), trust: f64, errors: &[f64]) -> Below {
         let [demand, flexible, sun] =
-            [(0, seen.demand), (1, seen.flexible), (2, seen.sun)].map(|(part, seen)| {
-                let [then, later] = [seen_at, hour].map(|hour| at_hour(&self.outlook[part], hour));
-                // An error at dawn says little of noon.
-                let size = then.abs().max(later.abs() / 2.0).max(f64::MIN_POSITIVE);
-                later + trust * (seen - then) * (later.abs() / size)
-            });
+            [(0, seen.demand, errors), (1, seen.flexible, &[0.0; 24]), (2, seen.sun, &[0.0; 24])].map(
+                |(part, seen, errors)| {
+                    let [then, later] = [seen_at, hour]
+                        .map(|hour| at_hour(&self.outlook[part], hour) + at_hour(errors, hour));
+                    // An error at dawn says little of noon.
+                    let size = then.abs().max(later.abs() / 2.0).max(f64::MIN_POSITIVE);
+                    later + trust * (seen - then) * (later.abs() / size)
+                },
+            );
         Below { demand, flexible, sun }
     }
 
@@ -205,7 +215,9 @@ fn limits_mw(case: &Case, hours: &[Vec<Below>], kind: Limit) -> Vec<f64> {
             let Power { p, q } = state.flow[at];
             let carried = if peaks[bus] > p.hypot(q) / 2.0 { peaks[bus] } else { p.hypot(q) };
             let mw_per_unit = if state.l[at] > 0.0 { carried / state.l[at].sqrt() } else { 1.0 };
-            by_current[bus] = edge(Limit::Current).map_or(f64::INFINITY, |most| most * mw_per_unit);
+            // An export also gains by the losses on its way.
+            let gain = if p > 0.0 { (p.hypot(q) / p).min(REACTIVE_GAIN) } else { REACTIVE_GAIN };
+            by_current[bus] = edge(Limit::Current).map_or(f64::INFINITY, |most| most * mw_per_unit * gain);
         }
     }
     // A voltage rests on all that is near it. So only the first line into an area that is near its limits gets one.
@@ -214,7 +226,7 @@ fn limits_mw(case: &Case, hours: &[Vec<Below>], kind: Limit) -> Vec<f64> {
         let Some(parent) = case.parent(bus) else { continue };
         is_in_area[bus] = is_in_area[parent] || peaks[bus] > 0.0 && factors < NEAR_LIMITS * weight;
         if is_in_area[bus] && !is_in_area[parent] {
-            limits[bus] = limits[bus].min(peaks[bus] * factors / weight);
+            limits[bus] = limits[bus].min(REACTIVE_GAIN * peaks[bus] * factors / weight);
         }
     }
     limits

@@ -1,6 +1,6 @@
 //! Offers for the rows of a forecast that is about to be published.
 
-use crate::Planner;
+use crate::{Experience, Planner};
 use feederwide_grid::fairness::Losses;
 use feederwide_grid::{Case, Conditions, Storage};
 use feederwide_model::{Charge, DeviceRange, KW_PER_MW, Offer};
@@ -9,7 +9,13 @@ use feederwide_node::{Row, Submission};
 /// Gives an offer to each store whose row has a `soc` and no `cost_p`, and to each solar plant under a rule of fairness.
 ///
 /// The table is for the session that begins at this `hour` of the day.
-pub fn plan_table(case: &Case, hour: f64, losses: &Losses, table: &mut Submission) {
+pub fn plan_table(
+    case: &Case,
+    hour: f64,
+    losses: &Losses,
+    experience: &mut Experience,
+    table: &mut Submission,
+) {
     let forecast = conditions(case, table);
     let offers = losses.offers(case, &forecast);
     for row in table.rows.iter_mut().filter(|row| row.cost_p.or(row.cost_pp).is_none()) {
@@ -19,7 +25,7 @@ pub fn plan_table(case: &Case, hour: f64, losses: &Losses, table: &mut Submissio
         }
     }
     let Some(planner) = Planner::new(case) else { return };
-    let day = planner.day(case, hour, &forecast);
+    let day = planner.day(case, hour, &forecast, experience);
     for row in &mut table.rows {
         let Some(index) = row.device.and_then(|device| case.network().device_index(device)) else { continue };
         let Some((listed, soc)) = case.storage(index).zip(row.soc) else { continue };

@@ -11,7 +11,7 @@ const LEVELS: usize = 33;
 type Worths = [f64; LEVELS];
 
 /// How much more load and less sun there may be than the outlook says, and how likely each is.
-pub const SURPRISES: [(f64, f64); 5] = [(-0.16, 0.06), (-0.08, 0.24), (0.0, 0.4), (0.08, 0.24), (0.16, 0.06)];
+pub const SURPRISES: [(f64, f64); 5] = [(-0.1, 0.06), (-0.05, 0.24), (0.0, 0.4), (0.05, 0.24), (0.1, 0.06)];
 
 /// An overload, or energy that a car lacks, costs this many times the day's mean price.
 const DEARTH: f64 = 10.0;

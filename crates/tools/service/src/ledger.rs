@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result};
 use feederwide_grid::planning::SunMemory;
+use feederwide_lookahead::Experience;
 use feederwide_node::{Submission, packing};
 use feederwide_publish::Verdict;
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
@@ -38,6 +39,7 @@ pub(crate) struct Issue {
     pub forecast: Submission,
     pub provisional: Option<Submission>,
     pub sun: SunMemory,
+    pub experience: Experience,
 }
 
 /// One session, as the API shows it.

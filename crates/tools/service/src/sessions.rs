@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use feederwide_client::ask_all;
 use feederwide_grid::Case;
 use feederwide_grid::planning::SunMemory;
-use feederwide_lookahead::plan_table;
+use feederwide_lookahead::{Experience, plan_table};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceId, Session};
 use feederwide_node::Submission;
@@ -121,10 +121,11 @@ fn next_issue(
     }
     let occasion = Occasion { settings, fleet, route, charges };
     let sun = occasion.plan_sun(&mut table, last.sun)?;
-    occasion.adjust(&mut table, &path)?;
+    let mut experience = last.experience;
+    occasion.adjust(&mut table, &path, &mut experience)?;
     let provisional = next.and_then(|(mut next, path)| {
         next.session = after(table.session);
-        occasion.adjust(&mut next, &path).ok()?;
+        occasion.adjust(&mut next, &path, &mut experience.clone()).ok()?;
         Some(Submission { energy_price: None, loss_price: None, ..next })
     });
 
@@ -133,7 +134,7 @@ fn next_issue(
     let forecast = Request::of(&table).issue(table, now_unix_s());
     let provisional = provisional.map(|next| Submission { issued_unix_s: forecast.issued_unix_s, ..next });
     let table = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    Ok(Issue { period_unix_s, table, forecast, provisional, sun })
+    Ok(Issue { period_unix_s, table, forecast, provisional, sun, experience })
 }
 
 /// The newest table that is due and is not refused, with the time from which it serves.
@@ -165,7 +166,7 @@ fn newest_whole(
 
 impl Occasion<'_> {
     /// The one place where a table is adjusted before it is sent.
-    fn adjust(&self, table: &mut Submission, path: &Path) -> Result<()> {
+    fn adjust(&self, table: &mut Submission, path: &Path, experience: &mut Experience) -> Result<()> {
         for row in table.rows.iter_mut().filter(|row| row.capacity_kwh.is_some()) {
             row.soc = row.device.and_then(|device| self.charges.get(&device).copied()).or(row.soc);
         }
@@ -177,7 +178,7 @@ impl Occasion<'_> {
                     log!("warning: what solar plants have lost so far is not counted: {error:#}");
                     Default::default()
                 });
-                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, &losses, table);
+                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, &losses, experience, table);
             }
             Some(Err(error)) => log!("warning: the devices keep their fixed costs: {error}"),
             _ => {}

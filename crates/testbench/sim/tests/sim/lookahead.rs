@@ -16,6 +16,9 @@ struct Day {
     price: fn(usize) -> f64,
     /// The outlook's loads over the true ones.
     outlook: Option<f64>,
+    /// The most load that the outlook foresees.
+    foreseen_kw: f64,
+    hours: usize,
 }
 
 impl Day {
@@ -27,13 +30,15 @@ impl Day {
             load_kw: |hour| if hour == 4 { 115.0 } else { 50.0 },
             price: |hour| if hour == 3 { 200.0 } else { 90.0 },
             outlook: Some(1.0),
+            foreseen_kw: f64::MAX,
+            hours: 6,
         }
     }
 
     fn case(&self) -> Result<Case, String> {
         let (mut sessions, mut forecast, mut outlook) = (String::new(), String::new(), String::new());
-        for session in 1..=72 {
-            let hour = (session - 1) / 12;
+        for session in 1..=12 * self.hours {
+            let hour = (session - 1) / 12 % 24;
             writeln!(sessions, "{session},{},50", (self.price)(hour)).unwrap();
             writeln!(forecast, "{session},1,,{},0,,", (self.load_kw)(hour)).unwrap();
             for (device, row) in (1..).zip(&self.devices) {
@@ -46,7 +51,7 @@ impl Day {
             }
         }
         for (hour, share) in (0..24).filter_map(|hour| Some((hour, self.outlook?))) {
-            let (load, price) = (share * (self.load_kw)(hour), (self.price)(hour));
+            let (load, price) = (share * (self.load_kw)(hour).min(self.foreseen_kw), (self.price)(hour));
             writeln!(outlook, "{hour},1,,{load},0,,,\n{hour},,,,,,,{price}").unwrap();
         }
         let buses = "0,,,,,1,1\n1,0,0.02,0.02,0.1,0.9,1.1\n2,1,0.02,0.02,,0.9,1.1";
@@ -95,6 +100,21 @@ fn a_battery_keeps_enough_for_a_peak_that_comes_after_the_dearest_hour() {
 }
 
 #[test]
+fn a_peak_that_the_outlook_lacks_costs_fewer_sessions_each_day() {
+    let days = Day {
+        load_kw: |hour| (122.0 - 14.0 * (hour as f64 - 4.5).abs()).max(50.0),
+        foreseen_kw: 70.0,
+        hours: 55,
+        ..Day::with_a_late_peak()
+    };
+    let endings = verdicts(&checked(&days.case().unwrap(), &Options::default()));
+    let failures = Vec::from_iter(
+        endings.chunks(288).map(|day| day.iter().filter(|&&ending| ending == Verdict::Failed).count()),
+    );
+    assert!(failures.is_sorted_by(|a, b| a > b) && 4 * failures[2] < failures[0], "{failures:?}");
+}
+
+#[test]
 fn on_a_mild_day_it_keeps_nothing_back() {
     // Its rating and the rule of one hour leave it 36%.
     let mild = Day { load_kw: |_| 50.0, ..Day::with_a_late_peak() }.record();
@@ -118,7 +138,7 @@ fn cars_share_a_line_wait_for_cheap_energy_and_are_full_in_time() {
         storage: "1,,30,5\n2,,30,5\n3,,30,5\n4,,30,5",
         load_kw: |_| 50.0,
         price: |hour| 120.0 - 15.0 * hour.min(4) as f64,
-        outlook: Some(1.0),
+        ..Day::with_a_late_peak()
     };
     let record = day.record();
     for car in 1..=4 {
