@@ -28,7 +28,7 @@ import soft
 import unbalanced
 from aimed import FullDisks, Handbacks, Muted, Replayed, Restored, Woken
 from checks import DEADLINE_S, breaches
-from fleet import curves, shedding, switching, taps
+from fleet import curves, shedding, sites, switching, taps
 from fleet.record import FleetRecord
 from fleet.trial import Drills, FleetTrial, GroupDrills, SlowFleet
 from record import Record
@@ -51,6 +51,7 @@ SUITES = {
     ("halting",): (halting.CHECKS, halting.FORGERIES),
     ("halting", "fleet"): (halting.FLEET_CHECKS, halting.FLEET_FORGERIES),
     ("broker", "plain"): (broker.CHECKS, broker.FORGERIES),
+    ("sites",): (sites.CHECKS, sites.FORGERIES),
     ("switching",): (switching.CHECKS, switching.FORGERIES),
 }
 
@@ -104,6 +105,7 @@ KINDS = {
     "fleets": (8, lambda seed: [with_standbys(FleetTrial, seed, FLEET_ROUNDS)]),
     "drills": (12, lambda seed: [with_standbys(Drills, seed, 5)]),
     "groups": (4, lambda seed: [GroupDrills(seed, *FLEET_SIZES[seed % 2], cycle(LINKS, seed), 4)]),
+    "sites": (6, lambda seed: [with_standbys(sites.DarkSites, seed, 2, sizes=[(48, 8), (96, 8), (160, 16)])]),
     "slow": (2, lambda seed: [SlowFleet(2 * seed, *FLEET_SIZES[seed % 2], "lan", 0)]),
     "soft": (6, softly),
     "taps": (3, commanded),

@@ -42,7 +42,7 @@ class FleetBench(Bench):
         ids, lines = [device["id"] for site in node.part["sites"] for device in site["devices"]], []
         for port, first in enumerate(range(0, len(ids), UNITS_PER_PORT), MODBUS_PORT):
             units = dict(enumerate((self.devices[id] for id in ids[first:first + UNITS_PER_PORT]), 1))
-            await asyncio.start_server(partial(modbus.serve, units, partial(self.on_write, node)), node.host, port, backlog=1024)
+            await asyncio.start_server(partial(modbus.serve, units, partial(self.on_write, node), host=node), node.host, port, backlog=1024)
             lines += [f'{{ device = {one.id}, address = "{node.host}:{port}", unit = {unit} }}' for unit, one in units.items()]
         table = f'driver = "sunspec"\nrevert_s = {self.revert_s}\nwrite_delay_s = {self.write_delay_s}\nunits = [{",".join(lines)}]\n'
         settings = (node.bundle / "node.toml").read_text()

@@ -53,6 +53,8 @@ class Device:
         self.registers = dict(enumerate(words, 40000))
         self.timers, self.state = {}, self._state()
         self.is_reachable, self.next_write_delay_s, self.slowness_s = True, 0, 0
+        # These reach it even when it is out of reach.
+        self.hosts_on_site = []
 
     def _word(self, offset):
         return self.registers[CONTROLS + offset]
@@ -114,13 +116,13 @@ class Device:
             self.on_change(self, before, cause)
 
 
-async def serve(units, on_write, reader, writer):
-    """One connection. `units` has the devices by unit number."""
+async def serve(units, on_write, reader, writer, host=None):
+    """One connection from a `host`. `units` has the devices by unit number."""
     with contextlib.suppress(OSError, asyncio.IncompleteReadError, asyncio.CancelledError):
         while True:
             head = await reader.readexactly(7)
             request = await reader.readexactly(struct.unpack(">H", head[4:6])[0] - 1)
-            if units[head[6]].is_reachable:
+            if units[head[6]].is_reachable or host and host in units[head[6]].hosts_on_site:
                 answer = await _carry_out(units[head[6]], request, on_write)
                 writer.write(head[:4] + struct.pack(">HB", len(answer) + 1, head[6]) + answer)
     writer.close()
