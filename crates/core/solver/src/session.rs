@@ -148,6 +148,20 @@ impl Solver {
         }
     }
 
+    /// The toll on the bus's flow and its estimate, unless there is none. Few buses have one, so it is saved beside the rest.
+    pub fn saved_toll(&self) -> Option<[f64; 2]> {
+        let both = of_any_kind!(&self.iterate, iterate => [iterate.point.toll, iterate.toll.estimate],
+            else [iterate.toll_price, iterate.toll.estimate]);
+        (both != [0.0; 2]).then_some(both)
+    }
+
+    /// With a [`saved_toll`](Self::saved_toll).
+    pub fn with_toll(mut self, both: [f64; 2]) -> Self {
+        of_any_kind!(&mut self.iterate, iterate => [iterate.point.toll, iterate.toll.estimate] = both,
+            else [iterate.toll_price, iterate.toll.estimate] = both);
+        self
+    }
+
     /// Sets whether the tree is so deep that its limits need a margin. That is not saved.
     pub fn set_deep(&mut self, is_deep: bool) {
         self.is_deep = is_deep;

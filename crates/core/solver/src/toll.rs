@@ -77,7 +77,7 @@ impl Toll {
 /// What a bus keeps of its toll between steps.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TollState {
-    estimate: f64,
+    pub estimate: f64,
     /// Rises while a bound is missed at a hopeless toll, and falls otherwise.
     missed_s: f64,
     /// Which that is, and the least that it has been missed by meanwhile.

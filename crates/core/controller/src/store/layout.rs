@@ -160,6 +160,24 @@ saved_as! {
     Violation: (u16, (Limit, BusId)) = |it| (it.tolerances(), (it.limit, it.bus)),
         |(tolerances, (limit, bus))| Some(Self::new(bus, limit, f64::from(tolerances) * limit.tolerance()));
     Summary: Value = |summary| summary.as_bytes().into(), |bytes| bytes.into_bytes().ok()?.try_into().ok();
-    Solver: Value = |solver| postcard::to_allocvec(solver).expect("plain data always serialises").into(),
-        |bytes| postcard::take_from_bytes(bytes.as_bytes()?).ok().and_then(|(solver, rest)| rest.is_empty().then_some(solver));
+    Solver: Value = write_solver, read_solver;
+}
+
+/// Its postcard form, and then that of any toll.
+fn write_solver(solver: &Solver) -> Value {
+    let bytes = match solver.saved_toll() {
+        Some(toll) => postcard::to_allocvec(&(solver, toll)),
+        None => postcard::to_allocvec(solver),
+    };
+    bytes.expect("plain data always serialises").into()
+}
+
+fn read_solver(bytes: Value) -> Option<Solver> {
+    match postcard::take_from_bytes::<Solver>(bytes.as_bytes()?).ok()? {
+        (solver, []) => Some(solver),
+        (solver, rest) => {
+            let (toll, rest) = postcard::take_from_bytes(rest).ok()?;
+            rest.is_empty().then(|| solver.with_toll(toll))
+        }
+    }
 }

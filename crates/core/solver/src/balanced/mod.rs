@@ -57,7 +57,7 @@ const COLD_WIDENING_SHARE: f64 = 0.2;
 pub struct Iterate {
     method: Method,
     pub ends: Vec<LineEnd>,
-    point: Point,
+    pub point: Point,
     pub setpoints: Vec<Power>,
     pub limits: Limits,
     #[serde(skip)]

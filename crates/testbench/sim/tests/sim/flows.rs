@@ -112,8 +112,11 @@ fn verify_finds_a_commit_that_passes_a_bound_or_misses_a_target() {
 fn a_bound_outlasts_a_restart_of_its_bus_in_the_session() {
     for case in cases().map(exporting) {
         for (bus, [free_mw, _]) in places(&case) {
-            let options =
-                with_script(&at_bus(case.sites()[bus].bus, "session = 1; after_s = 1; for_s = 3", "'kill'"));
+            let options = with_script(&at_bus(
+                case.sites()[bus].bus,
+                "session = 2; after_s = 0.2; for_s = 3",
+                "'kill'",
+            ));
             assert_eq!(endings(&limited(&case, bus, [at_least(0.5 * free_mw); 3]), &options), [Applied; 3]);
         }
     }
@@ -131,4 +134,27 @@ fn a_bound_holds_for_all_that_silent_devices_may_do_and_a_target_for_what_is_exp
         let ranges = Vec::from_iter(trial.record.assumed.iter().filter_map(|row| row.range));
         assert!(!ranges.is_empty() && ranges.iter().all(|range| !range.is_assumed), "{ranges:?}");
     }
+}
+
+#[test]
+fn a_standby_keeps_the_bound_of_a_source_that_it_takes_over() {
+    let script = crate::script("who = { machine = 0 }; session = 2; after_s = 0.2; for_s = 100", "'kill'");
+    for case in cases().map(exporting) {
+        let [(source, [free_mw, _]), _] = places(&case);
+        let case = limited(&case, source, [0.9, 0.4, 0.6].map(|share| at_least(share * free_mw)));
+        let trial = crate::passed(&case, &crate::on_machines(5, &script));
+        assert_eq!(crate::verdicts(&trial.summary.sessions), [Applied; 3]);
+        let mut starts = events(&trial.record, Kind::Restart);
+        assert!(
+            starts
+                .any(|event| event.bus == case.sites()[source].bus && (300.0..360.0).contains(&event.time_s))
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_a_bound_on_export_fails_if_losses_are_cheaper_than_curtailment() {
+    let case = limited(&changed(sunny(60, 8, 1), [1], |all| all.loss_price = 10.0), 0, [at_least(-0.001)]);
+    assert_eq!(endings(&case, &Options::default()), [Applied], "the cost is not proved");
 }
