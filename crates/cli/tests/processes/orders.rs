@@ -190,3 +190,24 @@ fn a_cap_that_has_run_out_at_a_site_without_a_majority_is_not_said_to_hold() {
     hosts[2].signal(Signal::CONT);
     assert_says(&bench.exits("order status bundles --wait-s 3", 1), "0 of 1 devices have complied");
 }
+
+#[test]
+fn a_total_is_shared_among_the_devices_that_it_bears_on() {
+    let (bench, _host, inverters) = with_devices(&[("solar", "704"), ("solar", "704"), ("battery", "704")]);
+    bench.succeed("order cap bundles --kind solar --total-kw 280 --case case");
+    let total_kw: f64 = inverters.look()[..2].iter().map(most_kw).sum();
+    assert!((279.0..=280.001).contains(&total_kw), "{total_kw} kW");
+}
+
+#[test]
+fn a_host_is_sent_the_foreign_bus_that_feeds_its_new_one() {
+    let chain = Chain::provision("--links lan");
+    let Chain { bench, hosts, .. } = &chain;
+    start_all(hosts);
+    // As it was entered when bus 1 was the last.
+    let order = r#"{"number":1,"action":"cap_export","kw":0,"buses":[1],"is_subtree":true}"#;
+    std::fs::create_dir_all(bench.path("bundles/.published")).unwrap();
+    bench.write("bundles/.published/orders.jsonl", &format!(r#"{{"unix_s":0,"user":"","order":{order}}}"#));
+    bench.output("order status bundles --wait-s 1");
+    assert_eq!(hosts[2].get("/v1/orders")["devices"][0]["bus"], 2);
+}

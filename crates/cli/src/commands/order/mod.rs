@@ -73,6 +73,9 @@ pub struct Level {
     /// The cap in per cent of each device's rating.
     #[arg(long, allow_negative_numbers = true)]
     percent: Option<f64>,
+    /// The cap for all those devices together. Each gets the same share of its rating.
+    #[arg(long, allow_negative_numbers = true, requires = "case")]
+    total_kw: Option<f64>,
 }
 
 /// Before an order is lifted that the book lacks, the hosts get this long to tell of it.
@@ -92,9 +95,11 @@ pub fn run(command: &Command) -> Result<Exit> {
         known.iter().map(|order| order.number.saturating_add(1)).fold((now_unix_s() * 1e3) as u64, u64::max);
     let blank = Order { number, by: user.clone(), ..Order::default() };
     let entries = match command {
-        &Command::Cap { level: Level { kw, percent }, import, ref scope, .. } => {
+        &Command::Cap { level: Level { kw, percent, total_kw }, import, ref scope, .. } => {
             let action = if import { Action::CapImport } else { Action::CapExport };
-            vec![scope.complete(Order { action, kw, percent, ..blank }, &fleet).map_err(bad_input)?]
+            let order = scope.complete(Order { action, kw: kw.or(total_kw), percent, ..blank }, &fleet);
+            let order = if total_kw.is_some() { order.and_then(|order| scope.shared(order)) } else { order };
+            vec![order.map_err(bad_input)?]
         }
         Command::HandBack { scope, .. } => {
             vec![scope.complete(Order { action: Action::HandBack, ..blank }, &fleet).map_err(bad_input)?]

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::Case;
-use feederwide_model::{BusId, DeviceId, DeviceKind};
+use feederwide_model::{BusId, DeviceId, DeviceKind, KW_PER_MW};
 use feederwide_node::orders::Order;
 use feederwide_publish::{Fleet, now_unix_s};
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ pub struct Scope {
     /// Only the devices in the trees of these buses.
     #[arg(long, value_name = "BUS", value_delimiter = ',', group = "place", requires = "case")]
     tree: Vec<u64>,
-    /// The fleet's case, which has the lines that `--below` and `--tree` need.
+    /// The fleet's case, which `--below`, `--tree` and `--total-kw` need.
     #[arg(long, value_name = "DIR")]
     case: Option<PathBuf>,
     /// Only devices of this kind.
@@ -69,6 +69,18 @@ impl Scope {
             "there is no device there"
         );
         Ok(order)
+    }
+
+    /// Shares the `kw` of an `order` among its devices, by their ratings.
+    pub fn shared(&self, order: Order) -> Result<Order> {
+        let case = Case::read_without_sessions(self.case.as_deref().context("--total-kw needs --case")?)?;
+        let placed =
+            case.sites().iter().flat_map(|site| site.devices.iter().map(|device| (site.bus, device)));
+        let own = placed.filter(|(bus, device)| order.names(*bus, device.id) && order.bears_on(device.kind));
+        let rated_kw: f64 = own.map(|(_, device)| device.s_max_mva * KW_PER_MW).sum();
+        ensure!(rated_kw > 0.0, "there is no such device there");
+        let percent = order.kw.map(|total_kw| ((1e5 * total_kw / rated_kw).floor() / 1e3).min(100.0));
+        Ok(Order { kw: None, percent, ..order })
     }
 
     fn buses(&self, folder: &Path) -> Result<BTreeSet<BusId>> {
