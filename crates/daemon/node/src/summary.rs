@@ -3,6 +3,7 @@
 //! A status is full of ages and counters, so no two are alike. A summary has none, and only the parts that change need be sent.
 
 use crate::devices::{Delivery, DeviceState};
+use crate::orders::Compliance;
 use crate::{BusStatus, NodeStatus, Powers};
 use feederwide_controller::{Cause, MeterState, Phase};
 use feederwide_failover::Status as FailoverStatus;
@@ -52,6 +53,7 @@ pub struct NodeSummary {
     pub has_seen_second_copy: bool,
     pub clock_error_s: Option<f64>,
     pub has_working_disk: bool,
+    pub ordered_devices: usize,
     /// The writes that its disk has refused.
     pub store_failures: u64,
 }
@@ -119,6 +121,7 @@ impl Summary {
             has_seen_second_copy: node.has_seen_second_copy,
             clock_error_s: node.clock_error_s.map(f64::round),
             has_working_disk: node.has_working_disk,
+            ordered_devices: node.ordered_devices,
             store_failures: node.store.failures,
         };
         let mut summary = Self { node, ..Self::default() };
@@ -238,7 +241,7 @@ fn first_digit(count: u64) -> u64 {
     count - count % 10_u64.pow(count.checked_ilog10().unwrap_or(0))
 }
 
-fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 6] {
+fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 7] {
     let real = status.devices.iter().find(|real| real.device == device);
     let leaving_out = status.committed().filter(|applied| applied.left_out.contains(&device));
     let cause =
@@ -246,6 +249,11 @@ fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 6] {
     let has_lapsed = real.is_some_and(|real| real.state == DeviceState::Lapsed);
     [
         real.and_then(|real| real.problem.clone()),
+        real.and_then(|real| real.order).and_then(|order| match order.compliance {
+            Compliance::Unmeasured | Compliance::Complied => None,
+            Compliance::Exceeding => Some("it is measured beyond the cap of an order".to_owned()),
+            _ => Some("it has not taken an order".to_owned()),
+        }),
         has_lapsed.then(|| "its revert timer has run out".to_owned()),
         leaving_out.map(|applied| format!("session {} left it out, {cause}", applied.session)),
         leaving_out.filter(|applied| applied.assumed.contains(&device)).map(|_| {

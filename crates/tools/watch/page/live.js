@@ -111,7 +111,9 @@ function tiles({ hosts: numbered, trees, problems, powers }) {
     unknown === DATA.trees.at(-1).buses[1] ? ["?", `${meaning}: no bus answers`] : [figure(count), unknown ? `${meaning}, among the buses that answer` : meaning];
   const applied = trees.filter(({ outcome }) => outcome === "applied").length;
   const served = { devices: total((tree) => tree.served?.devices), reachable: total((tree) => tree.served?.reachable) };
+  const ordered = numbered.reduce((sum, host) => sum + host.ordered_devices, 0);
   return [
+    ...(ordered ? [[figure(ordered), "devices under an operator's order"]] : []),
     ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served`]] : []),
     ...(trees.length > 1 ? [[`${figure(applied)} of ${figure(trees.length)}`, "trees are on a current session"]] : []),
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],

@@ -81,6 +81,8 @@ pub struct HostView {
     pub holder: Option<usize>,
     /// With standbys: how many more hosts may fail without stopping the shard.
     pub failures_tolerated: Option<usize>,
+    /// How many of the devices that it drives are under an operator's order.
+    pub ordered_devices: usize,
 }
 
 /// The hosts' answers, sorted by what they are about.
@@ -129,9 +131,11 @@ impl View {
             figures.filter_map(|(host, &(bus, powers))| Some((answers.reported_by(host, bus)?, powers))),
         );
         let mut tree_order = Vec::from_iter(0..trees.len());
-        tree_order.sort_by_key(|&nth| {
+        tree_order.sort_by_cached_key(|&nth| {
             let unserved = trees[nth].served.map(|served| served.reachable - served.devices);
-            Reverse((trees[nth].outcome, unserved, network.trees()[nth].buses.len()))
+            let homes = &answers.home_of[network.trees()[nth].buses.clone()];
+            let has_lost_a_host = homes.iter().any(|&home| hosts[home].answers == Some(false));
+            Reverse((trees[nth].outcome, unserved, has_lost_a_host, homes.len()))
         });
         let problems = Problems::find(&answers, &trees, &tree_order, &hosts, now);
         let oldest = readings.iter().filter_map(|reading| reading.asked()).min();
@@ -279,6 +283,7 @@ impl<'a> Answers<'a> {
             first_bus: buses.first().copied().unwrap_or(0),
             buses: buses.len(),
             holder,
+            ordered_devices: self.readings[host].summary().map_or(0, |it| it.node.ordered_devices),
             failures_tolerated: own_count.or(counts().map(|(_, count)| count).min()),
         }
     }
