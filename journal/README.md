@@ -50,6 +50,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Forecasts](forecasts.md): the same prices everywhere, forecasts that do not come, what is kept of one, and mistyped numbers.
 - [Delivering forecasts](publishing.md): reaching 12,000 hosts, also while strangers hold every connection.
 - [The publisher's memory](publisher-memory.md): why a repeat is the same bytes, and a forecast names its table.
+- [Limits on import and export](flow-limits.md): a price on a flow, proved like any limit.
 - [Emergency orders](orders.md): a cap that needs no agreement.
 - [The service, and the history](service.md): two copies of the loop, packed forecasts, and what a complaint needs.
 - [Delivering bundles, and draining a host](delivery.md): why through a login, and why as a failed disk.

@@ -420,7 +420,7 @@ def test_it_gives_each_plant_s_loss_and_what_the_rule_cost(command, tmp_path, vi
     assert otherwise == pytest.approx(lost["least_cost"].curtailed_percent.max(), abs=5)
     assert worst < otherwise
     assert float(re.search(r"The rule cost (\d+\.?\d*)", story)[1]) > 0
-    expect(page.locator("#fairness tbody tr")).to_have_count((pd.read_csv(case / "devices.csv").kind == "solar").sum())
+    expect(page.locator("#fairness tbody tr")).to_have_count(int((pd.read_csv(case / "devices.csv").kind == "solar").sum()))
 
 
 def test_it_opens_with_a_verdict_that_names_the_limits_that_bound(run, command, visit):

@@ -5,10 +5,10 @@ import re
 import shlex
 import shutil
 import subprocess
-import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
+import tomllib
 from conftest import ROOT
 
 UNIT = (ROOT / "packaging/feederwide-serve.service").read_text()
@@ -20,7 +20,9 @@ def test_the_package_has_the_unit_and_the_program_that_it_names() -> None:
     assert {"/usr/lib/systemd/system/feederwide-serve.service", re.findall(r"ExecStart=(\S+)", UNIT)[0]} <= installed
 
 
-def test_its_command_runs_a_session_and_writes_only_to_its_state(program: Path, command: Callable[..., str], start: Callable[..., subprocess.Popen[str]], tmp_path: Path) -> None:
+def test_its_command_runs_a_session_and_writes_only_to_its_state(
+    program: Path, command: Callable[..., str], start: Callable[..., subprocess.Popen[str]], tmp_path: Path
+) -> None:
     (tmp_path / "hosts").write_text("127.0.45.1")
     command("generate", tmp_path / "case", "--buses", "30", "--depth", "5", "--sessions", "1")
     command("provision", tmp_path / "case", "--hosts", tmp_path / "hosts", "--out", tmp_path / "bundles", "--links", "lan")

@@ -6,8 +6,9 @@ use crate::support::{Bench, assert_says};
 const HEADER: &str = "bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,import_max_kw,export_max_kw,target_kw";
 const ROWS: &str = "1,0,1000,,0,1000,,,\n1,,50,10,,,,,";
 
+/// Losses cost more than the dearest curtailment here, so it never pays to waste power.
 fn publish(session: u32) -> String {
-    format!("publish bundles table.csv --session {session} --energy-price 80 --loss-price 50 --outcome")
+    format!("publish bundles table.csv --session {session} --energy-price 80 --loss-price 500 --outcome")
 }
 
 fn with_an_inverter() -> Bench {
