@@ -1,1 +1,35 @@
-//! The IEEE 2030.5 server for one device, with CSIP-AUS, without its sockets.
+//! The IEEE 2030.5 server for one device, with CSIP-AUS, without its sockets. See `docs/operate/csip.md`.
+//!
+//! A client cannot be written to. So an [`EndDevice`] stands between it and the supervisor, and answers both at once. A write
+//! publishes a *control*, and is [pending](feederwide_supervisor::Reading::pending) until the client reports that it has
+//! started that. A [`Server`] puts this into HTTP and XML for the daemon. The simulator's clients do without.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `end_device` | the supervisor's requests |
+//! | `schedule` | the controls, and which of them the client may be following |
+//! | `attendance` | whether the client polls often enough |
+//! | `nameplate` | which controls it takes, and their steps |
+//! | `mirrors` | what it measures |
+//! | `subscriptions` | when it is to be notified, and where |
+//! | `lfdi` | the identifier that follows from its certificate |
+//! | `server` | its requests |
+//! | `inbound`, `outbound` | the XML that it sends, and that it gets |
+
+mod attendance;
+mod end_device;
+mod inbound;
+mod lfdi;
+mod mirrors;
+mod nameplate;
+mod outbound;
+mod schedule;
+mod server;
+mod subscriptions;
+
+pub use attendance::LONGEST_POLL;
+pub use end_device::{EndDevice, Setup};
+pub use lfdi::Lfdi;
+pub use schedule::{Offer, Report};
+pub use server::{BODY_BYTES_MAX, MEDIA_TYPE, Server};
+pub use subscriptions::Notification;

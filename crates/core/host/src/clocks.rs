@@ -2,8 +2,8 @@
 
 use crate::schedule::Task;
 use crate::{Host, Now, Tap};
-use feederwide_model::Instant;
 use feederwide_model::timings::{CLOCK_STEP, LINK_HEARTBEAT};
+use feederwide_model::{Instant, UnixTime};
 use std::time::Duration;
 
 pub(crate) struct ClockWatch {
@@ -21,7 +21,20 @@ impl ClockWatch {
     }
 }
 
+impl Now {
+    /// What the clocks show at another `instant`, unless one is set.
+    pub fn at(self, instant: Instant) -> Self {
+        let passed_us = instant.as_micros().wrapping_sub(self.instant.as_micros()).cast_signed();
+        Self { instant, wall: UnixTime::from_micros(self.wall.as_micros().saturating_add(passed_us)) }
+    }
+}
+
 impl<T: Tap> Host<T> {
+    /// The last reading of the clocks, as the other hosts correct it.
+    pub fn last_time(&self) -> Now {
+        self.clocks.last
+    }
+
     /// Corrects a reading by the other hosts' clocks. Every reading that a controller gets comes through here.
     pub(crate) fn corrected(&mut self, now: Now) -> Now {
         let now = Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now };

@@ -87,6 +87,11 @@ impl<T: Tap> Host<T> {
         self.devices.get(&device)?.serial.as_deref()
     }
 
+    /// What its driver has last noted of a device.
+    pub fn memo_of(&self, device: DeviceId) -> Option<&[u8]> {
+        self.devices.get(&device)?.memo.as_deref()
+    }
+
     /// After a reload: forgets the devices that have left the host, and saves the others with the buses that have them now.
     pub(crate) fn share_out_devices(
         &mut self,

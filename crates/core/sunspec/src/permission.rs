@@ -35,6 +35,12 @@ impl Permission {
         self.until.lock().expect("no holder panics").unwrap_or(until)
     }
 
+    /// Whether the lease of a request with this `until` has been confirmed by a question asked after `since`.
+    pub fn is_confirmed(&self, since: Instant, until: Instant, now: Instant) -> bool {
+        Lease { epoch: Epoch(0), expires: self.or(until) }.confirmed_at() > since
+            || (self.is_content_with_silence && now >= since + Self::SILENCE)
+    }
+
     /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
     /// time that a connection may be idle. Returns whether it has, unless the lease has ended.
     pub(crate) async fn await_confirmation(
@@ -47,11 +53,10 @@ impl Permission {
         const POLL_INTERVAL: Duration = Duration::from_millis(10);
         let began = line.now().instant;
         loop {
-            let (now, lease) = (line.now().instant, Lease { epoch: Epoch(0), expires: self.or(until) });
-            let is_confirmed = lease.confirmed_at() > since
-                || (self.is_content_with_silence && now >= since + Self::SILENCE);
-            if is_confirmed || now >= lease.expires.min(began + LONGEST_IDLE) {
-                return (now < lease.expires).then_some(is_confirmed);
+            let (now, expires) = (line.now().instant, self.or(until));
+            let is_confirmed = self.is_confirmed(since, until, now);
+            if is_confirmed || now >= expires.min(began + LONGEST_IDLE) {
+                return (now < expires).then_some(is_confirmed);
             }
             line.sleep(POLL_INTERVAL).await;
         }

@@ -18,7 +18,8 @@ use strum::{IntoStaticStr, VariantArray};
 /// How far IEEE 1547 lets a measured voltage be off.
 const ACCURACY_PU: f64 = 0.01;
 
-pub(crate) const SETTLING: Duration = Duration::from_secs(20);
+/// A device may take this long to reach a setpoint.
+pub const SETTLING: Duration = Duration::from_secs(20);
 const LONGEST_SETTLING: Duration = Duration::from_secs(60);
 
 /// Being right for this many seconds makes up for being wrong for one.

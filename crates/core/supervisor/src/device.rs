@@ -25,6 +25,9 @@ use std::time::Duration;
 const WATCH_SHARE: f64 = 0.125;
 const CLOSEST_WATCH: Duration = Duration::from_secs(1);
 
+/// A device is read this often while it has a change [pending](Reading::pending).
+const PENDING_REST: Duration = Duration::from_millis(250);
+
 /// A write that has waited this long for the lease is reported. A host that starts needs a grant's length and two round trips.
 const LEASE_WAIT: Duration = Duration::from_secs(14);
 
@@ -132,6 +135,8 @@ pub(crate) struct DeviceVisits {
     pub ability: Ability,
     resolution: Resolution,
     conflict: Option<String>,
+    /// Between two visits.
+    longest_rest: Duration,
     /// Whether the last reading found its cap not set up, so that any write may change it.
     lacks_cap: bool,
     pub shedding: Shedding,
@@ -184,6 +189,7 @@ impl DeviceVisits {
             ability: Ability::default(),
             resolution: Resolution::default(),
             conflict: None,
+            longest_rest: timing.visit_interval(),
             lacks_cap: false,
             shedding: Shedding::new(device),
             restrained: Default::default(),
@@ -433,10 +439,16 @@ impl DeviceVisits {
             self.reporter.unordered.note(&self.device, &reading, None, turn.now);
         }
         self.conflict.clone_from(&reading.conflict);
+        self.longest_rest = match reading.pending {
+            Some(_) => PENDING_REST,
+            None if reading.is_polled => DeviceTiming::RETRY_AFTER.min(self.timing.visit_interval()),
+            None => self.timing.visit_interval(),
+        };
         let limits = Some(self.counted_on().capability);
         let record = &mut self.reporter.record;
         (record.make, record.limits) = (Some((self.device.kind, self.device.s_max_mva)), limits);
         (record.cap_mw, record.cap_age_s) = (reading.cap_mw, 0);
+        record.memo = reading.memo.clone();
         record.serial = reading.serial.clone().or(record.serial.take());
         (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
         if let Goal::Hold(_, setpoint) = self.goal {
@@ -500,7 +512,8 @@ impl DeviceVisits {
         let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((holder, values)));
         let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));
-        self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
+        // A device that polls could not show a successor's mark, so its setpoint is not held over.
+        self.own_until = if is_own && !reading.is_polled { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         if is_in_force && !is_met && (self.progress == Progress::Held || self.may_hold.is_none()) {
             self.may_hold = Some(Lingering::Unknown);
@@ -581,6 +594,7 @@ impl DeviceVisits {
     fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
         let (now, terms) = (turn.now, turn.terms);
         let needed = self.needed_change(reading).filter(|&change| self.orders_allow(change));
+        let needed = needed.filter(|&change| !reading.awaits(change));
         let follows = self.follows(reading);
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
@@ -588,7 +602,7 @@ impl DeviceVisits {
         let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
         let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
-        match needed.or(shedding) {
+        match needed.or(shedding.filter(|&change| !reading.awaits(change))) {
             Some(change) if Some(change) == done => {
                 self.fail_at(Some(change), "it does not keep what is written to it".into(), asked, turn)
             }
@@ -809,7 +823,7 @@ impl DeviceVisits {
         self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
-        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.visit_interval());
+        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.longest_rest);
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);

@@ -104,6 +104,15 @@ pub struct Reading {
     pub serial: Option<String>,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
+    /// Whether the device fetches its orders from the driver. A reading then costs nothing, and no other host sees the claim.
+    #[serde(default)]
+    pub is_polled: bool,
+    /// The change that such a device has yet to fetch or to confirm. Meanwhile the contents are in force, with the old values.
+    #[serde(default)]
+    pub pending: Option<Change>,
+    /// What a later driver needs to know of it, and cannot ask it. It is kept in the device's record.
+    #[serde(default)]
+    pub memo: Option<Vec<u8>>,
 }
 
 /// Whether a device says that it is in service.
@@ -203,6 +212,11 @@ impl Failure {
 }
 
 impl Reading {
+    /// Whether `change` is not to be written now, since the device has yet to take it. Caps that shed are written one at a time.
+    pub(crate) fn awaits(&self, change: Change) -> bool {
+        self.pending.is_some_and(|pending| pending == change || matches!(change, Change::Shed(..)))
+    }
+
     /// Whether all of `wanted` is in force.
     pub(crate) fn holds(&self, wanted: Values) -> bool {
         self.contents.is_whole && self.has_values(wanted)

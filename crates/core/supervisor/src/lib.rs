@@ -34,7 +34,7 @@ mod shedding;
 mod status;
 mod stepper;
 
-pub use delivery::Delivery;
+pub use delivery::{Delivery, SETTLING};
 pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };

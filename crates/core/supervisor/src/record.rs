@@ -21,6 +21,8 @@ pub struct DeviceRecord {
     pub saved_at: Option<UnixTime>,
     /// What it could be counted on for when it last answered. Such limits may pass.
     pub limits: Option<Capability>,
+    /// The [`memo`](crate::Reading::memo) of its driver.
+    pub memo: Option<Vec<u8>>,
     pub(crate) learnt: Learnt,
     /// Of a stepper that has been watched.
     pub(crate) steps: Option<StepRecord>,
@@ -56,7 +58,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 21 is_handed_back };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back };
 
     struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
 

@@ -37,6 +37,7 @@ pub fn run(
 /// Checks all that [`run`] would of a bundle that has been read, without touching a port or the store.
 pub fn validate(bundle: &Bundle) -> Result<()> {
     http::tls_acceptor(bundle)?;
+    crate::devices::Identity::read(bundle)?;
     bundle.broker()?;
     Wire::check(bundle)
 }
@@ -136,6 +137,8 @@ fn reload(
 /// What the PEM files hold that the settings name.
 fn certificates_of(bundle: &Bundle) -> Vec<Option<Vec<u8>>> {
     let own = bundle.config.http.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
+    let csip = bundle.config.csip();
+    let own = own.chain(csip.iter().flat_map(|csip| [&csip.certificate, &csip.key]));
     let paths = own.chain(bundle.config.broker.iter().map(|broker| &broker.certificate));
     paths.map(|path| std::fs::read(bundle.resolve(path)).ok()).collect()
 }

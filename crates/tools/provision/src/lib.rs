@@ -330,6 +330,7 @@ fn write_lines(path: &Path, bodies: impl Iterator<Item = impl serde::Serialize>)
 impl Settings {
     fn config_of(&self, host: &Host) -> NodeConfig {
         NodeConfig {
+            csip: None,
             version: BUNDLE_VERSION,
             name: host.name.clone(),
             solver: self.solver,

@@ -147,7 +147,7 @@ impl DeviceVisits {
             Some(Restraint::HandBack) => Some(Change::Fallback),
             None => None,
         };
-        let Some(change) = change else { return false };
+        let Some(change) = change.filter(|&change| !reading.awaits(change)) else { return false };
         if Some(change) == done {
             self.fail_at(None, "it does not keep the order that is written to it".into(), asked, turn);
         } else {

@@ -1,12 +1,14 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
-use super::DevicesConfig;
+use super::{DevicesConfig, UnitDriver};
 use feederwide_controller::Method;
+use feederwide_csip::LONGEST_POLL;
 use feederwide_model::{Policy, Session};
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// The port that a node uses unless told otherwise, for datagrams and for HTTP alike.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -45,6 +47,46 @@ pub struct NodeConfig {
     pub devices: DevicesConfig,
     /// What it keeps of what devices were told, and of what was measured.
     pub history: Option<HistoryConfig>,
+    /// How it serves the devices that speak IEEE 2030.5, if it has any.
+    pub csip: Option<CsipConfig>,
+}
+
+/// The server for IEEE 2030.5.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct CsipConfig {
+    /// A PEM file with its chain of certificates.
+    pub certificate: PathBuf,
+    /// One with its private key.
+    pub key: PathBuf,
+    /// How often clients are asked to poll, and to post readings.
+    pub poll_s: PollSeconds,
+}
+
+impl Default for CsipConfig {
+    fn default() -> Self {
+        Self { certificate: "csip.pem".into(), key: "csip.key".into(), poll_s: PollSeconds(10) }
+    }
+}
+
+/// From 1 to [`LONGEST_POLL`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "u64")]
+pub struct PollSeconds(u64);
+
+impl TryFrom<u64> for PollSeconds {
+    type Error = String;
+
+    fn try_from(seconds: u64) -> Result<Self, String> {
+        let range = 1..=LONGEST_POLL.as_secs();
+        range.contains(&seconds).then_some(Self(seconds)).ok_or_else(|| format!("it must be in {range:?}"))
+    }
+}
+
+impl From<PollSeconds> for Duration {
+    fn from(seconds: PollSeconds) -> Self {
+        Self::from_secs(seconds.0)
+    }
 }
 
 /// The history.
@@ -69,6 +111,13 @@ impl Default for HistoryConfig {
 }
 
 impl NodeConfig {
+    /// The settings of its server for IEEE 2030.5, if any of its devices needs that.
+    pub fn csip(&self) -> Option<CsipConfig> {
+        let DevicesConfig::Sunspec(table) = &self.devices else { return None };
+        let is_needed = table.units.iter().any(|unit| unit.driver == UnitDriver::Csip);
+        is_needed.then(|| self.csip.clone().unwrap_or_default())
+    }
+
     /// The settings of its history, unless that is switched off. Without a table, samples are rare enough for a flash disk.
     pub fn history(&self) -> Option<HistoryConfig> {
         let sparing =

@@ -1,7 +1,8 @@
 //! The table `[devices]` of `node.toml`: how a node reaches its equipment. It is written from the fleet's register, or by hand.
 
 use super::{BundleError, CONFIG_FILE, files};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+pub use feederwide_csip::Lfdi;
 use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Site};
 pub use feederwide_sunspec::{Point, Table as PointTable};
@@ -119,6 +120,8 @@ pub enum UnitDriver {
     /// SunSpec over Modbus TCP.
     #[default]
     Sunspec,
+    /// IEEE 2030.5 with CSIP-AUS. The device connects to the node.
+    Csip,
 }
 
 impl UnitDriver {
@@ -246,17 +249,30 @@ pub struct SunSpecUnit {
     /// Its protocol.
     #[serde(default, skip_serializing_if = "UnitDriver::is_default")]
     pub driver: UnitDriver,
-    /// Its IP address and port.
+    /// Its IP address and port. For IEEE 2030.5, those at which the node listens for it.
     pub address: SocketAddr,
-    /// Its Modbus unit identifier.
-    pub unit: u8,
-    /// The serial number that it must give, so that no other device is driven in its place.
+    /// Its Modbus unit identifier. IEEE 2030.5 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unit: Option<u8>,
+    /// The serial number that it must give, so that no other device is driven in its place. For IEEE 2030.5, its LFDI.
     // Gains a check of addresses that are already swapped at the first start; without it the first serial number that
     // is read counts. A swap once had a battery discharge 40 kW that was to charge at 40 kW; how often that happens was
     // not measured. Off since a case has no serial numbers; a register asks for them. See
     // journal/bugs/swapped-devices-took-each-others-setpoints.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serial: Option<String>,
+}
+
+impl SunSpecUnit {
+    /// The identifier of its client's certificate, if it speaks IEEE 2030.5.
+    pub fn lfdi(&self) -> Result<Lfdi, &'static str> {
+        self.serial.as_deref().unwrap_or_default().parse()
+    }
+
+    /// Where it answers Modbus, if it does.
+    pub fn place(&self) -> Option<(SocketAddr, u8)> {
+        self.unit.map(|unit| (self.address, unit))
+    }
 }
 
 /// Where the control of one regulator or capacitor answers, and its registers.
@@ -321,10 +337,27 @@ impl SunSpecConfig {
             let is_sound = base_v.is_normal() && *base_v > 0.0 && metered.insert(bus);
             ensure!(is_sound, "devices.meters: bus {bus} must have one meter, with a base_v above 0");
         }
-        let (mut listed, mut at) = (BTreeSet::new(), BTreeSet::new());
-        for SunSpecUnit { device, address, unit, .. } in &self.units {
+        let (mut listed, mut at, mut clients) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for own @ SunSpecUnit { device, address, .. } in &self.units {
             ensure!(listed.insert(device), "devices.units: device {device} is repeated");
-            ensure!(at.insert((address, unit)), "devices.units: two devices are unit {unit} at {address}");
+            match (own.driver, own.unit) {
+                (UnitDriver::Sunspec, Some(unit)) => {
+                    ensure!(
+                        at.insert((address, unit)),
+                        "devices.units: two devices are unit {unit} at {address}"
+                    )
+                }
+                (UnitDriver::Sunspec, None) => bail!("devices.units: device {device} lacks its `unit`"),
+                (UnitDriver::Csip, Some(_)) => {
+                    bail!("devices.units: device {device} speaks IEEE 2030.5, which has no `unit`")
+                }
+                (UnitDriver::Csip, None) => {
+                    let lfdi = own.lfdi().map_err(|why| {
+                        anyhow!("devices.units: device {device} needs its LFDI as `serial`, and {why}")
+                    })?;
+                    ensure!(clients.insert(lfdi), "devices.units: two devices have the LFDI {lfdi}");
+                }
+            }
         }
         for device in sites.iter().flat_map(|site| &site.devices) {
             ensure!(listed.contains(&device.id), "devices.units: device {} is missing", device.id);

@@ -1,5 +1,6 @@
 //! The driver of a bundle's `[devices]`, which hands each device to the driver that its own entry names.
 
+use super::csip::Csip;
 use super::sunspec::SunSpec;
 use super::{Answers, Driver, Requests};
 use crate::{SunSpecConfig, UnitDriver};
@@ -14,12 +15,14 @@ pub(super) struct Bundled {
     config: SunSpecConfig,
     timing: DeviceTiming,
     sunspec: SunSpec,
+    /// If any unit names it.
+    csip: Option<Csip>,
 }
 
 impl Bundled {
-    pub fn new(config: SunSpecConfig) -> Self {
+    pub fn new(config: SunSpecConfig, csip: Option<Csip>) -> Self {
         let timing = config.timing();
-        Self { config, timing, sunspec: SunSpec::new(timing.write_delay) }
+        Self { config, timing, sunspec: SunSpec::new(timing.write_delay), csip }
     }
 }
 
@@ -43,6 +46,10 @@ impl Driver for Bundled {
                 match unit.driver {
                     UnitDriver::Sunspec => {
                         tasks.spawn(sunspec.device(Target::of(site, device), unit, queue, answers))
+                    }
+                    UnitDriver::Csip => {
+                        let csip = self.csip.as_ref().expect("it is there if any unit names it");
+                        tasks.spawn(csip.device(device, unit, queue, answers))
                     }
                 };
             }

@@ -4,13 +4,16 @@
 //! by [`feederwide_supervisor`]. To add a protocol, add a variant to [`UnitDriver`](crate::UnitDriver) and an arm in `bundled`.
 
 mod bundled;
+mod csip;
 mod sunspec;
 
 pub use self::sunspec::probe;
 pub use feederwide_sunspec::{Finding, Verdict};
+pub(crate) use csip::{Clients, Identity};
 pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
 
-use crate::{Bundle, DevicesConfig, Part, SunSpecConfig};
+use crate::{Bundle, BundleError, DevicesConfig, Part, SunSpecConfig, clock};
+use feederwide_host::Now;
 
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
 use feederwide_sunspec::Permission;
@@ -28,14 +31,12 @@ pub trait Driver {
 }
 
 /// The driver that a bundle names, unless it only advises.
-pub(crate) fn configured(bundle: &Bundle) -> Option<Box<dyn Driver>> {
-    match &bundle.config.devices {
-        DevicesConfig::Advisory {} => None,
-        DevicesConfig::Sunspec(config) => {
-            let config = without_turned_meters(config.clone(), &bundle.part);
-            Some(Box::new(bundled::Bundled::new(config)))
-        }
-    }
+pub(crate) fn configured(bundle: &Bundle, clients: &Clients) -> Result<Option<Box<dyn Driver>>, BundleError> {
+    let DevicesConfig::Sunspec(config) = &bundle.config.devices else { return Ok(None) };
+    let csip = Identity::read(bundle)?.zip(bundle.config.csip());
+    let csip =
+        csip.map(|(identity, own)| csip::Csip::new(identity, clients, config.timing(), own.poll_s.into()));
+    Ok(Some(Box::new(bundled::Bundled::new(without_turned_meters(config.clone(), &bundle.part), csip))))
 }
 
 /// Such a meter's current would be held against another line's rating, and its import might count as export.
@@ -56,15 +57,27 @@ pub struct Extension {
     /// The serial number that its device has given before.
     serial: Option<String>,
     restraint: Option<Restraint>,
+    /// What a driver has last noted of its device.
+    memo: Option<Vec<u8>>,
+    /// A reading of the host's clocks, as the other hosts correct them.
+    clocks: Option<Now>,
 }
 
 impl Extension {
     pub(crate) fn new(has_standbys: bool, serial: Option<&str>) -> Self {
-        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), restraint: None }
+        Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), ..Self::default() }
     }
 
     pub(crate) fn under(self, restraint: Option<Restraint>) -> Self {
         Self { restraint, ..self }
+    }
+
+    pub(crate) fn with(self, memo: Option<&[u8]>, clocks: Now) -> Self {
+        Self { memo: memo.map(Into::into), clocks: Some(clocks), ..self }
+    }
+
+    fn time(&self) -> Now {
+        self.clocks.map_or_else(clock::read, |clocks| clocks.at(clock::now()))
     }
 
     #[cfg(test)]

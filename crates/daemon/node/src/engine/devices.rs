@@ -1,11 +1,11 @@
 //! The device driver of each shard that runs here, and who is waiting for each device's answer.
 
 use crate::Bundle;
-use crate::devices::{Answers, Driver, Extension, News};
+use crate::devices::{Answers, Clients, Driver, Extension, News};
 
-use feederwide_host::Asker;
+use feederwide_host::{Asker, Host};
 use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
-use feederwide_supervisor::{Answer, Failure, Request, Restraint};
+use feederwide_supervisor::{Answer, Failure, Request};
 use std::collections::{BTreeMap, HashMap};
 use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -75,6 +75,7 @@ impl Running {
 pub(super) struct Devices {
     /// `None` if the node only advises.
     driver: Option<Box<dyn Driver>>,
+    pub clients: Clients,
     has_standbys: bool,
     /// The sites that the node can run.
     sites: BTreeMap<Group, Vec<Site>>,
@@ -93,7 +94,8 @@ impl Devices {
     /// Takes the driver and the sites of a bundle. Returns the answers to the requests that the former driver leaves open.
     pub fn load(&mut self, driver: Option<Box<dyn Driver>>, bundle: &Bundle) -> Vec<(Asker, Answer)> {
         let part = &bundle.part;
-        let former = std::mem::replace(self, Self { driver, ..Self::default() });
+        let former =
+            std::mem::replace(self, Self { driver, clients: self.clients.clone(), ..Self::default() });
         self.has_standbys = part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let shard_of = part.shard_of();
         for site in &part.sites {
@@ -136,14 +138,7 @@ impl Devices {
         self.running.retain(|group, _| matches!(group, Group::Shard(_)));
     }
 
-    pub fn request(
-        &mut self,
-        asker: Asker,
-        device: DeviceId,
-        request: Request,
-        serial: Option<&str>,
-        restraint: Option<Restraint>,
-    ) {
+    pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, host: &Host) {
         let group = if asker.is_of_former_site() { Group::Former } else { self.group_of[&device] };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| group == Group::Unsupplied) {
             self.running.insert(group, Some(Running::new(&*driver, &sites)));
@@ -153,7 +148,9 @@ impl Devices {
         }
         let running = self.running.get_mut(&group).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
-        let extension = Extension::new(self.has_standbys, serial).under(restraint);
+        let extension = Extension::new(self.has_standbys, host.serial_of(device))
+            .under(host.restraint_of(device))
+            .with(host.memo_of(device), host.last_time());
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }

@@ -62,7 +62,7 @@ impl Engine {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
         let mut devices = Devices::default();
-        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle);
+        devices.load(extensions.driver.or(configured(&bundle, &devices.clients)?), &bundle);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let mut config = bundle.host_config(devices.timing())?;
@@ -170,8 +170,7 @@ impl Engine {
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => {
-                let serial = self.host.serial_of(device);
-                self.devices.request(asker, device, request, serial, self.host.restraint_of(device))
+                self.devices.request(asker, device, request, &self.host)
             }
             Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {
@@ -262,7 +261,7 @@ impl Engine {
         ensure!(is_possible, "failed to reload: a new links.listen or data_dir needs a restart");
         let is_same_fleet = bundle.part.fleet == self.bundle.part.fleet;
         ensure!(is_same_fleet, "failed to reload: a bundle that was provisioned anew needs a restart");
-        let driver = extensions.driver.or_else(|| configured(&bundle));
+        let driver = extensions.driver.or(configured(&bundle, &self.devices.clients)?);
         let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         ensure!(
             !self.host.is_newer_than(&config),

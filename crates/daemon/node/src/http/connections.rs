@@ -19,7 +19,7 @@ const GRACE: Duration = Duration::from_millis(250);
 
 /// Whether a connection has shown the token. Each of its requests carries this as an extension.
 #[derive(Clone, Default)]
-pub(super) struct Authenticated(Arc<AtomicBool>);
+pub(crate) struct Authenticated(Arc<AtomicBool>);
 
 impl Authenticated {
     pub fn set(&self) {

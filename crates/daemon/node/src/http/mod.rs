@@ -10,8 +10,11 @@ mod summaries;
 mod trust;
 
 pub use access::Role;
+pub(crate) use connections::Authenticated;
 pub use server::listen;
-pub(crate) use server::{serve, tls_acceptor};
+pub(crate) use server::{
+    CONNECTION_TIME, GREETING_TIME, accept, converse, crypto_provider, read_identity, serve, tls_acceptor,
+};
 pub use summaries::SUMMARY_HEARTBEAT;
 pub use trust::Trust;
 
@@ -27,7 +30,6 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use connections::Authenticated;
 use feederwide_controller::{ForecastError, ForecastKind};
 use feederwide_model::BusId;
 use reading::Ration;

@@ -13,7 +13,8 @@ use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -22,8 +23,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 /// The time for a TLS handshake, and for a request's head.
-const GREETING_TIME: Duration = Duration::from_secs(5);
-const CONNECTION_TIME: Duration = Duration::from_secs(60);
+pub(crate) const GREETING_TIME: Duration = Duration::from_secs(5);
+pub(crate) const CONNECTION_TIME: Duration = Duration::from_secs(60);
 /// The same for a stream of summaries.
 const STREAM_TIME: Duration = Duration::from_secs(6 * 3600);
 const BUFFER_BYTES_MAX: usize = 16 * 1024;
@@ -32,17 +33,25 @@ const WAITING_MAX: u32 = 4096;
 
 /// The cryptography for TLS, at both ends.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, and is far lighter to build and run")]
-pub(super) fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub(crate) fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// Reads a chain of certificates and its key from PEM files.
+pub(crate) fn read_identity(
+    chain_path: &Path,
+    key_path: &Path,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), BundleError> {
+    let chain = CertificateDer::pem_file_iter(chain_path)
+        .and_then(Iterator::collect)
+        .map_err(|error| BundleError::new(chain_path, error))?;
+    Ok((chain, PrivateKeyDer::from_pem_file(key_path).map_err(|error| BundleError::new(key_path, error))?))
 }
 
 pub(crate) fn tls_acceptor(bundle: &Bundle) -> Result<Option<TlsAcceptor>, BundleError> {
     let Some(tls) = &bundle.config.http.tls else { return Ok(None) };
     let (chain_path, key_path) = (bundle.resolve(&tls.certificate), bundle.resolve(&tls.key));
-    let chain = CertificateDer::pem_file_iter(&chain_path)
-        .and_then(Iterator::collect)
-        .map_err(|error| BundleError::new(&chain_path, error))?;
-    let key = PrivateKeyDer::from_pem_file(&key_path).map_err(|error| BundleError::new(&key_path, error))?;
+    let (chain, key) = read_identity(&chain_path, &key_path)?;
     rustls::ServerConfig::builder_with_provider(crypto_provider())
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
@@ -60,6 +69,24 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Serves clients for ever. Their mistakes are not logged, so that they cannot fill a log.
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
+    accept(listener, |stream, _, authenticated| {
+        let streaming = Streaming::default();
+        let routes = routes.clone().layer(Extension(streaming.clone()));
+        let mut conversation = Box::pin(greet(stream, tls.clone(), routes, authenticated));
+        async move {
+            if timeout(CONNECTION_TIME, &mut conversation).await.is_err() && streaming.is_set() {
+                timeout(STREAM_TIME, conversation).await.unwrap_or_default();
+            }
+        }
+    })
+    .await
+}
+
+/// Gives each client a task, and closes others if there are too many.
+pub(crate) async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream, IpAddr, Authenticated) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     let mut connections = Connections::default();
     loop {
         let Ok((stream, client)) = listener.accept().await else {
@@ -70,14 +97,7 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
             sleep(Duration::from_millis(10)).await;
         }
         let authenticated = Authenticated::default();
-        let streaming = Streaming::default();
-        let routes = routes.clone().layer(Extension(streaming.clone()));
-        let mut conversation = Box::pin(greet(stream, tls.clone(), routes, authenticated.clone()));
-        let task = tokio::spawn(async move {
-            if timeout(CONNECTION_TIME, &mut conversation).await.is_err() && streaming.is_set() {
-                timeout(STREAM_TIME, conversation).await.unwrap_or_default();
-            }
-        });
+        let task = tokio::spawn(serve(stream, client.ip(), authenticated.clone()));
         connections.add(Connection { client: client.ip(), opened: Instant::now(), authenticated, task });
     }
 }
@@ -89,7 +109,11 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router, auth
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, authenticated: Authenticated) {
+pub(crate) async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+    authenticated: Authenticated,
+) {
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(authenticated.clone());

@@ -221,7 +221,7 @@ impl Entry {
                 ];
                 let cell =
                     |Point { table, address, value }| format!("{} {address} = {value}", word_of(table));
-                (it.address, it.unit, points.map(|(column, point)| (column, cell(point))).into())
+                (it.address, Some(it.unit), points.map(|(column, point)| (column, cell(point))).into())
             }
             Self::Meter(it) => {
                 let parent = it.parent.map(|bus| bus.to_string()).unwrap_or_default();
@@ -230,10 +230,13 @@ impl Entry {
                     ("parent", parent),
                     ("is_reversed", it.is_reversed.to_string()),
                 ];
-                (it.address, it.unit, cells.into())
+                (it.address, Some(it.unit), cells.into())
             }
         };
-        fields.extend([("address", address.to_string()), ("unit", unit.to_string())]);
+        fields.extend([
+            ("address", address.to_string()),
+            ("unit", unit.map(|it| it.to_string()).unwrap_or_default()),
+        ]);
         fields
     }
 }

@@ -92,7 +92,7 @@ impl Departure {
         let own = &self.unit;
         match serial_of(own).zip(serial_of(unit)) {
             Some((own, other)) => own == other,
-            None => own.device == unit.device || (own.address, own.unit) == (unit.address, unit.unit),
+            None => own.device == unit.device || own.place() == unit.place(),
         }
     }
 

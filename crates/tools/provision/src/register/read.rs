@@ -5,7 +5,7 @@ use feederwide_grid::table::{Cell, Table};
 use feederwide_grid::{Case, InputError, Names};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW};
 use feederwide_node::{
-    HOLDOVER_S, Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, UnitDriver, WRITE_DELAY_S,
+    HOLDOVER_S, Lfdi, Point, REVERT_S, StepperUnit, SunSpecMeter, SunSpecUnit, UnitDriver, WRITE_DELAY_S,
 };
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error as WordError, StrDeserializer};
@@ -208,16 +208,43 @@ impl<'a> Cells<'a> {
     }
 
     fn equipment(&self, device: DeviceId, described: &Described) -> Result<Entry, InputError> {
+        if !described.is_stepper && self.driver()? == UnitDriver::Csip {
+            return self.client(device).map(Entry::Device);
+        }
         let (address, unit) = self.place()?;
         if !described.is_stepper {
             let (driver, serial) = (self.driver()?, self.serial()?);
-            return Ok(Entry::Device(SunSpecUnit { device, driver, address, unit, serial }));
+            return Ok(Entry::Device(SunSpecUnit { device, driver, address, unit: Some(unit), serial }));
         }
         self.check_driver("modbus")?;
         let [position, remote, raise, lower] =
             ["position", "remote", "raise", "lower"].map(|it| self.point(it));
         let (position, remote, raise, lower) = (position?, remote?, raise?, lower?);
         Ok(Entry::Stepper(StepperUnit { device, address, unit, position, remote, raise, lower }))
+    }
+
+    /// A device that speaks IEEE 2030.5.
+    fn client(&self, device: DeviceId) -> Result<SunSpecUnit, InputError> {
+        let [serial, address, unit] = ["serial", "address", "unit"].map(|column| self.get(column));
+        let lfdi: Lfdi = text_in(serial)?
+            .parse()
+            .map_err(|why| serial.error(format!("but must be the client's LFDI, and {why}")))?;
+        let address =
+            address.text()?.parse().ok().filter(|it: &SocketAddr| it.port() > 0).ok_or_else(|| {
+                address.error(
+                    "but must be the address and the port at which the node listens, as in `0.0.0.0:8443`",
+                )
+            })?;
+        if !unit.is_empty() {
+            return Err(unit.error("but IEEE 2030.5 has no units, so leave it empty"));
+        }
+        Ok(SunSpecUnit {
+            device,
+            driver: UnitDriver::Csip,
+            address,
+            unit: None,
+            serial: Some(lfdi.to_string()),
+        })
     }
 
     fn meter(&self, bus: BusId) -> Result<SunSpecMeter, InputError> {

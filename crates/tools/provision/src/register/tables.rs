@@ -147,8 +147,10 @@ impl Register {
             let Some(Row { number, entry }) = self.row_of(thing, host)? else { continue };
             match entry {
                 Entry::Device(unit) => {
-                    if let Some(other) = places.insert((unit.address, unit.unit), number) {
-                        bail!("rows {other} and {number} are both unit {} at {}", unit.unit, unit.address);
+                    if let Some(place @ (address, unit)) = unit.place()
+                        && let Some(other) = places.insert(place, number)
+                    {
+                        bail!("rows {other} and {number} are both unit {unit} at {address}");
                     }
                     table.units.push(unit.clone());
                 }

@@ -53,7 +53,8 @@ impl SunSpec {
         requests: Queue,
         answers: Answers,
     ) -> impl Future<Output = ()> + use<> {
-        let visits = Visits::new(target, self.0.borrow_mut().route(unit.address, unit.unit));
+        let (address, number) = unit.place().expect("a checked bundle has each unit's number");
+        let visits = Visits::new(target, self.0.borrow_mut().route(address, number));
         Visits { serial: unit.serial.clone(), ..visits }.serve(requests, answers)
     }
 

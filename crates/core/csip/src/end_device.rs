@@ -1,0 +1,384 @@
+//! One device as its supervisor sees it. Every request is answered at once, from what the client has last said.
+
+use crate::attendance::Attendance;
+use crate::inbound::Status;
+use crate::mirrors::Mirrors;
+use crate::nameplate::{Dialect, Nameplate, Scale};
+use crate::schedule::{Schedule, seconds};
+use crate::{Offer, Report};
+use feederwide_host::Now;
+use feederwide_model::timings::CLOCK_ERROR;
+use feederwide_model::{Curve, Device, DeviceKind, DeviceTiming, Instant, Power, Setpoint};
+use feederwide_supervisor::{
+    Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Restraint, Values, Writes,
+};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A supervisor that has found a device out of reach has tried again, and written to it, within this time.
+const SUPERVISOR_TIME: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(2);
+
+/// What a node's settings say of one device.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Setup {
+    /// As its case has it.
+    pub device: Device,
+    /// The fleet's timers.
+    pub timing: DeviceTiming,
+    /// How often its client is asked to poll, if the timers do not need more.
+    pub poll: Duration,
+}
+
+impl Setup {
+    /// How often its client is to poll.
+    pub fn poll_rate(&self) -> Duration {
+        Duration::from_secs(self.poll.min(self.timing.revert / 3).as_secs().max(1))
+    }
+}
+
+/// What the next server must know. It is saved, so fields can only be added in a new version of the store.
+#[derive(Default, Serialize, Deserialize)]
+struct Memo {
+    nameplate: Nameplate,
+    /// The longest timer that a control in the client may have.
+    revert: Duration,
+}
+
+/// What has become of the last change that needs the client.
+#[derive(Default)]
+enum Handover {
+    #[default]
+    Done,
+    Pending {
+        change: Change,
+        since: Instant,
+    },
+    /// The same change fails until then.
+    Refused {
+        change: Change,
+        why: String,
+        until: Instant,
+    },
+}
+
+/// The driver of one device, for one term of the lease. Another host may have served the client before.
+pub struct EndDevice {
+    pub(crate) setup: Setup,
+    /// The last reading of the host's clocks.
+    clocks: Now,
+    former_revert: Duration,
+    pub(crate) nameplate: Nameplate,
+    pub(crate) schedule: Schedule,
+    pub(crate) attendance: Attendance,
+    pub(crate) mirrors: Mirrors,
+    pub(crate) status: Status,
+    /// Why a request of the client was last refused, and when.
+    pub(crate) complaint: Option<(String, Instant)>,
+    answers_from: Option<Instant>,
+    holder: Claim,
+    handover: Handover,
+    /// The limit of the default control.
+    pub(crate) default_mw: f64,
+    /// The one that the client has been sent, and the one that it was sent before its last poll.
+    sent_default_mw: Option<f64>,
+    fetched_default_mw: Option<f64>,
+    /// What the device is told by all that, and since when.
+    told: ((Option<Power>, Option<f64>), i64),
+}
+
+impl EndDevice {
+    /// The `memo` is that of a former driver's last [`Reading`].
+    pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
+        let Memo { nameplate, revert } =
+            memo.and_then(|memo| postcard::from_bytes(memo).ok()).unwrap_or_default();
+        let former_revert = revert.max(setup.timing.revert);
+        Self {
+            setup,
+            clocks: now,
+            former_revert,
+            nameplate,
+            schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
+            attendance: Attendance::new(setup.timing, now.instant),
+            mirrors: Mirrors::default(),
+            status: Status::default(),
+            complaint: None,
+            answers_from: None,
+            holder: Claim::default(),
+            handover: Handover::Done,
+            default_mw: setup.device.s_max_mva,
+            sent_default_mw: None,
+            fetched_default_mw: None,
+            told: Default::default(),
+        }
+    }
+
+    /// Takes the settings of a new bundle, if they leave the device and the timers as they are. Returns whether they do.
+    pub fn carry_on_with(&mut self, setup: Setup) -> bool {
+        let can = Setup { poll: setup.poll, ..self.setup } == setup;
+        self.setup.poll = setup.poll;
+        can
+    }
+
+    /// The host's time, which the client keeps too.
+    pub fn time(&self, now: Instant) -> Now {
+        self.clocks.at(now)
+    }
+
+    pub(crate) fn dialect(&self) -> Result<Dialect, &'static str> {
+        self.nameplate.dialect(&self.setup.device)
+    }
+
+    /// A client is taken to follow CSIP-AUS until it says otherwise.
+    pub(crate) fn real_scale(&self) -> Scale {
+        self.dialect().map_or(Scale::absolute(&self.setup.device), |dialect| dialect.real)
+    }
+
+    /// Answers the supervisor, under an operator's `restraint`.
+    pub fn carry_out(&mut self, request: Request, restraint: Option<Restraint>, now: Now) -> Answer {
+        self.set_clocks(now);
+        let fallback_mw = self.fallback_mw(restraint);
+        // A lower limit cannot void a proof, so it does not wait until the client is in reach.
+        self.default_mw = self.default_mw.min(fallback_mw);
+        self.review(now);
+        let fail = |cause| Failure { cause, writes: Writes::None };
+        let dialect = self.check_in_reach(now.instant).map_err(|problem| fail(Cause::Faulty(problem)))?;
+        if let Request::Write { change, holder, until } = request {
+            if holder != self.holder || until <= now.instant {
+                return Err(fail(Cause::Outdated));
+            }
+            self.write(change, dialect, fallback_mw, now).map_err(fail)?;
+            self.review(now);
+        }
+        Ok(self.reading(dialect, fallback_mw, now))
+    }
+
+    /// After a step of the time, no control means what it did.
+    fn set_clocks(&mut self, now: Now) {
+        let expected = self.time(now.instant);
+        let (back, forward) = (expected.wall - now.wall, now.wall - expected.wall);
+        if back.max(forward) > CLOCK_ERROR {
+            self.schedule.prolong(back, expected);
+            self.schedule.withdraw(now);
+            self.handover = Handover::Done;
+        }
+        self.clocks = now;
+    }
+
+    fn fallback_mw(&self, restraint: Option<Restraint>) -> f64 {
+        let device = &self.setup.device;
+        let own_mw = device.fallback_mw.filter(|_| restraint != Some(Restraint::HandBack));
+        let ordered_mw = restraint.and_then(Restraint::cap).and_then(|cap| cap.export_mw);
+        own_mw.into_iter().chain(ordered_mw).fold(device.s_max_mva, f64::min)
+    }
+
+    /// What a default control with this limit tells the device. Only solar has one.
+    pub(crate) fn cap(&self, limit_mw: f64) -> Option<f64> {
+        const ROUNDING: f64 = 1e-6;
+        let step = self.real_scale().levels().step;
+        (self.setup.device.kind == DeviceKind::Solar).then(|| (limit_mw / step + ROUNDING).floor() * step)
+    }
+
+    fn check_in_reach(&self, now: Instant) -> Result<Dialect, String> {
+        let found = self.attendance.absence(now).map_or_else(|| self.dialect().map_err(String::from), Err);
+        found.map_err(|problem| self.with_complaint(problem, now))
+    }
+
+    fn with_complaint(&self, problem: String, now: Instant) -> String {
+        match self.complaint.as_ref().filter(|&&(_, at)| now - at < self.setup.timing.revert) {
+            Some((complaint, _)) => format!("{problem}. {complaint}"),
+            None => problem,
+        }
+    }
+
+    fn write(&mut self, change: Change, dialect: Dialect, fallback_mw: f64, now: Now) -> Result<(), Cause> {
+        if let Handover::Refused { change: refused, why, .. } = &self.handover
+            && *refused == change
+        {
+            return Err(Cause::Faulty(why.clone()));
+        }
+        let (wanted, end_s) = (self.schedule.wanted(now), seconds(now) + i64::from(self.holder.0));
+        match change {
+            Change::Claim(holder) => self.holder = holder,
+            Change::Hold(session, setpoint, shed_mw) => {
+                let power = expressed(setpoint, shed_mw, dialect)?;
+                self.schedule.publish(Some((session, setpoint)), power, end_s, now);
+            }
+            Change::Shed(setpoint, shed_mw) => {
+                let Offer { order, end_s, .. } = wanted.ok_or(Cause::Outdated)?;
+                self.schedule.publish(order, expressed(setpoint, shed_mw, dialect)?, end_s, now);
+            }
+            Change::Renew => {
+                let Offer { order, power, .. } = wanted.ok_or(Cause::Outdated)?;
+                self.schedule.publish(order, power, end_s, now);
+            }
+            Change::Release => {
+                self.schedule.release(Power { p: self.cap(fallback_mw).unwrap_or(0.0), q: 0.0 }, now)
+            }
+            Change::Fallback | Change::Rehearse(_) => {}
+        }
+        if matches!(change, Change::Hold(..) | Change::Release | Change::Fallback) {
+            self.default_mw = fallback_mw;
+        }
+        if matches!(change, Change::Hold(..) | Change::Release | Change::Shed(..)) {
+            self.handover = Handover::Pending { change, since: now.instant };
+        }
+        Ok(())
+    }
+
+    /// Notes what follows from the client's reports, and from their absence.
+    fn review(&mut self, now: Now) {
+        let (followed, wanted) = (self.schedule.followed(now), self.schedule.wanted(now));
+        let told = (followed.map(|offer| offer.power), self.fetched_default_mw);
+        // Until a release is confirmed, the device may do either.
+        if told != self.told.0 || (followed.is_none() && self.schedule.may_hold(now)) {
+            self.told = (told, seconds(now));
+        }
+        let meaning = |offer: Offer| (offer.order, offer.power);
+        let patience = self.attendance.longest_gap + SUPERVISOR_TIME;
+        match self.handover {
+            Handover::Pending { change: Change::Release, .. }
+            | Handover::Refused { change: Change::Release, .. }
+                if !self.schedule.may_hold(now) =>
+            {
+                self.handover = Handover::Done
+            }
+            Handover::Pending { .. } if wanted.is_some() && followed.map(meaning) == wanted.map(meaning) => {
+                self.handover = Handover::Done
+            }
+            Handover::Pending { since, .. } if now.instant - since > patience => {
+                let problem = format!("its client has not confirmed a change in {} s", patience.as_secs());
+                self.give_up(self.with_complaint(problem, now.instant), now)
+            }
+            Handover::Refused { until, .. } if until <= now.instant => self.handover = Handover::Done,
+            _ => {}
+        }
+    }
+
+    /// Makes the change fail that the supervisor wants. A release then waits for the timer, and a setpoint is tried again.
+    fn give_up(&mut self, why: String, now: Now) {
+        if let Handover::Pending { change, .. } = self.handover {
+            let retry_at = now.instant + self.attendance.longest_gap;
+            let until = if change == Change::Release { Instant::NEVER } else { retry_at };
+            self.handover = Handover::Refused { change, why, until };
+        }
+        self.schedule.withdraw(now);
+    }
+
+    fn reading(&self, dialect: Dialect, fallback_mw: f64, now: Now) -> Reading {
+        let Self { setup: Setup { timing, .. }, schedule, holder, .. } = self;
+        let followed = schedule.followed(now).filter(|offer| offer.order.is_some());
+        let Power { p, q } = followed.map(|offer| offer.power).unwrap_or_default();
+        let contents = Contents {
+            holder: *holder,
+            lasts: Some(if holder.0 == 0 {
+                self.former_revert
+            } else {
+                Duration::from_secs(holder.0.into())
+            }),
+            values: Values { p, curve: dialect.reactive.map(|_| Curve::flat(q)) },
+            is_in_force: schedule.may_hold(now),
+            is_whole: followed.is_some(),
+            ..Contents::default()
+        };
+        let covers = schedule.open(now.instant).filter(|offer| offer.order.is_none());
+        let limits_mw =
+            covers.map(|offer| offer.power.p).chain(self.sent_default_mw).chain([self.default_mw]);
+        let cap_mw = self.fetched_default_mw.and_then(|mw| self.cap(limits_mw.fold(mw, f64::max)));
+        let measured =
+            self.mirrors.terminals(self.told.1, self.attendance.longest_gap, dialect.nominal_v, now.instant);
+        let may_run_longer = schedule.time_left(now.instant) > timing.longest_hold();
+        let revert = if may_run_longer { self.former_revert } else { timing.revert };
+        let lacks_cap = self.cap(self.default_mw) != self.cap(fallback_mw);
+        Reading {
+            contents,
+            resolution: dialect.resolution(),
+            lacks_fallback: lacks_cap,
+            lacks_cap,
+            cap_mw,
+            terminals: measured.map(|(terminals, _)| terminals),
+            lacks_q_meter: measured.is_some_and(|(_, lacks_q)| lacks_q),
+            service: self.status.service(),
+            soc: self.status.soc().filter(|_| self.setup.device.kind == DeviceKind::Battery),
+            reading_time: self.attendance.lateness().unwrap_or_default(),
+            is_polled: true,
+            pending: if let Handover::Pending { change, .. } = self.handover { Some(change) } else { None },
+            memo: postcard::to_allocvec(&Memo { nameplate: self.nameplate, revert }).ok(),
+            ..Reading::default()
+        }
+    }
+
+    /// The client asks for its controls. Returns when to answer.
+    ///
+    /// It may drop a former server's control that it does not find in the list. So its first request waits until the
+    /// supervisor has had time to repeat the setpoint.
+    pub fn answer_at(&mut self, now: Instant) -> Instant {
+        self.attendance.note_poll(now);
+        self.fetched_default_mw = self.sent_default_mw;
+        self.review(self.time(now));
+        let is_known = self.dialect().is_ok();
+        *self.answers_from.get_or_insert(if is_known { now + SUPERVISOR_TIME } else { now })
+    }
+
+    /// The list of controls, for a client that is sent the part of it that `is_sent` says, by places in it.
+    pub fn fetch_controls(&mut self, is_sent: impl Fn(usize, &Offer) -> bool, now: Instant) -> Vec<Offer> {
+        let offers = self.schedule.offers(now).into_iter().enumerate();
+        let sent =
+            Vec::from_iter(offers.filter(|(place, offer)| is_sent(*place, offer)).map(|(_, offer)| offer));
+        sent.iter().for_each(|offer| self.schedule.note_sent(offer.id));
+        sent
+    }
+
+    /// The limit of the default control, for a client that is sent it. No report confirms that, so its next poll does.
+    pub fn fetch_default(&mut self) -> Option<f64> {
+        let cap_mw = self.cap(self.default_mw);
+        let former_mw = std::mem::replace(&mut self.sent_default_mw, cap_mw);
+        self.fetched_default_mw = self.fetched_default_mw.zip(former_mw).map(|(one, other)| one.max(other));
+        cap_mw
+    }
+
+    /// Takes what the client says of the control `id`, at `dated_s` by its own clock.
+    pub fn take_report(&mut self, id: u64, report: Report, dated_s: Option<i64>, now: Instant) {
+        let offer = self.schedule.offers(now).into_iter().find(|offer| offer.id == id);
+        let now = self.time(now);
+        // A report may be delivered late, but cannot have been made before the control was.
+        let lag_s = offer
+            .zip(dated_s)
+            .and_then(|(offer, dated_s)| offer.start_s.saturating_sub(dated_s).try_into().ok());
+        if let Some(lag_s) = lag_s.filter(|&lag_s| lag_s > CLOCK_ERROR.as_secs()) {
+            self.schedule.prolong(Duration::from_secs(lag_s) + self.attendance.longest_gap, now);
+            self.give_up(format!("its client's clock is at least {lag_s} s behind this node's"), now);
+        }
+        if let Some(why) = self.schedule.take_report(id, report, now) {
+            self.give_up(format!("its client does not follow its control: {why}"), now);
+        }
+        self.review(now);
+    }
+
+    /// Takes the client's new ratings. Its controls are cancelled if they would now mean something else.
+    pub(crate) fn set_nameplate(&mut self, nameplate: Nameplate, now: Instant) {
+        let scales = |this: &Self| this.dialect().ok().map(|dialect| (dialect.real, dialect.reactive));
+        let before = scales(self);
+        self.nameplate = nameplate;
+        if scales(self) != before {
+            self.schedule.withdraw(self.time(now));
+            (self.handover, self.sent_default_mw, self.fetched_default_mw) = Default::default();
+        }
+    }
+
+    /// For a simulated client: it takes every control, up to its rating.
+    pub fn take_ideal_nameplate(&mut self, now: Instant) {
+        self.set_nameplate(Nameplate::ideal(&self.setup.device), now);
+    }
+}
+
+/// What a control tells the device for this setpoint.
+fn expressed(setpoint: Setpoint, shed_mw: Option<f64>, dialect: Dialect) -> Result<Power, Cause> {
+    let power = Power { p: shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.q };
+    let fits = |scale: Scale, value| scale.levels().count(value).is_some();
+    let is_expressible = setpoint.slope == 0.0
+        && fits(dialect.real, power.p)
+        && dialect.reactive.is_none_or(|it| fits(it, power.q));
+    is_expressible
+        .then_some(power)
+        .ok_or_else(|| Cause::Inexpressible("no control can express its setpoint".into()))
+}

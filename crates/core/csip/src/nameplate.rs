@@ -1,0 +1,187 @@
+//! What a client has said that it can do, and so how a setpoint is put to it.
+//!
+//! Only controls of the device itself are used. A limit on export also counts the customer's load, which no session commands.
+
+use crate::inbound::{Capabilities, Quantity, Settings};
+use feederwide_model::{Capability, Device, DeviceKind, Levels, Resolution};
+use sep2_common::packages::der::{DERControlType as Modes, DOEControlType as AustralianModes};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const W_PER_MW: f64 = 1e6;
+
+/// Shares are in hundredths of a per cent.
+const WHOLE: f64 = 10_000.0;
+
+/// The contents of a `DERCapability` or a `DERSettings`, in W, var, VA and V.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ratings {
+    modes: Option<u32>,
+    australian_modes: Option<u32>,
+    max_w: f32,
+    charge_w: Option<f32>,
+    discharge_w: Option<f32>,
+    max_va: Option<f32>,
+    max_var: Option<f32>,
+    absorbed_var: Option<f32>,
+    nominal_v: Option<f32>,
+}
+
+fn size(quantity: Quantity) -> f32 {
+    quantity.amount().abs() as f32
+}
+
+impl From<Capabilities> for Ratings {
+    fn from(rated: Capabilities) -> Self {
+        Self {
+            modes: Some(rated.modes_supported.0),
+            australian_modes: rated.doe_modes_supported.map(|modes| modes.0),
+            max_w: size(rated.rtg_max_w),
+            charge_w: rated.rtg_max_charge_rate_w.map(size),
+            discharge_w: rated.rtg_max_discharge_rate_w.map(size),
+            max_va: rated.rtg_max_v_a.map(size),
+            max_var: rated.rtg_max_var.map(size),
+            absorbed_var: rated.rtg_max_var_neg.map(size),
+            nominal_v: rated.rtg_v_nom.map(size),
+        }
+    }
+}
+
+impl From<Settings> for Ratings {
+    fn from(set: Settings) -> Self {
+        Self {
+            modes: set.modes_enabled.map(|modes| modes.0),
+            australian_modes: set.doe_modes_enabled.map(|modes| modes.0),
+            max_w: size(set.set_max_w),
+            charge_w: set.set_max_charge_rate_w.map(size),
+            discharge_w: set.set_max_discharge_rate_w.map(size),
+            max_va: set.set_max_v_a.map(size),
+            max_var: set.set_max_var.map(size),
+            absorbed_var: set.set_max_var_neg.map(size),
+            nominal_v: set.set_v_nom.map(size),
+        }
+    }
+}
+
+/// A client sends these as it starts, and not again to a standby.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Nameplate {
+    pub rated: Option<Ratings>,
+    pub set: Option<Ratings>,
+}
+
+/// How a power is written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Scale {
+    /// In units of this power of ten.
+    Absolute(i8),
+    /// As a share of this many W or var.
+    ShareOf(f64),
+}
+
+impl Scale {
+    /// The finest in which 16 bits reach the device's rating.
+    pub fn absolute(device: &Device) -> Self {
+        let reaches = |scale: &Self| scale.levels().most >= device.s_max_mva;
+        (0..6).map(Self::Absolute).find(reaches).unwrap_or(Self::Absolute(6))
+    }
+
+    /// Clients differ in which of their ratings a share is of, so the `others` must be the same.
+    fn share_of(base: Option<f32>, others: &[Option<f32>]) -> Option<Self> {
+        let base = base.filter(|&base| base > 0.0 && others.iter().flatten().all(|&other| other == base));
+        base.map(|base| Self::ShareOf(base.into()))
+    }
+
+    pub fn levels(self) -> Levels {
+        let (step_w, count) = match self {
+            Self::Absolute(exponent) => (10f64.powi(exponent.into()), f64::from(i16::MAX)),
+            Self::ShareOf(base) => (base / WHOLE, WHOLE),
+        };
+        let step = step_w / W_PER_MW;
+        Levels { step, least: -count * step, most: count * step }
+    }
+
+    /// The number of steps that is nearest to this many MW or Mvar.
+    pub fn count(self, value: f64) -> i16 {
+        let Levels { step, least, most } = self.levels();
+        (value.clamp(least, most) / step).round() as i16
+    }
+}
+
+/// How one device is driven.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Dialect {
+    pub real: Scale,
+    pub reactive: Option<Scale>,
+    pub capability: Capability,
+    pub nominal_v: Option<f64>,
+}
+
+impl Dialect {
+    pub fn resolution(self) -> Resolution {
+        Resolution {
+            p: Some(self.real.levels()),
+            q: self.reactive.map(Scale::levels),
+            lacks_curves: true,
+            capability: self.capability,
+            ..Resolution::default()
+        }
+    }
+}
+
+impl Nameplate {
+    /// Of a device that takes every control.
+    pub fn ideal(device: &Device) -> Self {
+        let max_w = (device.s_max_mva * W_PER_MW).ceil() as f32;
+        let all = Ratings { modes: Some(!0), australian_modes: Some(!0), max_w, ..Ratings::default() };
+        Self { rated: Some(all), set: Some(all) }
+    }
+
+    /// Or why it cannot be driven.
+    pub fn dialect(self, device: &Device) -> Result<Dialect, &'static str> {
+        let rated = self
+            .rated
+            .ok_or("its client has not sent its DERCapability. A restart of the client sends it")?;
+        let set =
+            self.set.ok_or("its client has not sent its DERSettings. A restart of the client sends them")?;
+        let enabled =
+            |modes: fn(Ratings) -> Option<u32>| modes(rated).unwrap_or(0) & modes(set).unwrap_or(!0);
+        let takes = |mode: Modes| enabled(|it| it.modes) & mode.bits() != 0;
+        let limits_generation =
+            enabled(|it| it.australian_modes) & u32::from(AustralianModes::OpModGenLimW.bits()) != 0;
+        let limit = |of: fn(Ratings) -> Option<f32>| of(set).or(of(rated));
+        let (max_w, rates_w) = (Some(set.max_w), [limit(|it| it.charge_w), limit(|it| it.discharge_w)]);
+        let (max_var, absorbed_var) = (limit(|it| it.max_var), limit(|it| it.absorbed_var));
+
+        let is_solar = device.kind == DeviceKind::Solar;
+        let real = match is_solar {
+            true if limits_generation => Scale::absolute(device),
+            true => Scale::share_of(max_w, &[])
+                .filter(|_| takes(Modes::OpModMaxLimW))
+                .ok_or("it has neither opModGenLimW nor opModMaxLimW enabled")?,
+            false if takes(Modes::OpModTargetW) => Scale::absolute(device),
+            false => Scale::share_of(max_w, &rates_w).filter(|_| takes(Modes::OpModFixedW)).ok_or(
+                "it has neither opModTargetW enabled, nor opModFixedW with both its rates equal to setMaxW",
+            )?,
+        };
+        let reactive = match device.q_per_p {
+            Some(_) => None,
+            None if takes(Modes::OpModTargetVar) => Some(Scale::absolute(device)),
+            None => Scale::share_of(max_var, &[absorbed_var]).filter(|_| takes(Modes::OpModFixedVar)),
+        };
+
+        let least = |limits: &[Option<f32>]| {
+            limits.iter().flatten().map(|&limit| f64::from(limit) / W_PER_MW).fold(f64::MAX, f64::min)
+        };
+        let [charge_w, discharge_w] = rates_w.map(|rate| rate.filter(|_| !is_solar));
+        let no_var = (reactive.is_none() && device.q_per_p.is_none()).then_some(0.0);
+        let capability = Capability {
+            p_min: -least(&[max_w, charge_w]),
+            p_max: least(&[max_w, discharge_w]),
+            q_min: -least(&[absorbed_var.or(max_var), no_var]),
+            q_max: least(&[max_var, no_var]),
+            s_max: least(&[limit(|it| it.max_va)]),
+        };
+        let nominal_v = limit(|it| it.nominal_v).filter(|&volts| volts > 0.0).map(f64::from);
+        Ok(Dialect { real, reactive, capability, nominal_v })
+    }
+}

@@ -1,0 +1,242 @@
+//! The controls that are published for one client, and which of them it may be following.
+//!
+//! Every control starts when it is published, and its end is the revert timer. It cannot be edited, so a renewal or a new
+//! setpoint is another control, which *supersedes* it by a later time of creation. A release cancels them all.
+//!
+//! A former server may have left a control that this one cannot name, and so cannot cancel. Until that has surely ended, a
+//! release also publishes a *cover*, which supersedes it with the fallback's values.
+
+use feederwide_host::Now;
+use feederwide_model::timings::CLOCK_ERROR;
+use feederwide_model::{DeviceTiming, Instant, Power, Session, Setpoint};
+use std::time::Duration;
+
+/// A client may report a cancellation just before it tells its inverter.
+const WINDING_DOWN: Duration = DeviceTiming::ANSWER_TIME;
+
+/// Beyond this many, controls that are over are no longer listed.
+const LISTED_MAX: usize = 16;
+
+/// One control, as a client gets it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Offer {
+    /// What the client's reports call it. It is drawn from the microseconds of the time, so another server's differ.
+    pub id: u64,
+    /// The setpoint that it stands for, unless it is a cover.
+    pub order: Option<(Session, Setpoint)>,
+    /// What the device is told. For solar, the real power is a limit.
+    pub power: Power,
+    /// Of two that overlap, the one that was created later holds. Times are seconds since 1970.
+    pub created_s: i64,
+    /// When it starts.
+    pub start_s: i64,
+    /// When it ends.
+    pub end_s: i64,
+    /// When it was cancelled.
+    pub cancelled_s: Option<i64>,
+}
+
+/// What a client says of a control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// Something that changes nothing, such as that it has received it.
+    Noted,
+    /// It follows it.
+    Started,
+    /// It has completed it, or taken its cancellation.
+    Ended,
+    /// It follows another, or is about to.
+    Superseded,
+    /// It will not follow it, for this reason.
+    Refused(&'static str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Progress {
+    Unsent,
+    Sent,
+    Started,
+    /// The client no longer follows it from this time on.
+    Over(Instant),
+}
+
+struct Control {
+    offer: Offer,
+    progress: Progress,
+    /// By when it has surely ended, by the client's clock.
+    until: Instant,
+}
+
+impl Control {
+    fn is_followed(&self, now: Now) -> bool {
+        self.progress == Progress::Started
+            && self.offer.cancelled_s.is_none()
+            && seconds(now) < self.offer.end_s
+    }
+
+    fn may_be_followed(&self, now: Instant) -> bool {
+        now < self.until && !matches!(self.progress, Progress::Over(since) if since <= now)
+    }
+}
+
+pub(crate) fn seconds(now: Now) -> i64 {
+    now.wall.as_micros().div_euclid(1_000_000)
+}
+
+pub(crate) struct Schedule {
+    /// Oldest first.
+    controls: Vec<Control>,
+    /// Until when the client may follow a control of a former server.
+    doubt_until: Instant,
+    /// No control that the client may have was created later.
+    newest_s: i64,
+    last_id: u64,
+    /// Counts the changes of the list.
+    pub edition: u64,
+}
+
+impl Schedule {
+    /// A former server's controls had a timer of at most `former`.
+    pub fn new(former: DeviceTiming, now: Now) -> Self {
+        Self {
+            controls: Vec::new(),
+            doubt_until: now.instant + former.longest_hold(),
+            // That server's clock may have been ahead, and ours may be behind.
+            newest_s: seconds(now) + 2 * CLOCK_ERROR.as_secs().cast_signed(),
+            last_id: 0,
+            edition: 0,
+        }
+    }
+
+    /// Publishes a control that lasts until `end_s`, in place of any that the client has not fetched.
+    pub fn publish(&mut self, order: Option<(Session, Setpoint)>, power: Power, end_s: i64, now: Now) {
+        self.tidy(now.instant);
+        self.last_id = now.wall.as_micros().cast_unsigned().max(self.last_id.wrapping_add(1));
+        let (id, start_s) = (self.last_id, seconds(now));
+        let created_s = start_s.max(self.newest_s + 1);
+        let revert = Duration::from_secs((end_s - start_s).try_into().unwrap_or(0));
+        self.controls.push(Control {
+            offer: Offer { id, order, power, created_s, start_s, end_s, cancelled_s: None },
+            progress: Progress::Unsent,
+            until: now.instant + DeviceTiming { revert, ..DeviceTiming::NONE }.longest_hold(),
+        });
+    }
+
+    /// Before any change of the list.
+    fn tidy(&mut self, now: Instant) {
+        let is_full = self.controls.len() >= LISTED_MAX;
+        self.controls.retain(|control| match control.progress {
+            Progress::Unsent => false,
+            _ if is_full => control.may_be_followed(now),
+            _ => now < control.until,
+        });
+        self.edition += 1;
+    }
+
+    /// Cancels every setpoint.
+    pub fn withdraw(&mut self, now: Now) {
+        self.tidy(now.instant);
+        for control in self.controls.iter_mut().filter(|control| control.offer.order.is_some()) {
+            control.offer.cancelled_s.get_or_insert(seconds(now));
+        }
+    }
+
+    /// Likewise, and supersedes any of a former server with the `fallback`.
+    pub fn release(&mut self, fallback: Power, now: Now) {
+        self.withdraw(now);
+        if self.may_hold_unknown(now) {
+            let left = self.doubt_until - now.instant + CLOCK_ERROR;
+            self.publish(None, fallback, seconds(now) + left.as_secs().cast_signed(), now);
+        }
+    }
+
+    /// The client's clock is behind by this much, or is about to be set back, so its controls end that much later.
+    pub fn prolong(&mut self, lag: Duration, now: Now) {
+        for control in &mut self.controls {
+            let left = Duration::from_secs((control.offer.end_s - seconds(now)).try_into().unwrap_or(0));
+            control.until = control.until.max(now.instant + left.saturating_add(lag));
+        }
+    }
+
+    /// In the standard's order.
+    pub fn offers(&self, now: Instant) -> Vec<Offer> {
+        let listed = self.controls.iter().filter(|control| now < control.until);
+        let mut offers = Vec::from_iter(listed.map(|control| control.offer));
+        offers.sort_by_key(|offer| (offer.start_s, -offer.created_s));
+        offers
+    }
+
+    pub fn note_sent(&mut self, id: u64) {
+        for control in &mut self.controls {
+            if control.offer.id == id && control.progress == Progress::Unsent {
+                (control.progress, self.newest_s) = (Progress::Sent, control.offer.created_s);
+            }
+        }
+    }
+
+    /// Returns why the client does not follow the newest control, if that is what it reports.
+    pub fn take_report(&mut self, id: u64, report: Report, now: Now) -> Option<&'static str> {
+        let place = self.controls.iter().position(|control| control.offer.id == id)?;
+        let (older, [control, newer @ ..]) = self.controls.split_at_mut(place) else { return None };
+        let is_newest = newer.iter().all(|newer| newer.progress == Progress::Unsent);
+        let refusal = match report {
+            _ if !matches!(control.progress, Progress::Sent | Progress::Started) => return None,
+            Report::Noted => return None,
+            // That comes before the start of the next, which may yet fail.
+            Report::Superseded if !is_newest => return None,
+            Report::Started => {
+                control.progress = Progress::Started;
+                older.iter_mut().for_each(|older| Self::supersede(older, now));
+                return None;
+            }
+            Report::Ended => None,
+            Report::Superseded => Some("another control overrides it"),
+            Report::Refused(why) => Some(why),
+        };
+        control.progress = Progress::Over(now.instant + WINDING_DOWN);
+        refusal.filter(|_| is_newest && control.offer.cancelled_s.is_none())
+    }
+
+    /// A setpoint is cancelled too, so that no client resumes it. A cover does no harm then.
+    fn supersede(control: &mut Control, now: Now) {
+        control.progress = Progress::Over(now.instant);
+        if control.offer.order.is_some() {
+            control.offer.cancelled_s.get_or_insert(seconds(now));
+        }
+    }
+
+    /// The control that the client says it follows.
+    pub fn followed(&self, now: Now) -> Option<Offer> {
+        self.controls.iter().rfind(|control| control.is_followed(now)).map(|control| control.offer)
+    }
+
+    /// The one that it is meant to, if that is a setpoint.
+    pub fn wanted(&self, now: Now) -> Option<Offer> {
+        let newest = self.controls.last()?.offer;
+        (newest.order.is_some() && newest.cancelled_s.is_none() && seconds(now) < newest.end_s)
+            .then_some(newest)
+    }
+
+    /// All of ours that it may follow, now or after its next poll.
+    pub fn open(&self, now: Instant) -> impl Iterator<Item = Offer> {
+        self.controls.iter().filter(move |control| control.may_be_followed(now)).map(|control| control.offer)
+    }
+
+    /// Whether it may follow any setpoint.
+    pub fn may_hold(&self, now: Now) -> bool {
+        self.may_hold_unknown(now) || self.open(now.instant).any(|offer| offer.order.is_some())
+    }
+
+    fn may_hold_unknown(&self, now: Now) -> bool {
+        now.instant < self.doubt_until && self.followed(now).is_none_or(|offer| offer.order.is_some())
+    }
+
+    /// For how much longer any control can last.
+    pub fn time_left(&self, now: Instant) -> Duration {
+        let open = self.controls.iter().filter(|control| control.may_be_followed(now));
+        open.filter(|control| control.offer.order.is_some())
+            .map(|control| control.until)
+            .fold(self.doubt_until, Instant::max)
+            - now
+    }
+}

@@ -1,0 +1,436 @@
+//! One client's requests. A server knows of no other device, so it can tell of none.
+
+use crate::inbound::{
+    self, ConnectionPoint, ControlResponse, MeterReadings, Mrid, SubscriptionRequest, UsagePoint, parse,
+};
+use crate::nameplate::Nameplate;
+use crate::outbound::{Page, Resources, control_id, error_xml, xml};
+use crate::schedule::seconds;
+use crate::subscriptions::{Subscription, Topic};
+use crate::{EndDevice, Lfdi, Notification};
+use feederwide_model::Instant;
+use http::header::{ALLOW, CONTENT_TYPE, LOCATION};
+use http::{Method, Request, Response, StatusCode};
+use sep2_common::packages::der::{DERControlList, DefaultDERControl};
+use sep2_common::packages::objects::ErrorReason;
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::IpAddr;
+
+/// Of every body.
+pub const MEDIA_TYPE: &str = "application/sep+xml";
+
+/// No request has a longer body.
+pub const BODY_BYTES_MAX: usize = 64 * 1024;
+
+/// Likewise one that is kept, to be read back.
+const KEPT_BYTES_MAX: usize = 8 * 1024;
+
+/// A refusal may quote the client, and is shown in the status.
+const REFUSAL_CHARS_MAX: usize = 160;
+
+/// Why a request is not carried out.
+#[derive(Debug)]
+pub(crate) struct Refusal {
+    status: StatusCode,
+    reason: ErrorReason,
+    why: String,
+}
+
+impl Refusal {
+    fn new(status: StatusCode, why: impl Display) -> Self {
+        Self { status, reason: ErrorReason::InvalidRequestValues, why: why.to_string() }
+    }
+
+    pub fn invalid(why: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, why)
+    }
+
+    pub fn malformed(why: impl Display) -> Self {
+        Self { reason: ErrorReason::InvalidRequestFormat, ..Self::invalid(why) }
+    }
+
+    pub fn full(why: impl Display) -> Self {
+        Self { reason: ErrorReason::ResourceLimitReached, ..Self::invalid(why) }
+    }
+
+    pub fn not_found() -> Self {
+        Self::new(StatusCode::NOT_FOUND, "this client has no such resource")
+    }
+
+    fn too_long(most: usize) -> Self {
+        Self { status: StatusCode::PAYLOAD_TOO_LARGE, ..Self::full(format!("the body is over {most} bytes")) }
+    }
+}
+
+/// What is fit for a log, and for a comment in XML.
+fn plain(text: &str) -> String {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || " .,:/'`_".contains(letter);
+    text.chars().take(REFUSAL_CHARS_MAX).map(|letter| if is_plain(letter) { letter } else { '?' }).collect()
+}
+
+enum Reply {
+    Document(String),
+    /// The resource at this path is new, or has been changed.
+    Stored {
+        path: String,
+        is_new: bool,
+    },
+    Done(StatusCode),
+    Allows(&'static str),
+}
+
+/// What a client can ask for. All but the first three are under its own `/edev/{sfdi}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Capability,
+    Time,
+    Topic(Topic),
+    EndDevice,
+    Registration,
+    Assignment,
+    Program,
+    ActiveControls,
+    Control(u64),
+    Responses,
+    Ders,
+    Der,
+    Kept(Kept),
+    Mirrors,
+    Mirror(Mrid),
+    Subscriptions,
+    Subscription(Topic),
+}
+
+/// What a client puts, and can read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kept {
+    Capabilities,
+    Settings,
+    Status,
+    Availability,
+    ConnectionPoint,
+}
+
+/// The resources of one client.
+pub struct Server {
+    /// The supervisor's side.
+    pub device: EndDevice,
+    lfdi: Lfdi,
+    kept: BTreeMap<Kept, String>,
+    subscriptions: BTreeMap<Topic, Subscription>,
+    opened_s: i64,
+}
+
+impl Server {
+    /// For the client whose certificate has this `lfdi`.
+    pub fn new(device: EndDevice, lfdi: Lfdi, now: Instant) -> Self {
+        let opened_s = seconds(device.time(now));
+        Self { device, lfdi, kept: BTreeMap::new(), subscriptions: BTreeMap::new(), opened_s }
+    }
+
+    /// The answer to anything from a client that has no server here.
+    pub fn refuse_stranger(lfdi: Lfdi) -> Response<String> {
+        respond(Err(Refusal::new(
+            StatusCode::FORBIDDEN,
+            format!("this node does not serve the LFDI {lfdi} now"),
+        )))
+    }
+
+    /// Notes that a request has come, and returns when to [`answer`](Self::answer) it.
+    pub fn answer_at<B>(&mut self, request: &Request<B>, now: Instant) -> Instant {
+        let is_poll = request.method() == Method::GET
+            && self.place_of(request.uri().path()) == Some(Place::Topic(Topic::Controls));
+        if is_poll { self.device.answer_at(now) } else { now }
+    }
+
+    /// Carries out a request from this address. A body that is too long need have only one byte too many.
+    pub fn answer(
+        &mut self,
+        request: &Request<impl AsRef<[u8]>>,
+        from: IpAddr,
+        now: Instant,
+    ) -> Response<String> {
+        let (method, uri) = (request.method(), request.uri());
+        let reply = self.place_of(uri.path()).ok_or_else(Refusal::not_found).and_then(|place| {
+            let body = Some(request.body().as_ref()).filter(|body| body.len() <= BODY_BYTES_MAX);
+            let body = body.ok_or_else(|| Refusal::too_long(BODY_BYTES_MAX))?;
+            match *method {
+                Method::GET | Method::HEAD => self.read(place, Page::of(uri.query())?, now),
+                _ => self.change(method, place, str::from_utf8(body).map_err(Refusal::malformed)?, from, now),
+            }
+        });
+        // A client finds its mirrors gone after each takeover, and that is no fault.
+        if let Some(refusal) = reply.as_ref().err().filter(|refusal| refusal.status != StatusCode::NOT_FOUND)
+        {
+            let request = plain(&format!("{method} {}", uri.path()));
+            self.device.complaint =
+                Some((format!("Its {request} was refused: {}", plain(&refusal.why)), now));
+        }
+        respond(reply)
+    }
+
+    fn place_of(&self, path: &str) -> Option<Place> {
+        let own = self.lfdi.sfdi().to_string();
+        let steps = Vec::from_iter(path.strip_prefix('/')?.split('/'));
+        let steps = match steps[..] {
+            ["dcap"] => return Some(Place::Capability),
+            ["tm"] => return Some(Place::Time),
+            ["edev"] => return Some(Place::Topic(Topic::EndDevices)),
+            _ => steps.strip_prefix(&["edev", &own])?,
+        };
+        Some(match *steps {
+            [] => Place::EndDevice,
+            ["rg"] => Place::Registration,
+            ["cp"] => Place::Kept(Kept::ConnectionPoint),
+            ["fsa"] => Place::Topic(Topic::Assignments),
+            ["fsa", "1"] => Place::Assignment,
+            ["derp"] => Place::Topic(Topic::Programs),
+            ["derp", "1"] => Place::Program,
+            ["derp", "1", "dderc"] => Place::Topic(Topic::DefaultControl),
+            ["derp", "1", "actderc"] => Place::ActiveControls,
+            ["derp", "1", "derc"] => Place::Topic(Topic::Controls),
+            ["derp", "1", "derc", id] => Place::Control(id.parse().ok()?),
+            ["rsp"] => Place::Responses,
+            ["der"] => Place::Ders,
+            ["der", "1"] => Place::Der,
+            ["der", "1", "dercap"] => Place::Kept(Kept::Capabilities),
+            ["der", "1", "derg"] => Place::Kept(Kept::Settings),
+            ["der", "1", "ders"] => Place::Kept(Kept::Status),
+            ["der", "1", "dera"] => Place::Kept(Kept::Availability),
+            ["mup"] => Place::Mirrors,
+            ["mup", mrid] => Place::Mirror(mrid.to_owned().try_into().ok()?),
+            ["sub"] => Place::Subscriptions,
+            ["sub", number] => Place::Subscription(*Topic::ALL.get(number.parse::<usize>().ok()?)?),
+            _ => return None,
+        })
+    }
+
+    fn resources(&self, now: Instant) -> Resources {
+        let device = &self.device;
+        Resources {
+            lfdi: self.lfdi,
+            kind: device.setup.device.kind,
+            real: device.real_scale(),
+            reactive: device.dialect().ok().and_then(|dialect| dialect.reactive),
+            poll_s: device.setup.poll_rate().as_secs() as u32,
+            opened_s: self.opened_s,
+            now_s: seconds(device.time(now)),
+            offers: device.schedule.offers(now),
+            mirrors: device.mirrors.points().len(),
+            subscriptions: self.subscriptions.len(),
+        }
+    }
+
+    fn controls(&mut self, page: Page, now: Instant) -> DERControlList {
+        let sent = self.device.fetch_controls(|place, _| page.contains(place), now);
+        self.resources(now).controls(&sent)
+    }
+
+    fn default_control(&mut self, now: Instant) -> DefaultDERControl {
+        let cap_mw = self.device.fetch_default();
+        self.resources(now).default_control(cap_mw)
+    }
+
+    fn read(&mut self, place: Place, page: Page, now: Instant) -> Result<Reply, Refusal> {
+        let all = self.resources(now);
+        let document = match place {
+            Place::Capability => Some(all.capability_xml()),
+            Place::Time => Some(xml(&all.time())),
+            Place::Topic(Topic::EndDevices) => Some(xml(&all.end_devices(page))),
+            Place::EndDevice => Some(xml(&all.end_device())),
+            Place::Registration => Some(xml(&all.registration())),
+            Place::Topic(Topic::Assignments) => Some(xml(&all.assignments(page))),
+            Place::Assignment => Some(xml(&all.assignment())),
+            Place::Topic(Topic::Programs) => Some(xml(&all.programs(page))),
+            Place::Program => Some(xml(&all.program())),
+            Place::Topic(Topic::DefaultControl) => Some(xml(&self.default_control(now))),
+            Place::Topic(Topic::Controls) => Some(xml(&self.controls(page, now))),
+            Place::ActiveControls => {
+                let wanted = page.cut(all.active());
+                Some(xml(&all.active_controls(&self.device.fetch_controls(|_, it| wanted.contains(it), now))))
+            }
+            Place::Control(id) => self
+                .device
+                .fetch_controls(|_, offer| offer.id == id, now)
+                .first()
+                .map(|it| xml(&all.control(it))),
+            Place::Responses => return Ok(Reply::Allows("POST")),
+            Place::Ders => Some(xml(&all.ders(page))),
+            Place::Der => Some(xml(&all.der())),
+            Place::Kept(kept) => self.kept.get(&kept).cloned(),
+            Place::Mirrors => Some(all.mirrors_xml(page.cut(self.device.mirrors.points()))),
+            Place::Mirror(mrid) => {
+                self.device.mirrors.points().find(|it| it.mrid == mrid).map(UsagePoint::xml)
+            }
+            Place::Subscriptions => Some(xml(&all.subscriptions(page.cut(&self.subscriptions)))),
+            Place::Subscription(topic) => {
+                self.subscriptions.get(&topic).map(|it| xml(&all.subscription(topic, it)))
+            }
+        };
+        document.map(Reply::Document).ok_or_else(Refusal::not_found)
+    }
+
+    fn change(
+        &mut self,
+        method: &Method,
+        place: Place,
+        body: &str,
+        from: IpAddr,
+        now: Instant,
+    ) -> Result<Reply, Refusal> {
+        let found = |is_found: bool| is_found.then_some(()).ok_or_else(Refusal::not_found);
+        match (method.as_str(), place) {
+            ("POST", Place::Responses) => return self.take_response(body, now),
+            ("POST", Place::Mirrors) => return self.describe_mirror(parse(body, "MirrorUsagePoint")?, now),
+            ("POST", Place::Subscriptions) | ("PUT", Place::Subscription(_)) => {
+                return self.subscribe(&parse(body, "Subscription")?, from, now);
+            }
+            ("POST", Place::Topic(Topic::EndDevices)) => {
+                return Err(Refusal::new(
+                    StatusCode::FORBIDDEN,
+                    "devices are registered by the utility, as this one is",
+                ));
+            }
+            ("PUT", Place::Kept(kept)) => self.keep(kept, body, now)?,
+            ("POST", Place::Mirror(mrid)) => {
+                let meters = match inbound::root_of(body)?.as_str() {
+                    root @ "MirrorMeterReadingList" => parse::<MeterReadings>(body, root)?.meters,
+                    _ => vec![parse(body, "MirrorMeterReading")?],
+                };
+                self.device.mirrors.post(mrid, meters, self.device.time(now))?;
+            }
+            ("DELETE", Place::Mirror(mrid)) => found(self.device.mirrors.remove(mrid))?,
+            ("DELETE", Place::Subscription(topic)) => found(self.subscriptions.remove(&topic).is_some())?,
+            (_, Place::Responses) => return Ok(Reply::Allows("POST")),
+            (_, Place::Kept(_)) => return Ok(Reply::Allows("GET, PUT")),
+            (_, Place::Mirrors | Place::Subscriptions) => return Ok(Reply::Allows("GET, POST")),
+            (_, Place::Mirror(_)) => return Ok(Reply::Allows("GET, POST, DELETE")),
+            (_, Place::Subscription(_)) => return Ok(Reply::Allows("GET, PUT, DELETE")),
+            _ => return Ok(Reply::Allows("GET")),
+        }
+        Ok(Reply::Done(StatusCode::NO_CONTENT))
+    }
+
+    fn check_is_own(&self, lfdi: &str) -> Result<(), Refusal> {
+        let refusal =
+            || Refusal::new(StatusCode::FORBIDDEN, "the LFDI is not that of the client's certificate");
+        (lfdi.trim().parse() == Ok(self.lfdi)).then_some(()).ok_or_else(refusal)
+    }
+
+    fn take_response(&mut self, body: &str, now: Instant) -> Result<Reply, Refusal> {
+        let root = if inbound::root_of(body)? == "Response" { "Response" } else { "DERControlResponse" };
+        let response: ControlResponse = parse(body, root)?;
+        self.check_is_own(&response.lfdi)?;
+        let id = control_id(response.subject).ok_or_else(|| Refusal::invalid("the subject is no control"))?;
+        self.device.take_report(id, response.report()?, response.created_date_time, now);
+        Ok(Reply::Done(StatusCode::CREATED))
+    }
+
+    fn keep(&mut self, kept: Kept, body: &str, now: Instant) -> Result<(), Refusal> {
+        if body.len() > KEPT_BYTES_MAX {
+            return Err(Refusal::too_long(KEPT_BYTES_MAX));
+        }
+        let device = &mut self.device;
+        match kept {
+            Kept::Capabilities => {
+                let rated = Some(parse::<inbound::Capabilities>(body, "DERCapability")?.into());
+                device.set_nameplate(Nameplate { rated, ..device.nameplate }, now);
+            }
+            Kept::Settings => {
+                let set = Some(parse::<inbound::Settings>(body, "DERSettings")?.into());
+                device.set_nameplate(Nameplate { set, ..device.nameplate }, now);
+            }
+            Kept::Status => device.status = parse(body, "DERStatus")?,
+            Kept::Availability => drop(parse::<serde::de::IgnoredAny>(body, "DERAvailability")?),
+            Kept::ConnectionPoint => parse::<ConnectionPoint>(body, "ConnectionPoint")?.check()?,
+        }
+        self.kept.insert(kept, body.into());
+        Ok(())
+    }
+
+    fn describe_mirror(&mut self, mut point: UsagePoint, now: Instant) -> Result<Reply, Refusal> {
+        self.check_is_own(&point.lfdi)?;
+        let all = self.resources(now);
+        let path = all.path(&format!("/mup/{}", String::from(point.mrid)));
+        (point.href, point.lfdi, point.post_rate) = (path.clone(), self.lfdi.to_string(), all.poll_s);
+        Ok(Reply::Stored { path, is_new: self.device.mirrors.describe(point, self.device.time(now))? })
+    }
+
+    fn subscribe(
+        &mut self,
+        request: &SubscriptionRequest,
+        from: IpAddr,
+        now: Instant,
+    ) -> Result<Reply, Refusal> {
+        let resource = request.subscribed_resource.trim().parse::<http::Uri>().ok();
+        let Some(Place::Topic(topic)) = resource.and_then(|uri| self.place_of(uri.path())) else {
+            return Err(Refusal::invalid("this client cannot subscribe to that"));
+        };
+        // A client that subscribes again after a takeover does not fetch what it has missed.
+        let known = (topic < Topic::DefaultControl).then(|| self.edition(topic));
+        let is_new = self.subscriptions.insert(topic, Subscription::new(request, from, known)?).is_none();
+        Ok(Reply::Stored { path: self.resources(now).subscription_path(topic), is_new })
+    }
+
+    fn edition(&self, topic: Topic) -> u64 {
+        let device = &self.device;
+        match topic {
+            Topic::Controls => device.schedule.edition,
+            Topic::DefaultControl => device.cap(device.default_mw).map_or(0, f64::to_bits),
+            Topic::EndDevices | Topic::Assignments | Topic::Programs => 0,
+        }
+    }
+
+    /// The next that is due. Send one at a time, and tell [`note_notified`](Self::note_notified) how it went.
+    ///
+    /// A client that subscribes may stop polling. So it is also sent its controls when a poll is due, to learn that it is there.
+    pub fn next_notification(&mut self, now: Instant) -> Option<Notification> {
+        let last_poll = self.device.attendance.last_poll;
+        let is_poll_due = last_poll.is_none_or(|last| now - last >= self.device.setup.poll_rate());
+        let (&topic, subscription) = self.subscriptions.iter().find(|&(&topic, it)| {
+            let is_news = it.known != Some(self.edition(topic));
+            it.retry_at <= now && (is_news || (topic == Topic::Controls && is_poll_due))
+        })?;
+        let (Subscription { address, uri, limit, .. }, all) = (subscription.clone(), self.resources(now));
+        let body = match topic {
+            Topic::Controls => xml(&all.notification(topic, self.controls(Page::first(limit), now))),
+            _ => xml(&all.notification(topic, self.default_control(now))),
+        };
+        Some(Notification { address, uri, body, topic, edition: self.edition(topic) })
+    }
+
+    /// The client has accepted a notification, or it has failed for this reason.
+    pub fn note_notified(&mut self, sent: &Notification, outcome: Result<(), String>, now: Instant) {
+        let Some(subscription) = self.subscriptions.get_mut(&sent.topic) else { return };
+        if let Err(why) = outcome {
+            subscription.retry_at = now + self.device.setup.poll_rate() / 4;
+            self.device.complaint =
+                Some((format!("A notification to {} failed: {}", sent.address, plain(&why)), now));
+            return;
+        }
+        subscription.known = Some(sent.edition);
+        if sent.topic == Topic::Controls {
+            self.device.answer_at(now);
+        }
+    }
+}
+
+fn respond(reply: Result<Reply, Refusal>) -> Response<String> {
+    let head = Response::builder();
+    let response = match reply {
+        Ok(Reply::Document(document)) => head.header(CONTENT_TYPE, MEDIA_TYPE).body(document),
+        Ok(Reply::Stored { path, is_new }) => {
+            let status = if is_new { StatusCode::CREATED } else { StatusCode::NO_CONTENT };
+            head.status(status).header(LOCATION, path).body(String::new())
+        }
+        Ok(Reply::Done(status)) => head.status(status).body(String::new()),
+        Ok(Reply::Allows(methods)) => {
+            head.status(StatusCode::METHOD_NOT_ALLOWED).header(ALLOW, methods).body(String::new())
+        }
+        Err(Refusal { status, reason, why }) => {
+            head.status(status).header(CONTENT_TYPE, MEDIA_TYPE).body(error_xml(reason, &plain(&why)))
+        }
+    };
+    response.expect("its headers are our own")
+}

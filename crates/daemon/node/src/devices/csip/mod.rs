@@ -1,0 +1,195 @@
+//! The sockets of the driver for IEEE 2030.5. What goes over them is decided by [`feederwide_csip`].
+//!
+//! A device is served only while its supervisor visits it. So a host that has lost its lease closes the port, and the
+//! client goes on to the standby.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `port` | requests and notifications |
+//! | `tls` | who the client is |
+//! | `ccm` | the standard's cipher suite |
+
+mod ccm;
+mod port;
+mod tls;
+
+pub(crate) use tls::Identity;
+
+use super::{Answers, Extension};
+use crate::{SunSpecUnit, clock, http};
+use feederwide_csip::{EndDevice, Lfdi, Server, Setup};
+use feederwide_model::{Device, DeviceTiming};
+use feederwide_supervisor::{Answer, Cause, Change, Failure, Reading, Request, Writes};
+use port::{Port, Ports};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// A supervisor that has not visited for this long has stopped.
+const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
+
+type Shared = Arc<Mutex<Server>>;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+/// The clients that a node serves now. It outlasts a reload, so that they keep their controls and subscriptions.
+#[derive(Clone, Default)]
+pub(crate) struct Clients(Arc<Mutex<BTreeMap<Lfdi, Weak<Serving>>>>);
+
+/// A client is served for as long as its device's task holds this.
+struct Serving {
+    server: Shared,
+    ports: Arc<Ports>,
+}
+
+impl Clients {
+    fn serving(&self, lfdi: Lfdi) -> Option<Arc<Serving>> {
+        lock(&self.0).get(&lfdi)?.upgrade()
+    }
+
+    fn get(&self, lfdi: Lfdi) -> Option<Shared> {
+        self.serving(lfdi).map(|serving| serving.server.clone())
+    }
+
+    /// Another task that has the client keeps it until it ends.
+    fn offer(&self, lfdi: Lfdi, serving: &Arc<Serving>) {
+        if self.serving(lfdi).is_none() {
+            lock(&self.0).insert(lfdi, Arc::downgrade(serving));
+        }
+    }
+}
+
+/// Makes the tasks of one bundle's devices.
+pub(super) struct Csip {
+    clients: Clients,
+    ports: Arc<Ports>,
+    timing: DeviceTiming,
+    poll: Duration,
+}
+
+impl Csip {
+    pub fn new(identity: Identity, clients: &Clients, timing: DeviceTiming, poll: Duration) -> Self {
+        Self { clients: clients.clone(), ports: Ports::new(identity, clients.clone()).into(), timing, poll }
+    }
+
+    pub fn device(
+        &self,
+        device: Device,
+        unit: &SunSpecUnit,
+        requests: mpsc::Receiver<(Request, Extension)>,
+        answers: Answers,
+    ) -> impl Future<Output = ()> + use<> {
+        let setup = Setup { device, timing: self.timing, poll: self.poll };
+        let lfdi = unit.lfdi().expect("a checked bundle names each client");
+        // With the same bundle this is a new term of the lease, and the controls of the last may be stale.
+        let reloaded = self.clients.serving(lfdi).filter(|former| !Arc::ptr_eq(&former.ports, &self.ports));
+        let server =
+            reloaded.map(|former| former.server.clone()).filter(|it| lock(it).device.carry_on_with(setup));
+        let (clients, ports) = (self.clients.clone(), self.ports.clone());
+        Visits { setup, lfdi, unit: unit.clone(), clients, ports, server, open: None }
+            .serve(requests, answers)
+    }
+}
+
+/// The visits to one device.
+struct Visits {
+    setup: Setup,
+    lfdi: Lfdi,
+    unit: SunSpecUnit,
+    clients: Clients,
+    ports: Arc<Ports>,
+    /// The first visit brings what it needs.
+    server: Option<Shared>,
+    open: Option<Open>,
+}
+
+struct Open {
+    serving: Arc<Serving>,
+    /// Wakes the notifier.
+    visited: Arc<Notify>,
+    _port: Arc<Port>,
+    _notifier: JoinSet<()>,
+}
+
+impl Visits {
+    async fn serve(mut self, mut requests: mpsc::Receiver<(Request, Extension)>, answers: Answers) {
+        if let Some(server) = self.server.clone() {
+            // The first visit reports a failure.
+            let _ = self.keep_open(&server).await;
+        }
+        loop {
+            match timeout(UNVISITED, requests.recv()).await {
+                Ok(Some((request, extension))) => {
+                    answers.send(self.setup.device.id, self.answer(request, extension).await)
+                }
+                Ok(None) => return,
+                Err(_) => self.open = None,
+            }
+        }
+    }
+
+    async fn answer(&mut self, mut request: Request, extension: Extension) -> Answer {
+        let server = self.server.get_or_insert_with(|| {
+            // The record may still be that of a device which this one has replaced.
+            let memo = extension.memo.as_deref().filter(|_| extension.serial == self.unit.serial);
+            let device = EndDevice::new(self.setup, memo, extension.time());
+            Mutex::new(Server::new(device, self.lfdi, clock::now())).into()
+        });
+        let (server, fail) = (server.clone(), |cause| Failure { cause, writes: Writes::None });
+        self.keep_open(&server).await.map_err(|error| {
+            fail(Cause::Faulty(format!(
+                "this node cannot listen for its client at {}: {error}",
+                self.unit.address
+            )))
+        })?;
+        if let Request::Write { change, until, .. } = &mut request {
+            let (permission, since) = (&extension.permission, clock::now());
+            let is_setpoint = matches!(change, Change::Hold(session, ..) if session.0 > 0);
+            while is_setpoint
+                && clock::now() < permission.or(*until)
+                && !permission.is_confirmed(since, *until, clock::now())
+            {
+                sleep(Duration::from_millis(10)).await;
+            }
+            *until = permission.or(*until);
+        }
+        let reading = lock(&server).device.carry_out(request, extension.restraint, extension.time());
+        self.open.iter().for_each(|open| open.visited.notify_one());
+        Ok(Reading { serial: self.unit.serial.clone(), ..reading? })
+    }
+
+    async fn keep_open(&mut self, server: &Shared) -> std::io::Result<()> {
+        if self.open.is_none() {
+            // The tasks of a former bundle or lease let go of the port and the client as they end.
+            sleep(Duration::from_millis(20)).await;
+            let (port, ports) = (self.ports.open(self.unit.address)?, self.ports.clone());
+            let (visited, mut notifier) = (Arc::<Notify>::default(), JoinSet::new());
+            notifier.spawn(notify(server.clone(), self.lfdi, ports.clone(), visited.clone()));
+            let serving = Arc::new(Serving { server: server.clone(), ports });
+            self.open = Some(Open { serving, visited, _port: port, _notifier: notifier });
+        }
+        self.open.iter().for_each(|open| self.clients.offer(self.lfdi, &open.serving));
+        Ok(())
+    }
+}
+
+/// After each visit, sends the notifications that are due.
+async fn notify(server: Shared, lfdi: Lfdi, ports: Arc<Ports>, visited: Arc<Notify>) {
+    loop {
+        let due = lock(&server).next_notification(clock::now());
+        let Some(notification) = due else {
+            visited.notified().await;
+            continue;
+        };
+        let outcome = match timeout(http::GREETING_TIME, ports.notify(lfdi, &notification)).await {
+            Ok(outcome) => outcome.map_err(|error| format!("{error:#}")),
+            Err(_) => Err("no answer in time".into()),
+        };
+        lock(&server).note_notified(&notification, outcome, clock::now());
+    }
+}

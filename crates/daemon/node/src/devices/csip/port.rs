@@ -1,0 +1,108 @@
+//! The sockets between a node and its clients.
+
+use super::tls::{Identity, lfdi_of};
+use super::{Clients, lock};
+use crate::clock;
+use crate::http::{self, Authenticated, GREETING_TIME};
+use anyhow::{Result, ensure};
+use axum::Router;
+use axum::extract::Request;
+use feederwide_csip::{BODY_BYTES_MAX, Lfdi, MEDIA_TYPE, Notification, Server};
+use futures_util::StreamExt;
+use hyper::Response;
+use hyper::header::{CONNECTION, CONTENT_TYPE, HOST};
+use hyper_util::rt::TokioIo;
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, Weak};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+/// The ports of one bundle.
+pub(super) struct Ports {
+    identity: Identity,
+    clients: Clients,
+    open: Mutex<HashMap<SocketAddr, Weak<Port>>>,
+}
+
+/// A port is open for as long as some device's task holds this.
+pub(super) struct Port {
+    _task: JoinSet<()>,
+}
+
+impl Ports {
+    pub fn new(identity: Identity, clients: Clients) -> Self {
+        Self { identity, clients, open: Mutex::default() }
+    }
+
+    pub fn open(&self, address: SocketAddr) -> io::Result<Arc<Port>> {
+        let mut open = lock(&self.open);
+        if let Some(port) = open.get(&address).and_then(Weak::upgrade) {
+            return Ok(port);
+        }
+        let (acceptor, clients, mut task) = (self.identity.acceptor(), self.clients.clone(), JoinSet::new());
+        task.spawn(http::accept(http::listen(address)?, move |stream, from, authenticated| {
+            greet(stream, from, authenticated, acceptor.clone(), clients.clone())
+        }));
+        let port = Arc::new(Port { _task: task });
+        open.insert(address, Arc::downgrade(&port));
+        Ok(port)
+    }
+
+    /// Posts a notification to the client with this `lfdi`.
+    pub async fn notify(
+        &self,
+        lfdi: Lfdi,
+        Notification { address, uri, body, .. }: &Notification,
+    ) -> Result<()> {
+        let stream = TcpStream::connect(address).await?;
+        let stream = self.identity.connector(lfdi).connect(address.ip().into(), stream).await?;
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        let mut task = JoinSet::new();
+        task.spawn(connection);
+        let request = Request::post(uri.path_and_query().map_or("/", |path| path.as_str()))
+            .header(HOST, uri.authority().map_or("", |authority| authority.as_str()))
+            .header(CONTENT_TYPE, MEDIA_TYPE)
+            .header(CONNECTION, "close");
+        let status = sender.send_request(request.body(body.clone())?).await?.status();
+        ensure!(status.is_success(), "it answers {status}");
+        Ok(())
+    }
+}
+
+async fn greet(
+    stream: TcpStream,
+    from: IpAddr,
+    authenticated: Authenticated,
+    acceptor: TlsAcceptor,
+    clients: Clients,
+) {
+    let Ok(Ok(stream)) = timeout(GREETING_TIME, acceptor.accept(stream)).await else { return };
+    let Some(lfdi) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map(lfdi_of) else {
+        return;
+    };
+    if clients.get(lfdi).is_some() {
+        authenticated.set();
+    }
+    let routes = Router::new().fallback(async move |request: Request| {
+        answer(request, lfdi, from, &clients).await.unwrap_or_else(|| Server::refuse_stranger(lfdi))
+    });
+    timeout(http::CONNECTION_TIME, http::converse(stream, routes, authenticated)).await.unwrap_or_default();
+}
+
+/// Nothing unless the client is served here, from the start of the request to its end.
+async fn answer(request: Request, lfdi: Lfdi, from: IpAddr, clients: &Clients) -> Option<Response<String>> {
+    let answer_at = lock(&*clients.get(lfdi)?).answer_at(&request, clock::now());
+    let (head, body) = request.into_parts();
+    let (mut pieces, mut body) = (body.into_data_stream(), Vec::new());
+    while body.len() <= BODY_BYTES_MAX
+        && let Some(Ok(piece)) = pieces.next().await
+    {
+        body.extend(piece);
+    }
+    sleep(answer_at - clock::now()).await;
+    Some(lock(&*clients.get(lfdi)?).answer(&Request::from_parts(head, body), from, clock::now()))
+}

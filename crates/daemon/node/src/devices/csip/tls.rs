@@ -1,0 +1,177 @@
+//! Mutual TLS as IEEE 2030.5 has it: version 1.2, one cipher suite, and keys on P-256.
+//!
+//! The register names each client by the hash of its certificate, so no authority needs to vouch for it. A client must only
+//! show that it has that certificate's key. rustls's own reader of certificates is not used, since it refuses the critical
+//! extensions that the standard prescribes.
+
+use super::ccm;
+use crate::{Bundle, BundleError, http};
+use feederwide_csip::Lfdi;
+use ring::digest::{SHA256, digest};
+use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group::SECP256R1;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS12;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use std::sync::Arc;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_cert::der::Decode;
+
+const SCHEME: SignatureScheme = SignatureScheme::ECDSA_NISTP256_SHA256;
+
+pub(super) fn lfdi_of(certificate: &CertificateDer) -> Lfdi {
+    Lfdi(*digest(&SHA256, certificate).as_ref().first_chunk().expect("the hash has 256 bits"))
+}
+
+fn public_key_of(certificate: &CertificateDer) -> Option<Vec<u8>> {
+    let signed = x509_cert::Certificate::from_der(certificate).ok()?.tbs_certificate;
+    Some(signed.subject_public_key_info.subject_public_key.as_bytes()?.into())
+}
+
+/// A node's certificate and key, which it shows both as a server and when it notifies.
+#[derive(Clone)]
+pub(crate) struct Identity {
+    own: Arc<SingleCertAndKey>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl Identity {
+    /// Nothing if the node has no device that needs it.
+    pub fn read(bundle: &Bundle) -> Result<Option<Self>, BundleError> {
+        let Some(config) = bundle.config.csip() else { return Ok(None) };
+        let (chain_path, key_path) = (bundle.resolve(&config.certificate), bundle.resolve(&config.key));
+        let (chain, key) = http::read_identity(&chain_path, &key_path)?;
+        let (cipher_suites, kx_groups) = (vec![ccm::suite()], vec![SECP256R1]);
+        let provider = CryptoProvider { cipher_suites, kx_groups, ..(*http::crypto_provider()).clone() };
+        let key = provider
+            .key_provider
+            .load_private_key(key)
+            .ok()
+            .filter(|key| key.choose_scheme(&[SCHEME]).is_some());
+        let key =
+            key.ok_or_else(|| BundleError::new(&key_path, "IEEE 2030.5 needs a key on the curve P-256"))?;
+        let keys = key.public_key().zip(chain.first().and_then(public_key_of));
+        if keys.is_none_or(|(own, certified)| !own.ends_with(&certified)) {
+            let problem =
+                format!("it does not begin with a certificate for the key in {}", key_path.display());
+            return Err(BundleError::new(chain_path, problem));
+        }
+        Ok(Some(Self { own: Arc::new(CertifiedKey::new(chain, key).into()), provider: provider.into() }))
+    }
+
+    /// It lets any client in that has a certificate, so that a stranger can be told why it is refused.
+    pub(super) fn acceptor(&self) -> TlsAcceptor {
+        let config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS12])
+            .expect("the suite is of that version")
+            .with_client_cert_verifier(Arc::new(Client(None)))
+            .with_cert_resolver(self.own.clone());
+        Arc::new(config).into()
+    }
+
+    /// It speaks only to this client.
+    pub(super) fn connector(&self, lfdi: Lfdi) -> TlsConnector {
+        let config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS12])
+            .expect("the suite is of that version")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Client(Some(lfdi))))
+            .with_client_cert_resolver(self.own.clone());
+        Arc::new(config).into()
+    }
+}
+
+/// The other end. It is known beforehand if the node connects to it.
+#[derive(Debug)]
+struct Client(Option<Lfdi>);
+
+type Verified = Result<HandshakeSignatureValid, Error>;
+
+fn verify(message: &[u8], certificate: &CertificateDer, signed: &DigitallySignedStruct) -> Verified {
+    let key = public_key_of(certificate).ok_or(CertificateError::BadEncoding)?;
+    let is_valid = signed.scheme == SCHEME
+        && UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, key).verify(message, signed.signature()).is_ok();
+    is_valid.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
+}
+
+impl ClientCertVerifier for Client {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        of: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> Verified {
+        verify(message, of, by)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        of: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> Verified {
+        verify(message, of, by)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SCHEME]
+    }
+}
+
+impl ServerCertVerifier for Client {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let is_expected = self.0 == Some(lfdi_of(certificate));
+        is_expected
+            .then(ServerCertVerified::assertion)
+            .ok_or(Error::General("it has another certificate".into()))
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        of: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> Verified {
+        verify(message, of, by)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        of: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> Verified {
+        verify(message, of, by)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SCHEME]
+    }
+}

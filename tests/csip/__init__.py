@@ -1,0 +1,1 @@
+"""What the tests of IEEE 2030.5 share."""
