@@ -1,23 +1,27 @@
 """The server for IEEE 2030.5 on running nodes, against the client py20305 and against OpenSSL."""
 
-import http.client
+import itertools
 import json
 import os
 import signal
 import ssl
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from csip.fleet import BATTERY, FALLBACK_W, SOLAR, Fleet, free_port, wait_for
 
-FIXED_VAR, TARGET_VAR, TARGET_W = 1 << 6, 1 << 21, 1 << 22
+FIXED_VAR, MAX_LIM_W, TARGET_VAR, TARGET_W = 1 << 6, 1 << 20, 1 << 21, 1 << 22
+MAKES = {
+    SOLAR: {"rating_w": 10_000, "sun_w": 9_000, "modes": MAX_LIM_W | FIXED_VAR},
+    BATTERY: {"rating_w": 5_000, "sun_w": 0, "modes": TARGET_W | TARGET_VAR},
+}
 
 
 def start_client(fleet, device):
     """The inverter's client polls, and the battery's subscribes."""
-    make = {"rating_w": 10_000, "sun_w": 9_000, "modes": FIXED_VAR} if device == SOLAR else {"rating_w": 5_000, "sun_w": 0, "modes": TARGET_W | TARGET_VAR}
-    own = {"type": "custom", "lfdi": fleet.lfdis[device], "class_path": "csip.inverter.Inverter", "init_kwargs": {"log": f"told-{device}", **make}}
+    own = {"type": "custom", "lfdi": fleet.lfdis[device], "class_path": "csip.inverter.Inverter", "init_kwargs": {"log": f"told-{device}", **MAKES[device]}}
     listener = {"notification_host": "127.0.0.1", "notification_external_host": "127.0.0.1", "notification_port": free_port()}
     settings = {
         "server": {"url": fleet.url},
@@ -36,3 +40,72 @@ def start_client(fleet, device):
 
 def told(fleet, device):
     return [json.loads(line) for line in (fleet.folder / f"told-{device}").read_text().splitlines()]
+
+
+def follows(fleet, session):
+    buses = [bus for bus in fleet.status("buses") if bus["bus"] >= 4 and bus["applied"] == session]
+    return len(buses) == 2 and [device["state"] for device in fleet.status("devices")] == ["following"] * 2
+
+
+def check_setpoints(fleet):
+    """Returns what each device has been told, which must be the committed setpoint."""
+    for row in fleet.status("devices"):
+        last = told(fleet, row["device"])[-1]
+        assert (last["w"], last["var"]) == pytest.approx((1000 * row["p_kw"], 1000 * row["q_kvar"]), abs=1e-6)
+    return [told(fleet, device)[-1] for device in (SOLAR, BATTERY)]
+
+
+def test_clients_that_we_did_not_write_follow_sessions_through_a_reload_and_a_takeover(program, tmp_path):
+    with Fleet(program, tmp_path, has_standbys=True) as fleet:
+        for device in (SOLAR, BATTERY):
+            start_client(fleet, device)
+        wait_for(lambda: [device["problem"] for device in fleet.status("devices") if device["step_kw"]] == [None] * 2)
+        fleet.publish(1, sun_kw=9)
+        wait_for(lambda: follows(fleet, 1))
+        first = check_setpoints(fleet)
+        assert any(change["w"] == FALLBACK_W for change in told(fleet, SOLAR))
+        assert FALLBACK_W < first[SOLAR]["w"] < 9000 and first[SOLAR]["var"] < 0 and first[BATTERY]["w"] < 0
+
+        # A new certificate makes the node replace its drivers.
+        fleet.authority.issue(fleet.bundles[-1] / "csip.pem")
+        fleet.nodes[-1].send_signal(signal.SIGHUP)
+        wait_for(lambda: [device["delivery"] for device in fleet.status("devices")] == ["verified"] * 2)
+        assert check_setpoints(fleet) == first, "neither the reload nor a renewal has moved a device"
+
+        fleet.nodes[-1].kill()
+        wait_for(lambda: follows(fleet, 1))
+        check_setpoints(fleet)
+        fleet.publish(2, sun_kw=4)
+        wait_for(lambda: follows(fleet, 2))
+        second = check_setpoints(fleet)
+        for device, neighbour in ((SOLAR, BATTERY), (BATTERY, SOLAR)):
+            changes = itertools.pairwise(told(fleet, device))
+            let_go_s = max(after["at_s"] for before, after in changes if before["w"] == first[device]["w"])
+            assert let_go_s < second[neighbour]["at_s"], "adjacent buses have applied different sessions"
+
+
+def test_a_stranger_or_a_bad_request_is_refused_and_learns_nothing(program, tmp_path):
+    with Fleet(program, tmp_path, has_standbys=False) as fleet:
+        fleet.wait_until_serving()
+        stranger = fleet.authority.issue(tmp_path / "stranger.pem")
+        status, text = fleet.ask("stranger", "GET", "/dcap")
+        assert status == 403 and f"does not serve the LFDI {stranger}" in text
+        for name, ciphers in ((None, "ECDHE-ECDSA-AES128-CCM8"), ("device-0", "ECDHE-ECDSA-AES128-SHA256")):
+            with pytest.raises((ssl.SSLError, ConnectionError)):
+                fleet.ask(name, "GET", "/dcap", ciphers=ciphers)
+
+        own, other = (fleet.path_of(device) for device in (SOLAR, BATTERY))
+        listed = fleet.ask("device-0", "GET", "/edev?l=9")[1]
+        assert fleet.lfdis[SOLAR] in listed and fleet.lfdis[BATTERY] not in listed
+        assert fleet.ask("device-0", "GET", other) == fleet.ask("device-0", "GET", "/edev/19")
+        assert fleet.ask("device-0", "POST", f"{own}/mup", " " * 65537)[0] == 413
+        assert fleet.ask("device-0", "PUT", f"{own}/der/1/derg", "<DERSettings/>")[0] == 400
+        wait_for(lambda: any("missing field `setMaxW`" in device["problem"] for device in fleet.status("devices")))
+
+
+def test_a_certificate_for_another_key_is_refused_before_the_node_starts(program, tmp_path):
+    with Fleet(program, tmp_path, has_standbys=False) as fleet:
+        fleet.wait_until_serving()
+        (fleet.bundles[0] / "csip.pem").write_bytes((tmp_path / "device-0.pem").read_bytes())
+        checked = subprocess.run([program.with_name("feederwided"), "validate", fleet.bundles[0]], capture_output=True, text=True)
+        assert checked.returncode != 0 and "csip.pem: it does not begin with a certificate for the key" in checked.stderr

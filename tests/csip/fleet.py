@@ -3,9 +3,12 @@
 import contextlib
 import datetime
 import hashlib
+import http.client
 import ipaddress
 import json
+import re
 import socket
+import ssl
 import subprocess
 import time
 
@@ -104,3 +107,21 @@ class Fleet(contextlib.ExitStack):
         """The rows of all the nodes that answer."""
         words = [self.program.with_name("feederwided"), "status", *self.hosts, "--show", show, "--format", "json"]
         return json.loads(subprocess.run(words, cwd=self.folder, capture_output=True).stdout or "[]")
+
+    def wait_until_serving(self):
+        wait_for(lambda: sum("has not fetched" in str(device["problem"]) for device in self.status("devices")) == 2)
+
+    def path_of(self, device):
+        return re.search(r"/edev/\d+", self.ask(f"device-{device}", "GET", "/dcap")[1])[0]
+
+    def ask(self, name, method, path, body=None, ciphers="ECDHE-ECDSA-AES128-CCM8"):
+        """The status and the body of the answer to the client whose certificate has this name."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(self.authority.path)
+        context.set_ciphers(f"{ciphers}:@SECLEVEL=0")
+        if name:
+            context.load_cert_chain(self.folder / f"{name}.pem", self.folder / f"{name}.key")
+        with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", self.port, context=context)) as connection:
+            connection.request(method, path, body)
+            answer = connection.getresponse()
+            return answer.status, answer.read().decode()

@@ -17,8 +17,8 @@ class Inverter(BaseConnector):
             with open(self.log, "a") as log:
                 print(json.dumps({"at_s": time.time(), **self.told}), file=log)
 
-    async def update_gen_lim(self, params):
-        self.take("w", params.get("gen_lim_w"))
+    async def update_p_lim(self, params):
+        self.take("w", params["p_lim_w"] * self.rating_w / 100 if params.get("p_lim_mode_enable") else None)
 
     async def update_target_w(self, params):
         self.take("w", params.get("watts"))

@@ -18,6 +18,9 @@ use std::time::Duration;
 /// A supervisor that has found a device out of reach has tried again, and written to it, within this time.
 const SUPERVISOR_TIME: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(2);
 
+/// A supervisor that has not visited for this long has stopped, and its device's client must no longer be served.
+pub const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
+
 /// What a node's settings say of one device.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setup {

@@ -136,6 +136,7 @@ struct Stamped<T> {
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Status {
+    connect_status: Option<Stamped<Bits>>,
     gen_connect_status: Option<Stamped<Bits>>,
     stor_connect_status: Option<Stamped<Bits>>,
     operational_mode_status: Option<Stamped<u8>>,
@@ -147,7 +148,8 @@ impl Status {
         const CONNECTED: u32 = 0x01;
         const FAULT: u32 = 0x10;
         const OFF: u8 = 1;
-        let parts = [self.gen_connect_status, self.stor_connect_status].into_iter().flatten();
+        let parts =
+            [self.connect_status, self.gen_connect_status, self.stor_connect_status].into_iter().flatten();
         match parts.map(|part| part.value.0 & (CONNECTED | FAULT) == CONNECTED).max() {
             Some(false) => Service::Out,
             // A bridge may pass on SunSpec's state unchanged, in which this number means on.

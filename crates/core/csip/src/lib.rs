@@ -28,7 +28,7 @@ mod server;
 mod subscriptions;
 
 pub use attendance::LONGEST_POLL;
-pub use end_device::{EndDevice, Setup};
+pub use end_device::{EndDevice, Setup, UNVISITED};
 pub use lfdi::Lfdi;
 pub use schedule::{Offer, Report};
 pub use server::{BODY_BYTES_MAX, MEDIA_TYPE, Server};

@@ -78,11 +78,14 @@ pub(crate) enum Scale {
     ShareOf(f64),
 }
 
+/// The least power of ten with which 16 bits reach a device's rating.
+pub(crate) fn exponent_for(device: &Device) -> i8 {
+    (0..6).find(|&exponent| Scale::Absolute(exponent).levels().most >= device.s_max_mva).unwrap_or(6)
+}
+
 impl Scale {
-    /// The finest in which 16 bits reach the device's rating.
     pub fn absolute(device: &Device) -> Self {
-        let reaches = |scale: &Self| scale.levels().most >= device.s_max_mva;
-        (0..6).map(Self::Absolute).find(reaches).unwrap_or(Self::Absolute(6))
+        Self::Absolute(exponent_for(device))
     }
 
     /// Clients differ in which of their ratings a share is of, so the `others` must be the same.

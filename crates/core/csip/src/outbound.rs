@@ -113,6 +113,8 @@ fn count(length: usize) -> Uint32 {
 pub(crate) struct Resources {
     pub lfdi: Lfdi,
     pub kind: DeviceKind,
+    /// Of a power in watts.
+    pub exponent: i8,
     pub real: Scale,
     pub reactive: Option<Scale>,
     pub poll_s: u32,
@@ -284,9 +286,13 @@ impl Resources {
     /// Its identifier changes with its limit, since a client may look no further.
     pub fn default_control(&self, cap_mw: Option<f64>) -> DefaultDERControl {
         let steps = cap_mw.map_or(0, |cap_mw| self.real.count(cap_mw).cast_unsigned());
+        let is_share = matches!(self.real, Scale::ShareOf(_));
         DefaultDERControl {
             href: Some(self.topic_path(Topic::DefaultControl)),
-            mrid: mrid(Family::DefaultControl, self.lfdi.sfdi() << 16 | u64::from(steps)),
+            mrid: mrid(
+                Family::DefaultControl,
+                self.lfdi.sfdi() << 17 | u64::from(is_share) << 16 | u64::from(steps),
+            ),
             subscribable: SUBSCRIBABLE,
             der_control_base: cap_mw.map(|cap_mw| self.real_power(cap_mw)).unwrap_or_default(),
             ..Default::default()
@@ -333,13 +339,18 @@ impl Resources {
 
     fn real_power(&self, mw: f64) -> DERControlBase {
         let (mut modes, steps) = (DERControlBase::default(), self.real.count(mw));
-        let watts = |exponent| Some(ActivePower { multiplier: multiplier(exponent), value: Int16(steps) });
+        let watts = ActivePower {
+            multiplier: multiplier(self.exponent),
+            value: Int16(Scale::Absolute(self.exponent).count(mw)),
+        };
         match (self.kind, self.real) {
-            (DeviceKind::Solar, Scale::Absolute(exponent)) => modes.op_mod_gen_lim_w = watts(exponent),
+            (DeviceKind::Solar, Scale::Absolute(_)) => modes.op_mod_gen_lim_w = Some(watts),
+            // A client may obey the limit in watts without saying so, and would keep that of its first default control.
             (DeviceKind::Solar, Scale::ShareOf(_)) => {
-                modes.op_mod_max_lim_w = Percent::new(steps.max(0).cast_unsigned())
+                modes.op_mod_gen_lim_w = Some(watts);
+                modes.op_mod_max_lim_w = Percent::new(steps.max(0).cast_unsigned());
             }
-            (_, Scale::Absolute(exponent)) => modes.op_mod_target_w = watts(exponent),
+            (_, Scale::Absolute(_)) => modes.op_mod_target_w = Some(watts),
             (_, Scale::ShareOf(_)) => modes.op_mod_fixed_w = SignedPercent::new(steps),
         }
         modes

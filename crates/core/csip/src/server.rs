@@ -3,7 +3,7 @@
 use crate::inbound::{
     self, ConnectionPoint, ControlResponse, MeterReadings, Mrid, SubscriptionRequest, UsagePoint, parse,
 };
-use crate::nameplate::Nameplate;
+use crate::nameplate::{Nameplate, exponent_for};
 use crate::outbound::{Page, Resources, control_id, error_xml, xml};
 use crate::schedule::seconds;
 use crate::subscriptions::{Subscription, Topic};
@@ -211,6 +211,7 @@ impl Server {
         Resources {
             lfdi: self.lfdi,
             kind: device.setup.device.kind,
+            exponent: exponent_for(&device.setup.device),
             real: device.real_scale(),
             reactive: device.dialect().ok().and_then(|dialect| dialect.reactive),
             poll_s: device.setup.poll_rate().as_secs() as u32,

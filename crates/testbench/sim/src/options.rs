@@ -85,6 +85,10 @@ pub struct DeviceOptions {
     // request, so that a sweep takes longer. Set it after a change to the supervisor or the driver. See
     // journal/sunspec-without-sockets.md.
     pub request_time: Duration,
+    /// If given, it speaks IEEE 2030.5, and its client polls this often.
+    // Gains a test of that driver under faults. Off since Modbus is the default driver. Set it after a change to the
+    // supervisor or to that driver. See journal/polling-clients.md.
+    pub poll: Option<Duration>,
 }
 
 /// Where a run's faults come from.

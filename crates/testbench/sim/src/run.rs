@@ -63,6 +63,7 @@ impl<'a> Run<'a> {
         engine.visit(|machine, queue| {
             if !machine.is_spare {
                 machine.boot(queue);
+                machine.start_clients(queue);
             }
         });
         while !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT {

@@ -1,6 +1,6 @@
 //! Things that are due to happen at a machine, and the one order in which they do.
 
-use crate::machine::{FormerCopy, Link, Question, Reply};
+use crate::machine::{Exchange, FormerCopy, Link, Question, Reply};
 use feederwide_controller::ForecastRecord;
 use feederwide_host::{Asker, Config};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
@@ -42,6 +42,8 @@ pub(crate) enum Input {
     Request { from: HostId, incarnation: u32, call: Box<(Asker, DeviceId, Question)> },
     /// The answer, or the driver's timeout.
     Answer { incarnation: u32, reply: Box<(Asker, Reply)> },
+    /// Between the client of this device and a host.
+    Polling(DeviceId, Box<Exchange>),
     /// A reading ends that a machine in a rig is slow to take.
     SlowReading { incarnation: u32, call: Box<(Asker, DeviceId)> },
     /// A fault of the device at this position begins or ends.

@@ -196,7 +196,7 @@ impl Machine {
     }
 
     /// Passes something between a supervisor and a device, after at least `wait`.
-    fn reach(&mut self, to: HostId, input: Input, wait: Duration, queue: &mut EventQueue) {
+    pub(super) fn reach(&mut self, to: HostId, input: Input, wait: Duration, queue: &mut EventQueue) {
         let delay = if to == queue.host { wait } else { wait.max(self.world.links.min_delay() + HANDLING) };
         if delay.is_zero() { self.take(input, queue) } else { queue.post(queue.now + delay, to, input) }
     }

@@ -12,6 +12,7 @@ mod faults;
 mod inspector;
 mod outages;
 mod outputs;
+mod polling;
 mod register_map;
 mod tap;
 mod wire;
@@ -24,6 +25,7 @@ pub(crate) use devices::Equipment;
 pub(crate) use driver::{Question, Reply};
 pub(crate) use faults::hits_other_buses;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
+pub(crate) use polling::Exchange;
 pub(crate) use wire::Link;
 
 use crate::costs::Usage;
@@ -39,7 +41,7 @@ use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Asker, Config, Host, Now, Record};
-use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session, Site};
+use feederwide_model::{BusId, DeviceId, Epoch, Forecast, HostId, Instant, Session, Site};
 use feederwide_supervisor::{Answer, Failure, Reading, Request};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -85,6 +87,7 @@ pub(crate) struct Machine {
     faults: Faults,
     /// In a rig, what takes the place of those.
     plight: Plight,
+    clients: BTreeMap<DeviceId, polling::PollingClient>,
     random: Pcg64Mcg,
 }
 
@@ -107,6 +110,7 @@ struct Process {
     /// The requests that have yet to be answered.
     open: Vec<(Asker, Request)>,
     drivers: driver::Drivers,
+    servers: polling::Servers,
 }
 
 /// What all the machines of a run have in common.
@@ -122,6 +126,7 @@ pub(crate) struct World {
     /// A record follows one copy of each host, so in a run the other must not win its buses back.
     pub ends_former_copies: bool,
     pub request_time: Duration,
+    pub poll: Option<Duration>,
     pub resolution: feederwide_model::Resolution,
     pub bug: Option<Bug>,
 }
@@ -137,6 +142,7 @@ impl World {
             has_standbys: options.failover,
             ends_former_copies: true,
             request_time: options.devices.request_time,
+            poll: options.devices.poll,
             resolution: options.devices.resolution,
             bug: options.bug,
         }
@@ -237,6 +243,7 @@ impl Machine {
             clock: Clock::showing(Instant::default(), Instant::default()),
             alarm: None,
             plight: Plight::default(),
+            clients: BTreeMap::new(),
             faults: Faults::new(scheduled_faults),
             random,
         }
@@ -309,6 +316,7 @@ impl Machine {
             epochs: BTreeMap::new(),
             open: Vec::new(),
             drivers,
+            servers: BTreeMap::new(),
         });
         self.carry_out_all(queue);
         self.record_absences(queue);
@@ -382,6 +390,7 @@ impl Machine {
             }
             Input::Revert(place) => self.note_device_changes(place, queue),
             Input::Request { from, incarnation, call } => self.serve(from, incarnation, *call, queue),
+            Input::Polling(device, exchange) => self.exchange(device, *exchange, queue),
             Input::CutOff { bus, position, begins } => self.device(bus, position).cut_off(begins),
             Input::Datagram { link, ref bytes } => {
                 let impairment = self.wire(link).impairment;

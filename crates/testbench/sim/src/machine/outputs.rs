@@ -60,7 +60,9 @@ impl Machine {
                 // A former supervisor's request is forgotten.
                 open.retain(|(other, _)| (other.bus, other.position) != (asker.bus, asker.position));
                 open.push((asker, request));
-                if !self.intercepts(asker, device, request, queue) {
+                if !self.intercepts(asker, device, request, queue)
+                    && !self.ask_server(asker, device, request, queue)
+                {
                     self.request(asker, device, request, queue);
                 }
             }
@@ -93,6 +95,7 @@ impl Machine {
                     BTreeSet::from_iter(self.buses.iter().map(|bus| bus.id).filter(|&bus| is_stopped(bus)));
                 if let Some(process) = &mut self.process {
                     process.drivers.leave(|bus| stopped.contains(&bus));
+                    process.servers.retain(|device, _| !stopped.contains(&self.atlas.devices[device].0));
                     process.open.retain(|(asker, _)| !stopped.contains(&asker.bus));
                 }
             }

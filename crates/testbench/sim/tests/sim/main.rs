@@ -23,6 +23,7 @@ mod obedience;
 mod parts;
 mod planted_bugs;
 mod policy;
+mod polling;
 mod power_factor;
 mod provisional;
 mod ranges;

@@ -17,7 +17,7 @@ pub(crate) use tls::Identity;
 
 use super::{Answers, Extension};
 use crate::{SunSpecUnit, clock, http};
-use feederwide_csip::{EndDevice, Lfdi, Server, Setup};
+use feederwide_csip::{EndDevice, Lfdi, Server, Setup, UNVISITED};
 use feederwide_model::{Device, DeviceTiming};
 use feederwide_supervisor::{Answer, Cause, Change, Failure, Reading, Request, Writes};
 use port::{Port, Ports};
@@ -27,9 +27,6 @@ use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-
-/// A supervisor that has not visited for this long has stopped.
-const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
 
 type Shared = Arc<Mutex<Server>>;
 

@@ -1,4 +1,4 @@
-//! Mutual TLS as IEEE 2030.5 has it: version 1.2, one cipher suite, and keys on P-256.
+//! Mutual TLS as IEEE 2030.5 has it: version 1.2, AES in CCM-8, and keys on P-256.
 //!
 //! The register names each client by the hash of its certificate, so no authority needs to vouch for it. A client must only
 //! show that it has that certificate's key. rustls's own reader of certificates is not used, since it refuses the critical
@@ -11,6 +11,7 @@ use ring::digest::{SHA256, digest};
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256;
 use rustls::crypto::ring::kx_group::SECP256R1;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -48,7 +49,9 @@ impl Identity {
         let Some(config) = bundle.config.csip() else { return Ok(None) };
         let (chain_path, key_path) = (bundle.resolve(&config.certificate), bundle.resolve(&config.key));
         let (chain, key) = http::read_identity(&chain_path, &key_path)?;
-        let (cipher_suites, kx_groups) = (vec![ccm::suite()], vec![SECP256R1]);
+        // Newer releases of OpenSSL offer the standard's suite only at their lowest level of security, for its short tag.
+        let (cipher_suites, kx_groups) =
+            (vec![ccm::suite(), TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256], vec![SECP256R1]);
         let provider = CryptoProvider { cipher_suites, kx_groups, ..(*http::crypto_provider()).clone() };
         let key = provider
             .key_provider

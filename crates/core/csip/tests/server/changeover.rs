@@ -1,0 +1,169 @@
+//! When an order counts as met, and what sessions are told meanwhile.
+
+use crate::{CANCELLED, Rig, STARTED, all, seconds};
+use feederwide_controller::DeviceCondition;
+use feederwide_csip::Setup;
+use feederwide_model::DeviceTiming;
+use feederwide_supervisor::{Cap, Compliance, DeviceState, Restraint};
+
+#[test]
+fn a_setpoint_is_confirmed_only_by_the_client_and_no_vote_waits_for_that() {
+    let mut rig = Rig::settled();
+    rig.apply(0.005, -0.001);
+    rig.facts = DeviceCondition::Unknown.into();
+    rig.supervisor.probe();
+    rig.run(1);
+    assert!(matches!(rig.facts.condition, DeviceCondition::Ready(_)));
+    rig.run(58);
+    let list = rig.poll();
+    rig.run(3);
+    assert_eq!(all(&list, "value"), ["-1000", "5000"]);
+    assert_eq!((rig.is_confirmed, rig.status().failures), (false, 0));
+    rig.respond(all(&list, "mRID")[0], STARTED);
+    rig.run(1);
+    assert!(rig.is_confirmed);
+}
+
+#[test]
+fn a_client_that_polls_once_a_minute_never_runs_out_of_controls() {
+    let mut rig = Rig::following();
+    for _ in 0..20 {
+        rig.run(57);
+        assert_eq!((rig.status().state, rig.status().failures), (DeviceState::Following, 0));
+        assert!(all(&rig.obey(), "mRID").len() <= 4);
+    }
+}
+
+#[test]
+fn a_release_is_confirmed_by_the_report_and_not_by_the_poll() {
+    let mut rig = Rig::following();
+    rig.release();
+    let list = rig.poll();
+    rig.run(10);
+    assert_eq!(all(&list, "currentStatus"), ["2"]);
+    rig.respond(all(&list, "mRID")[0], CANCELLED);
+    rig.run(1);
+    assert!(!rig.is_confirmed, "the client may not have told its inverter yet");
+    rig.run(2);
+    assert!(rig.is_confirmed);
+}
+
+#[test]
+fn a_client_that_confirms_no_release_lingers_until_its_control_has_ended() {
+    for is_polling in [false, true] {
+        let mut rig = Rig::following();
+        rig.release();
+        for after_s in (20..=180).step_by(20) {
+            rig.run(20);
+            is_polling.then(|| rig.poll());
+            assert!(!rig.is_confirmed && (after_s != 100 || rig.facts.lingering.is_some()));
+        }
+        rig.run(100);
+        assert!(rig.is_confirmed);
+    }
+}
+
+#[test]
+fn a_successor_supersedes_the_control_that_it_cannot_name_even_with_a_shorter_timer() {
+    let mut former = Rig::following();
+    let old = former.poll();
+    let mut rig =
+        Rig::start(Setup { timing: DeviceTiming::default(), ..former.setup }, former.memo, former.now);
+    rig.run(6);
+    rig.release();
+    let cover = rig.poll();
+    rig.run(10);
+    assert!(!rig.is_confirmed);
+    let number = |xml, name| all(xml, name)[0].parse::<i64>().unwrap();
+    let end = |xml| number(xml, "start") + number(xml, "duration");
+    assert!(number(&cover, "creationTime") > number(&old, "creationTime") && end(&cover) > end(&old));
+    assert_eq!(all(&cover, "value"), ["0", "3000"]);
+    rig.obey();
+    assert!(rig.is_confirmed);
+}
+
+#[test]
+fn a_successor_has_repeated_the_setpoint_before_it_answers_the_first_poll() {
+    let former = Rig::following();
+    let mut rig = Rig::start(former.setup, former.memo, former.now);
+    rig.apply(0.005, 0.0);
+    assert_eq!(all(&rig.poll(), "value"), ["0", "5000"]);
+}
+
+#[test]
+fn a_host_without_the_lease_renews_nothing() {
+    let mut rig = Rig::following();
+    let before = rig.poll();
+    rig.is_holdover = true;
+    for _ in 0..3 {
+        rig.run(55);
+        assert_eq!(rig.poll(), before);
+    }
+}
+
+#[test]
+fn a_client_that_polls_too_rarely_is_left_out_but_gets_and_loses_an_operator_s_cap() {
+    let mut rig = Rig::settled();
+    rig.run(200);
+    assert!(rig.problem().contains("and must every 75 s"));
+    rig.restrain(Some(Restraint::Cap(Cap { export_mw: Some(0.001), import_mw: None })));
+    assert_eq!(all(&rig.ask("GET", "/derp/1/dderc", "").1, "value"), ["1000"]);
+    rig.restrain(None);
+    assert_eq!(all(&rig.ask("GET", "/derp/1/dderc", "").1, "value"), ["1000"], "a session may count on it");
+    rig.obey();
+    rig.obey();
+    assert_eq!(rig.facts.condition, DeviceCondition::OutOfReach);
+    assert_eq!(all(&rig.ask("GET", "/derp/1/dderc", "").1, "value"), ["3000"]);
+    rig.run(57);
+    rig.obey();
+    assert!(matches!(rig.facts.condition, DeviceCondition::Ready(_)));
+}
+
+#[test]
+fn an_operator_s_cap_counts_only_once_the_client_has_it() {
+    let mut rig = Rig::following();
+    rig.restrain(Some(Restraint::Cap(Cap { export_mw: Some(0.001), import_mw: None })));
+    rig.run(50);
+    assert_eq!(
+        (rig.status().order.unwrap().compliance, rig.facts.cap_mw),
+        (Compliance::Pending, Some(0.003))
+    );
+    assert_eq!(all(&rig.obey(), "value").last(), Some(&"1000"));
+    rig.obey();
+    assert_eq!(
+        (rig.status().order.unwrap().compliance, rig.facts.cap_mw),
+        (Compliance::Unmeasured, Some(0.001))
+    );
+    assert_eq!(rig.status().failures, 0);
+}
+
+#[test]
+fn the_status_says_why_a_client_does_not_follow() {
+    for (status, lag_s, why) in
+        [(4, 0, "opted out"), (7, 0, "overrides"), (253, 0, "invalid"), (1, 600, "600 s behind")]
+    {
+        let mut rig = Rig::settled();
+        rig.apply(0.005, 0.0);
+        let list = rig.poll();
+        rig.client_lag_s = lag_s + 1;
+        rig.respond(all(&list, "mRID")[0], status);
+        rig.run(5);
+        assert!(rig.problem().contains(why), "{}", rig.problem());
+        assert_eq!((rig.facts.condition, rig.is_confirmed), (DeviceCondition::OutOfReach, false));
+        assert_eq!(all(&rig.poll(), "currentStatus"), ["2"]);
+    }
+}
+
+#[test]
+fn a_control_stays_cancelled_for_as_long_as_a_clock_that_was_set_back_could_bring_it_round() {
+    let mut rig = Rig::following();
+    rig.now.wall = rig.now.wall - seconds(600);
+    rig.release();
+    for _ in 0..12 {
+        rig.run(60);
+        assert_eq!((all(&rig.poll(), "currentStatus"), rig.is_confirmed), (vec!["2"], false));
+    }
+    rig.obey();
+    rig.run(2);
+    assert!(rig.is_confirmed);
+}

@@ -1,0 +1,157 @@
+//! The shipped driver for IEEE 2030.5, with clients that poll in virtual time.
+//!
+//! The clients are as awkward as the standard allows. Each polls every host that can run its bus, believes all that answer,
+//! and keeps a control that has vanished from the list.
+
+use super::Machine;
+use crate::engine::{EventQueue, Input};
+use feederwide_csip::{EndDevice, Offer, Report, Setup, UNVISITED};
+use feederwide_host::Asker;
+use feederwide_model::{DeviceId, HostId, Instant};
+use feederwide_plant::Registers;
+use feederwide_supervisor::{Change, Claim, Request};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// What passes between the client of one device and the hosts.
+pub(crate) enum Exchange {
+    /// It is time for the client to poll.
+    Due,
+    Poll,
+    /// That host's controls, and its time in seconds.
+    Controls(HostId, Vec<Offer>, i64),
+    Reports(Vec<(u64, Report)>),
+}
+
+/// A process's driver of each device, and when that was last visited.
+pub(super) type Servers = BTreeMap<DeviceId, (EndDevice, Instant)>;
+
+/// The client of one device.
+#[derive(Default)]
+pub(super) struct PollingClient {
+    following: Option<Offer>,
+    seen: BTreeSet<u64>,
+}
+
+impl PollingClient {
+    fn take(&mut self, offer: Offer, time_s: i64, device: &mut Registers, now: Instant) -> Option<Report> {
+        let is_new = self.seen.insert(offer.id);
+        self.following.take_if(|_| device.expiry().is_none_or(|expiry| expiry <= now));
+        let mut write = |change| {
+            let holder = device.serve(now, Request::Read)?.ok()?.contents.holder;
+            device.serve(now, Request::Write { change, holder, until: Instant::NEVER })
+        };
+        if offer.cancelled_s.is_some() {
+            if self.following.take_if(|own| own.id == offer.id).is_some() {
+                write(Change::Release);
+            }
+            return Some(Report::Ended);
+        }
+        if !is_new {
+            return None;
+        }
+        let Ok(left_s @ 1..) = u32::try_from(offer.end_s - time_s) else {
+            return Some(Report::Refused("expired"));
+        };
+        if self.following.is_some_and(|own| own.created_s >= offer.created_s) {
+            return Some(Report::Superseded);
+        }
+        self.following = Some(offer);
+        write(Change::Claim(Claim(left_s)));
+        write(offer.order.map_or(Change::Release, |(session, setpoint)| {
+            Change::Hold(session, setpoint, Some(offer.power.p).filter(|&p| p != setpoint.told_p()))
+        }));
+        Some(Report::Started)
+    }
+}
+
+impl Machine {
+    /// Has the clients of its own devices begin to poll, each at another moment.
+    pub fn start_clients(&mut self, queue: &mut EventQueue) {
+        let Some(poll) = self.world.poll.filter(|_| !self.is_spare) else { return };
+        for &device in self.atlas.targets.keys() {
+            if self.atlas.home_of(self.atlas.devices[&device].0) == self.number {
+                let first = queue.now + poll.mul_f64(self.random.random());
+                queue.schedule(first, Input::Polling(device, Exchange::Due.into()));
+            }
+        }
+    }
+
+    /// Answers a request, if the device has a client. Returns whether it has.
+    pub(super) fn ask_server(
+        &mut self,
+        asker: Asker,
+        device: DeviceId,
+        request: Request,
+        queue: &mut EventQueue,
+    ) -> bool {
+        let (Some(poll), Some(target)) = (self.world.poll, self.atlas.targets.get(&device)) else {
+            return false;
+        };
+        let timing = self.config.settings.devices.expect("only a host with a driver asks");
+        let (setup, now) = (Setup { device: target.device, timing, poll }, self.read(queue.now));
+        let process = self.process.as_mut().expect("only a live process asks");
+        let now = process.host.last_time().at(now.instant);
+        let (server, visited_at) = process.servers.entry(device).or_insert_with(|| {
+            let mut server = EndDevice::new(setup, process.host.memo_of(device), now);
+            server.take_ideal_nameplate(now.instant);
+            (server, now.instant)
+        });
+        *visited_at = now.instant;
+        let answer = server.carry_out(request, process.host.restraint_of(device), now);
+        self.answer(asker, answer);
+        true
+    }
+
+    pub(super) fn exchange(&mut self, device: DeviceId, exchange: Exchange, queue: &mut EventQueue) {
+        let ((bus, position), now) = (self.atlas.devices[&device], self.read(queue.now).instant);
+        let (home, input) =
+            (self.atlas.home_of(bus), |exchange: Exchange| Input::Polling(device, exchange.into()));
+        let is_reached = !self.faults.now.paused && !self.is_cut_off_from(home);
+        let server = self.process.as_mut().and_then(|process| process.servers.get_mut(&device));
+        let server = server.filter(|(_, visited_at)| is_reached && now < *visited_at + UNVISITED);
+        match (exchange, server) {
+            (Exchange::Due, _) => {
+                queue.schedule(queue.now + self.world.poll.expect("clients poll"), input(Exchange::Due));
+                for host in self.atlas.candidates[&bus].clone() {
+                    if self.can_poll(device, host, queue.now) {
+                        self.reach(host, input(Exchange::Poll), Duration::ZERO, queue);
+                    }
+                }
+            }
+            (Exchange::Poll, Some((server, _))) => {
+                let wait = server.answer_at(now) - now;
+                if !wait.is_zero() {
+                    return queue.schedule(queue.now + wait, input(Exchange::Poll));
+                }
+                server.fetch_default();
+                let time_s = server.time(now).wall.as_micros().div_euclid(1_000_000);
+                let controls =
+                    Exchange::Controls(self.number, server.fetch_controls(|_, _| true, now), time_s);
+                self.reach(home, input(controls), Duration::ZERO, queue);
+            }
+            (Exchange::Controls(host, offers, time_s), _) => {
+                if !self.can_poll(device, host, queue.now) {
+                    return;
+                }
+                let mut client = self.clients.remove(&device).unwrap_or_default();
+                let registers = self.device(bus, position);
+                let take = |offer: Offer| Some((offer.id, client.take(offer, time_s, registers, queue.now)?));
+                let reports = offers.into_iter().filter_map(take).collect();
+                self.clients.insert(device, client);
+                self.note_device_changes(self.place_of(bus), queue);
+                self.reach(host, input(Exchange::Reports(reports)), Duration::ZERO, queue);
+            }
+            (Exchange::Reports(reports), Some((server, _))) => {
+                reports.into_iter().for_each(|(id, report)| server.take_report(id, report, None, now))
+            }
+            (Exchange::Poll | Exchange::Reports(_), None) => {}
+        }
+    }
+
+    fn can_poll(&mut self, device: DeviceId, host: HostId, now: Instant) -> bool {
+        let (bus, position) = self.atlas.devices[&device];
+        !self.is_cut_off_from(host) && self.device(bus, position).serve(now, Request::Read).is_some()
+    }
+}
