@@ -35,6 +35,10 @@ pub struct Args {
     // For its gain and when to give it, see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_request_ms: u16,
+    /// Let devices speak IEEE 2030.5, with clients that poll this often. Their timers last for three polls, or 30 s.
+    // For its gain and when to give it, see `DeviceOptions::poll` and journal/polling-clients.md.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "device_request_ms", value_parser = clap::value_parser!(u64).range(1..=900))]
+    poll_s: Option<u64>,
     /// With standbys, for how long a machine that has lost its lease keeps its devices' setpoints up.
     // For its gain and when to give it, see `DeviceTiming::holdover` and journal/dark-sites.md.
     #[arg(long, value_name = "SECONDS", default_value_t = *HOLDOVER_S.end(), value_parser = clap::value_parser!(u16).range(i64::from(*HOLDOVER_S.start())..=i64::from(*HOLDOVER_S.end())))]
@@ -80,6 +84,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }
     options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
+    if let Some(poll_s) = args.poll_s {
+        options.devices.set_poll(Duration::from_secs(poll_s));
+    }
     options.devices.timing.holdover = Duration::from_secs(args.holdover_s.into());
     let baseline = args.baseline.as_deref().map(read_bill).transpose().map_err(bad_input)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());

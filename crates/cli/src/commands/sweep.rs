@@ -81,6 +81,10 @@ pub struct Args {
     // Covers the supervisor: see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_request_ms: u16,
+    /// Let devices speak IEEE 2030.5, with clients that poll this often. Their timers last for three polls, or 30 s.
+    // For its gain and when to give it, see `DeviceOptions::poll` and journal/polling-clients.md.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "device_request_ms", value_parser = clap::value_parser!(u64).range(1..=900))]
+    poll_s: Option<u64>,
     /// Give each machine standbys.
     // Covers leases, copies and takeovers. When pauses were first drawn, 95 of 1,200 seeds failed with it, and 44 of
     // 4,000 without. See journal/clocks.md and journal/failover.md.
@@ -131,6 +135,9 @@ pub fn run(args: &Args) -> Result<Exit> {
             options.meters = Meters::Erratic;
         }
         options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
+        if let Some(poll_s) = args.poll_s {
+            options.devices.set_poll(Duration::from_secs(poll_s));
+        }
         (options.upgrades, options.layout) = (args.upgrades, args.layout);
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
@@ -184,6 +191,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
         machine_flags(options.machines, options.failover)
             + if options.witnesses { " --witnesses" } else { "" }
             + &device_flag(options.devices.request_time.as_millis())
+            + &poll_flag(options.devices.poll.map(|poll| poll.as_secs()))
             + layout_flag(options.layout)
             + if options.upgrades { " --upgrades" } else { "" }
     );
@@ -205,6 +213,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let bare = if args.bare { " --bare" } else { "" };
     let machines = machine_flags(args.machines, args.failover)
         + &device_flag(args.device_request_ms.into())
+        + &poll_flag(args.poll_s)
         + layout_flag(args.layout);
     format!(
         "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{sites}{bare}{machines} --from {seed} --seeds 1 --keep failures",
@@ -219,6 +228,10 @@ fn machine_flags(machines: Option<usize>, failover: bool) -> String {
 
 fn layout_flag(layout: LinkLayout) -> &'static str {
     if layout == LinkLayout::Real { " --layout real" } else { "" }
+}
+
+fn poll_flag(poll_s: Option<u64>) -> String {
+    poll_s.map(|poll_s| format!(" --poll-s {poll_s}")).unwrap_or_default()
 }
 
 fn device_flag(request_ms: u128) -> String {

@@ -394,7 +394,7 @@ impl DeviceVisits {
                 self.permit.left(contents);
             }
             if matches!(change, Change::Hold(..) | Change::Renew) {
-                self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
+                self.renewals.schedule(asked, self.timer().revert, &reading, self.timing);
                 self.lapse.set_untimed(contents.lasts.is_none());
             }
         }
@@ -404,7 +404,7 @@ impl DeviceVisits {
             && self.own.is_some_and(|(_, values)| reading.has_values(values))
         {
             self.lapse.set_untimed(true);
-            self.renewals.schedule(asked, Duration::ZERO, reading.reading_time, self.timing);
+            self.renewals.schedule(asked, Duration::ZERO, &reading, self.timing);
         }
         if change == Some(Change::Claim(contents.holder)) {
             self.marked_at = Some(Instant::default());

@@ -3,7 +3,7 @@
 //! A setpoint is renewed only while it is in force. So each renewal comes within one run of the timer after the last,
 //! whatever the host's clocks showed, and counting them bounds the real time. To make them last, they are made late.
 
-use crate::Terms;
+use crate::{Reading, Terms};
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
@@ -24,18 +24,16 @@ pub(crate) struct Renewals {
 
 impl Renewals {
     /// A write that was `asked` for then has started a timer of this length.
-    pub fn schedule(
-        &mut self,
-        asked: Instant,
-        timer: Duration,
-        reading_time: Duration,
-        timing: DeviceTiming,
-    ) {
+    pub fn schedule(&mut self, asked: Instant, timer: Duration, reading: &Reading, timing: DeviceTiming) {
         // It may be a former incarnation's timer, and much shorter than our own.
         self.due = asked + timing.renewal_interval().min(timer.saturating_sub(RESERVE).max(timer / 3));
+        if reading.is_polled {
+            // It may take half of the revert time to fetch the renewal.
+            self.due = self.due.min(asked + timing.revert / 4);
+        }
         let timer = timer.min(timing.revert);
-        let margin =
-            timer.mul_f64(MARGIN_SHARE).clamp(DeviceTiming::ANSWER_TIME, LONGEST_MARGIN) + 2 * reading_time;
+        let margin = timer.mul_f64(MARGIN_SHARE).clamp(DeviceTiming::ANSWER_TIME, LONGEST_MARGIN)
+            + 2 * reading.reading_time;
         self.due_in_holdover = self.due.max(asked + timer.saturating_sub(margin));
     }
 

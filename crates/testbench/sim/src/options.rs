@@ -91,6 +91,13 @@ pub struct DeviceOptions {
     pub poll: Option<Duration>,
 }
 
+impl DeviceOptions {
+    /// Gives it a client that polls this often, and a timer that is long enough for that.
+    pub fn set_poll(&mut self, poll: Duration) {
+        (self.poll, self.timing.revert) = (Some(poll), self.timing.revert.max(3 * poll));
+    }
+}
+
 /// Where a run's faults come from.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Faults {

@@ -80,6 +80,7 @@ impl Rig {
             "<modesSupported>200000</modesSupported><a:doeModesSupported>04</a:doeModesSupported>",
             "",
         );
+        rig.poll();
         for _ in 0..4 {
             rig.run(60);
             rig.poll();
@@ -146,7 +147,7 @@ impl Rig {
     /// It takes a second.
     fn command(&mut self, order: Order) {
         self.is_confirmed = false;
-        self.supervisor.command(Ticket::default(), &order, &[]);
+        self.supervisor.command(Ticket(0), &order, &[]);
         self.run(1);
     }
 

@@ -361,6 +361,13 @@ impl SunSpecConfig {
         }
         for device in sites.iter().flat_map(|site| &site.devices) {
             ensure!(listed.contains(&device.id), "devices.units: device {} is missing", device.id);
+            let is_timed = device.has_timer()
+                || self.unit_of(device.id).is_some_and(|it| it.driver == UnitDriver::Sunspec);
+            ensure!(
+                is_timed,
+                "device {} speaks IEEE 2030.5, whose controls end, so its case must not say that it has no timer",
+                device.id
+            );
         }
         Ok(())
     }

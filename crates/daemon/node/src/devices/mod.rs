@@ -8,8 +8,8 @@ mod csip;
 mod sunspec;
 
 pub use self::sunspec::probe;
-pub use feederwide_sunspec::{Finding, Verdict};
 pub(crate) use csip::{Clients, Identity};
+pub use feederwide_sunspec::{Finding, Verdict};
 pub use feederwide_supervisor::{Delivery, DeviceState, DeviceStatus};
 
 use crate::{Bundle, BundleError, DevicesConfig, Part, SunSpecConfig, clock};
