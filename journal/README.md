@@ -73,6 +73,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Measured delivery](measured-delivery.md): judging a device by what it does, without false alarms.
 - [One record of a device](device-record.md), one authority to write, and an interface without timers.
 - [The register](register.md): one list from which every bundle's devices are written.
+- [Devices that poll](polling-clients.md): the changeover and the takeover for IEEE 2030.5 clients, and the choice of libraries.
 - [SunSpec without sockets](sunspec-without-sockets.md), [what a device is found with](what-a-device-is-found-with.md), and [a least power factor](least-power-factor.md).
 
 ## The daemon and the tools

@@ -50,7 +50,7 @@ class Operator:
         if "opModGenLimW" in (instruction.parameters or {}):
             # These procedures send no nameplate, and a node drives no device without one.
             for name, body in NAMEPLATE.items():
-                assert self.fleet.ask("device-0", "PUT", f"{self.fleet.path_of(SOLAR)}/der/1/{name}", body)[0] == 204
+                assert self.fleet.ask("device-0", "PUT", f"{self.fleet.path_of(SOLAR)}/der/1/{name}", body)[0] == 201
             limit_kw = 0 if instruction.parameters["opModGenLimW"] == 0 else 0.3 * MAX_W / 1000
             self.fleet.run("order", "cap", "bundles", "--device", SOLAR, "--kw", limit_kw, "--wait-s", 1, check=False)
         if instruction.type == "set-client-access":

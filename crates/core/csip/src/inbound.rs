@@ -30,6 +30,27 @@ pub(crate) fn parse<T: DeserializeOwned>(xml: &str, root: &str) -> Result<T, Ref
     quick_xml::de::from_str(xml).map_err(Refusal::malformed)
 }
 
+/// The same document, with this `href` on its outermost element.
+pub(crate) fn with_href(xml: &str, href: &str) -> Result<String, Refusal> {
+    let (mut reader, mut writer) = (quick_xml::Reader::from_str(xml), quick_xml::Writer::new(Vec::new()));
+    let mut href = Some(href);
+    loop {
+        let mut event = reader.read_event().map_err(Refusal::malformed)?;
+        match &mut event {
+            Event::Start(root) | Event::Empty(root) if href.is_some() => {
+                let given = root.clone();
+                let others = given.attributes().flatten().filter(|it| it.key.into_inner() != "href");
+                root.clear_attributes()
+                    .extend_attributes(others)
+                    .extend_attributes(href.take().map(|it| ("href", it)));
+            }
+            Event::Eof => return String::from_utf8(writer.into_inner()).map_err(Refusal::malformed),
+            _ => {}
+        }
+        writer.write_event(event).map_err(Refusal::malformed)?;
+    }
+}
+
 /// Flags, which are written in hexadecimal.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(try_from = "String", into = "String")]

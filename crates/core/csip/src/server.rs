@@ -157,7 +157,9 @@ impl Server {
             let body = body.ok_or_else(|| Refusal::too_long(BODY_BYTES_MAX))?;
             match *method {
                 Method::GET | Method::HEAD => self.read(place, Page::of(uri.query())?, now),
-                _ => self.change(method, place, str::from_utf8(body).map_err(Refusal::malformed)?, from, now),
+                _ => {
+                    self.change(request, place, str::from_utf8(body).map_err(Refusal::malformed)?, from, now)
+                }
             }
         });
         // A client finds its mirrors gone after each takeover, and that is no fault.
@@ -274,14 +276,14 @@ impl Server {
 
     fn change(
         &mut self,
-        method: &Method,
+        request: &Request<impl Sized>,
         place: Place,
         body: &str,
         from: IpAddr,
         now: Instant,
     ) -> Result<Reply, Refusal> {
         let found = |is_found: bool| is_found.then_some(()).ok_or_else(Refusal::not_found);
-        match (method.as_str(), place) {
+        match (request.method().as_str(), place) {
             ("POST", Place::Responses) => return self.take_response(body, now),
             ("POST", Place::Mirrors) => return self.describe_mirror(parse(body, "MirrorUsagePoint")?, now),
             ("POST", Place::Subscriptions) | ("PUT", Place::Subscription(_)) => {
@@ -293,7 +295,15 @@ impl Server {
                     "devices are registered by the utility, as this one is",
                 ));
             }
-            ("PUT", Place::Kept(kept)) => self.keep(kept, body, now)?,
+            ("PUT", Place::Kept(kept)) => {
+                let path = request.uri().path();
+                let document = inbound::with_href(body, path)?;
+                self.take_kept(kept, body, now)?;
+                return Ok(Reply::Stored {
+                    path: path.into(),
+                    is_new: self.kept.insert(kept, document).is_none(),
+                });
+            }
             ("POST", Place::Mirror(mrid)) => {
                 let meters = match inbound::root_of(body)?.as_str() {
                     root @ "MirrorMeterReadingList" => parse::<MeterReadings>(body, root)?.meters,
@@ -328,7 +338,7 @@ impl Server {
         Ok(Reply::Done(StatusCode::CREATED))
     }
 
-    fn keep(&mut self, kept: Kept, body: &str, now: Instant) -> Result<(), Refusal> {
+    fn take_kept(&mut self, kept: Kept, body: &str, now: Instant) -> Result<(), Refusal> {
         if body.len() > KEPT_BYTES_MAX {
             return Err(Refusal::too_long(KEPT_BYTES_MAX));
         }
@@ -346,7 +356,6 @@ impl Server {
             Kept::Availability => drop(parse::<serde::de::IgnoredAny>(body, "DERAvailability")?),
             Kept::ConnectionPoint => parse::<ConnectionPoint>(body, "ConnectionPoint")?.check()?,
         }
-        self.kept.insert(kept, body.into());
         Ok(())
     }
 

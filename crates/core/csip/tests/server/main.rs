@@ -102,9 +102,9 @@ impl Rig {
         let settings = format!("<DERSettings>{set}{settings}<updatedTime>1</updatedTime></DERSettings>");
         assert_eq!(
             self.ask("PUT", "/der/1/dercap", &format!("<DERCapability>{modes}{rated}</DERCapability>")).0,
-            204
+            201
         );
-        assert_eq!(self.ask("PUT", "/der/1/derg", &settings).0, 204);
+        assert_eq!(self.ask("PUT", "/der/1/derg", &settings).0, 201);
     }
 
     fn ask(&mut self, method: &str, path: &str, body: &str) -> (u16, String) {
