@@ -8,7 +8,7 @@ use crate::schedule::{Schedule, seconds};
 use crate::{Offer, Report};
 use feederwide_host::Now;
 use feederwide_model::timings::CLOCK_ERROR;
-use feederwide_model::{Curve, Device, DeviceKind, DeviceTiming, Instant, Power, Setpoint};
+use feederwide_model::{Curve, Device, DeviceKind, DeviceTiming, Instant, Power, Setpoint, Terminals};
 use feederwide_supervisor::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Restraint, Values, Writes,
 };
@@ -201,6 +201,12 @@ impl EndDevice {
         }
         let (wanted, end_s) = (self.schedule.wanted(now), seconds(now) + i64::from(self.holder.0));
         match change {
+            _ if self.schedule.is_full(now.instant) => {
+                self.schedule.withdraw(now);
+                return Err(Cause::Faulty(
+                    "its client has not confirmed a change for too many controls".into(),
+                ));
+            }
             Change::Claim(holder) => self.holder = holder,
             Change::Hold(session, setpoint, shed_mw) => {
                 let power = expressed(setpoint, shed_mw, dialect)?;
@@ -298,7 +304,7 @@ impl EndDevice {
             lacks_fallback: lacks_cap,
             lacks_cap,
             cap_mw,
-            terminals: measured.map(|(terminals, _)| terminals),
+            terminals: measured.map(|(terminals, _)| plausible(terminals, &self.setup.device)),
             lacks_q_meter: measured.is_some_and(|(_, lacks_q)| lacks_q),
             service: self.status.service(),
             soc: self.status.soc().filter(|_| self.setup.device.kind == DeviceKind::Battery),
@@ -372,6 +378,13 @@ impl EndDevice {
     pub fn take_ideal_nameplate(&mut self, now: Instant) {
         self.set_nameplate(Nameplate::ideal(&self.setup.device), now);
     }
+}
+
+/// Sessions allow for what a device is measured to do, so an absurd reading would fail them for its whole tree.
+fn plausible(terminals: Terminals, device: &Device) -> Terminals {
+    let most = 2.0 * device.s_max_mva;
+    let [p, q] = [terminals.power.p, terminals.power.q].map(|power| power.clamp(-most, most));
+    Terminals { power: Power { p, q }, ..terminals }
 }
 
 /// What a control tells the device for this setpoint.

@@ -12,6 +12,9 @@ pub(crate) const W_PER_MW: f64 = 1e6;
 /// Shares are in hundredths of a per cent.
 const WHOLE: f64 = 10_000.0;
 
+/// Shares of more than this many times the rating in the case would be steps too coarse for a session to prove.
+const LARGEST_BASE: f64 = 10.0;
+
 /// The contents of a `DERCapability` or a `DERSettings`, in W, var, VA and V.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ratings {
@@ -89,9 +92,11 @@ impl Scale {
     }
 
     /// Clients differ in which of their ratings a share is of, so the `others` must be the same.
-    fn share_of(base: Option<f32>, others: &[Option<f32>]) -> Option<Self> {
+    fn share_of(device: &Device, base: Option<f32>, others: &[Option<f32>]) -> Option<Self> {
         let base = base.filter(|&base| base > 0.0 && others.iter().flatten().all(|&other| other == base));
-        base.map(|base| Self::ShareOf(base.into()))
+        base.map(f64::from)
+            .filter(|&base| base <= LARGEST_BASE * device.s_max_mva * W_PER_MW)
+            .map(Self::ShareOf)
     }
 
     pub fn levels(self) -> Levels {
@@ -158,18 +163,18 @@ impl Nameplate {
         let is_solar = device.kind == DeviceKind::Solar;
         let real = match is_solar {
             true if limits_generation => Scale::absolute(device),
-            true => Scale::share_of(max_w, &[])
+            true => Scale::share_of(device, max_w, &[])
                 .filter(|_| takes(Modes::OpModMaxLimW))
                 .ok_or("it has neither opModGenLimW nor opModMaxLimW enabled")?,
             false if takes(Modes::OpModTargetW) => Scale::absolute(device),
-            false => Scale::share_of(max_w, &rates_w).filter(|_| takes(Modes::OpModFixedW)).ok_or(
+            false => Scale::share_of(device, max_w, &rates_w).filter(|_| takes(Modes::OpModFixedW)).ok_or(
                 "it has neither opModTargetW enabled, nor opModFixedW with both its rates equal to setMaxW",
             )?,
         };
         let reactive = match device.q_per_p {
             Some(_) => None,
             None if takes(Modes::OpModTargetVar) => Some(Scale::absolute(device)),
-            None => Scale::share_of(max_var, &[absorbed_var]).filter(|_| takes(Modes::OpModFixedVar)),
+            None => Scale::share_of(device, max_var, &[absorbed_var]).filter(|_| takes(Modes::OpModFixedVar)),
         };
 
         let least = |limits: &[Option<f32>]| {

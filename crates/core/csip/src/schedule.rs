@@ -17,6 +17,9 @@ const WINDING_DOWN: Duration = DeviceTiming::ANSWER_TIME;
 /// Beyond this many, controls that are over are no longer listed.
 const LISTED_MAX: usize = 16;
 
+/// No more are published for a client that may be following this many.
+const OPEN_MAX: usize = 64;
+
 /// One control, as a client gets it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Offer {
@@ -120,6 +123,10 @@ impl Schedule {
             progress: Progress::Unsent,
             until: now.instant + DeviceTiming { revert, ..DeviceTiming::NONE }.longest_hold(),
         });
+    }
+
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.open(now).count() >= OPEN_MAX
     }
 
     /// Before any change of the list.

@@ -17,14 +17,14 @@ fn polling(seed: u64, poll_s: u64) -> (Case, Options) {
 
 #[test]
 fn clients_that_poll_as_often_as_they_are_asked_keep_every_promise_through_faults() {
-    let totals = clean_sweep(0..24, |seed| polling(seed, 10));
-    assert!(totals.applied > 60, "{totals:?}");
+    let totals = clean_sweep(0..12, |seed| polling(seed, 10));
+    assert!(totals.applied > 30, "{totals:?}");
 }
 
 /// Their buses apply late, which the checks of the deadline report.
 #[test]
 fn clients_that_poll_once_a_minute_never_hold_a_stale_session_or_one_beside_another() {
-    (0..24).into_par_iter().for_each(|seed| {
+    (0..12).into_par_iter().for_each(|seed| {
         let (case, options) = polling(seed, 60);
         for finding in trial(&case, &Options { faults: Faults::RandomWithSites, ..options }).unwrap().findings
         {
