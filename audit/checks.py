@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-DEADLINE_S, GRACE_S, DATED_WITHIN_S = 60, 1, 3
+DEADLINE_S, GRACE_S, DATED_WITHIN_S, CATCHES_UP_S = 60, 1, 3, 10
 BYTES_PER_NEIGHBOUR, SWEPT_AT_RECORDS = 175, 1024
 ANSWERS = {
     "valid": {200, 409}, "conflicting": {409}, "no token": {401}, "wrong token": {401}, "another node's token": {401},
@@ -246,7 +246,8 @@ def cost_is_near_optimal(record):
 def bad_posts_are_refused(record):
     for post in record.notes["post"]:
         is_from_the_future = post["status"] in (422, 503) and any(record.wall_error_s(post["node"], post[when]) for when in ("sent", "time"))
-        if post["status"] is not None and post["status"] not in ANSWERS[post["kind"]] and not is_from_the_future:
+        is_excused = is_from_the_future or (post["kind"], post["status"]) == ("valid", 503) and may_be_catching_up(record, post)
+        if post["status"] is not None and post["status"] not in ANSWERS[post["kind"]] and not is_excused:
             yield f"node {post['node']} answered {post['status']} to a post of the kind `{post['kind']}`"
         is_newest = post["session"] + 1 not in record.issues or post["time"] < record.issues[post["session"] + 1]["time"]
         if (post["kind"], post["status"]) == ("valid", 409) and is_newest:
@@ -254,6 +255,14 @@ def bad_posts_are_refused(record):
     for bus, views in record.views.items():
         if any(max(view.session, view.forecast) > max(record.issues) for view in views):
             yield f"bus {bus} took a forecast that was refused"
+
+
+def may_be_catching_up(record, post):
+    """Whether the node was struck in the last seconds, or its status showed a bus as joining."""
+    node, start, end = post["node"], post["sent"] - CATCHES_UP_S, post["time"] + GRACE_S
+    if record.faults_between(node, start, end):
+        return True
+    return any(view.node == node and view.phase == "joining" and view.first_answered <= end and start <= view.last_asked for views in record.views.values() for view in views)
 
 
 @check

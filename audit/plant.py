@@ -22,22 +22,22 @@ class Device:
         """Returns the answer, and whether the request gave or took a setpoint."""
         if request == "Read":
             return self._reading(), False
-        if request["Write"]["timer_s"] != self.timer_s:
+        if request["Write"]["holder"] != self.timer_s:
             return {"Err": dict(cause="Outdated", writes="None")}, False
         is_order = self._change(request["Write"]["change"])
         return self._reading(), is_order
 
     def _change(self, change):
         match change:
-            case {"Mark": timer_s}:
+            case {"Claim": timer_s}:
                 self.timer_s = timer_s
                 return False
             case {"Hold": [session, power, *_]}:
                 self.written, self.session, self.p, self.q = session, session, power["p"], power["q"]
                 return True
-            case {"Rehearse": _}:
+            case {"Rehearse": _} | "Fallback":
                 return False
-            case "Release":
+            case "Release" | {"Bridge": _}:
                 self.session = None
                 return True
             case "Renew":
@@ -49,7 +49,9 @@ class Device:
     def _reading(self):
         is_in_force = self.session is not None
         values = {"p": self.p, "curve": [{"v_pu": v_pu, "q": self.q} for v_pu in (0.9, 1.0, 1.0, 1.1)]}
-        contents = dict(timer_s=self.timer_s, values=values, is_in_force=is_in_force, is_whole=is_in_force, position=0)
+        lasts = dict(secs=self.timer_s, nanos=0) if self.timer_s else None
+        contents = dict(holder=self.timer_s, lasts=lasts, values=values, is_in_force=is_in_force, is_whole=is_in_force, position=0)
         capability = dict(p_min=-NO_LIMIT, p_max=NO_LIMIT, q_min=-NO_LIMIT, q_max=NO_LIMIT, s_max=NO_LIMIT)
         resolution = dict(p=None, q=None, lacks_curves=True, capability=capability)
-        return {"Ok": dict(contents=contents, resolution=resolution, lacks_fallback=False, reading_time=dict(secs=0, nanos=0), is_local=False)}
+        state = dict(lacks_fallback=False, lacks_q_meter=False, service="Running", is_local=False)
+        return {"Ok": dict(contents=contents, resolution=resolution, reading_time=dict(secs=0, nanos=0), **state)}

@@ -83,7 +83,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Letting formats differ](formats.md): tags on the disk, versions on the wire, and opening older files.
 - [Operating](operating.md): trying the runbook, the live view, the report and the demo.
 - [Monitoring a large fleet](monitoring.md): what the live view costs a host and a browser.
-- [Batteries that plan ahead](lookahead.md), and [hosting capacity and safe fallbacks](planning-studies.md).
+- [Batteries that plan ahead](lookahead.md), [sharing curtailment fairly](fairness.md), and [hosting capacity and safe fallbacks](planning-studies.md).
 - [The Python package](python.md): using the project from a notebook.
 - [The importers](importers.md): reading pandapower, MATPOWER and OpenDSS, and days of sessions.
 - [Files as people save them](inputs.md): near misses in a header, and imports that said nothing.

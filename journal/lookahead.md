@@ -34,4 +34,22 @@ One program over all batteries was the other option. It was not built: 8,000 bat
 
 The aim was 90%. The worst day had 77%, and on none were there more infeasible sessions than with the schedule. The cars lacked 0.3, 0.4 and 44 kWh of 600. The last was not traced, and may be a line that cannot carry their need at all.
 
-**What is left.** The plan hedges where the optimum does not need to, and keeps energy for tomorrow, which the score does not reward. It does not learn from what bound on earlier days. On a tree whose voltages bind it was not scored.
+**A second pass,** on the same eight days, as shares of the summed gain. It began at 87.8%, with one infeasible session.
+
+| change, each by itself | share | infeasible | kept |
+| --- | --- | --- | --- |
+| half as large surprises | 89.1% | 4 | at 0.6 |
+| errors that fade as a bell curve | 88.3% | 2 | yes |
+| errors of the price that last 2 hours | 88.0% | 1 | at 2.5 |
+| an overload at 4 times the price, not 10 | 88.7% | 3 | no |
+| 9% more room on each line | 88.9% | 5 | no |
+| a horizon that ends at 04:00 | 88.6% | 2 | no: it only suits a score that ends at midnight |
+| errors of the price in proportion; steps of half an hour | 87.7%; 87.7% | 1 | no |
+| those that were kept, with errors of the load that last 4 hours | 89.2% | 2 | |
+
+**Earlier days.** The planner keeps each line's mean error of demand for each hour. With an outlook that lacks a daily peak, 9, 6 and 1 sessions fail on three days in a row.
+- At first the present hour's error counted at once. That hid it from the correction of the coming hours, and gave 9 infeasible sessions in place of 1.
+- The third day still lost 7 sessions, because every line was given 6% more room for reactive power, also where the loads draw none. Mending that cost 0.1 points.
+- A load that comes as a step is foreseen as a ramp, and its absence just before the step is taken for an error of the outlook. Ignoring errors between the step and the ramp did not cure that, and was dropped.
+
+**What is left.** The plan hedges where the optimum does not need to, and keeps energy for tomorrow, which the score does not reward. On a tree whose voltages bind it was not scored.

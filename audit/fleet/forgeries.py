@@ -76,8 +76,7 @@ def votes_rest_on_a_posted_forecast(record):
 
 
 def status_shows_the_commit(record):
-    for view in (view for views in record.views.values() for view in views):
-        view.left_out = []
+    next(view for views in record.views.values() for view in views if view.applied and view.left_out).left_out = []
 
 
 def cost_is_near_optimal(record):
