@@ -188,8 +188,17 @@ def only_lost_devices_are_left_out(record):
         is_stormy = record.is_stormy(record.issues[session]["time"], span[1])
         for device in record.left_out(session):
             is_lost = is_stormy and record.was_hit(device, span[0] - DEADLINE_S / 4, span[1])
-            if not record.was_unreachable(device, *span) and not is_lost:
+            if not record.was_unreachable(device, *span) and not is_lost and not may_be_buffer(record, record.bus_of[device], session):
                 yield f"session {session} left out device {device}, which was in reach"
+
+
+def may_be_buffer(record, bus, session):
+    """Whether a device at or next to this bus was out of reach, and a former holder of its own bus may still have been driving it."""
+    start, end = record.issues[session]["time"] - 4, record.decided(session)
+    return any(
+        record.has_changed_hands(near, start - HOLDOVER_S - 2 * DEADLINE_S, end) and record.was_unreachable(device, start, end)
+        for near in [bus, *record.neighbours(bus, session, end)] for device in record.devices_at[near]
+    )
 
 
 @check

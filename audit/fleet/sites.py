@@ -91,13 +91,14 @@ def the_rest_is_served(record: FleetRecord) -> Iterator[str]:
 
 
 def limits_hold_for_what_dark_devices_do(record: FleetRecord) -> Iterator[str]:
-    """With each device that is left out at what its registers held as the session was decided."""
+    """With each device that is out of reach at what its registers held as the session was decided."""
     for session in record.verdicts.keys() & set(dark_sessions(record)):
         problem, voted, devices = record.problem(session), record.voted[session], record.network_of(session).devices
         p, q = problem.p_min.copy(), np.nan_to_num(problem.q_per_p) * problem.p_min
         for place, device in enumerate(devices):
-            power = voted[device] or record.state(device, record.decided(session))
-            if power["p"] is not None:
+            time = record.decided(session)
+            power = voted[device] or record.state(device, time)
+            if voted[device] or power["p"] is not None and record.was_unreachable(device, time, time):
                 p[place] = power["p"] if voted[device] else np.clip(power["p"], *possible(record, session, device))
                 q[place] = power["q"] if power["q"] is not None else np.nan_to_num(record.network.q_per_p[place]) * p[place]
         excesses = problem.judge(p, q, record.declared(session)).excess
@@ -119,7 +120,8 @@ def serve_late(record: FleetRecord) -> None:
 
 def hold_too_much(record: FleetRecord) -> None:
     session = next(session for session in dark_sessions(record) if session in record.commits and record.left_out(session))
-    record.history[record.left_out(session)[0]] = [{"time": 0, "p": 0, "q": 1e3}]
+    for device in record.left_out(session):
+        record.history[device] = [{"time": 0, "p": 0, "q": 1e3}]
     for vote in record.chosen[session].values():
         vote.update(exposed=None, assumed=None)
 
