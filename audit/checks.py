@@ -250,7 +250,8 @@ def bad_posts_are_refused(record):
         if post["status"] is not None and post["status"] not in ANSWERS[post["kind"]] and not is_excused:
             yield f"node {post['node']} answered {post['status']} to a post of the kind `{post['kind']}`"
         is_newest = post["session"] + 1 not in record.issues or post["time"] < record.issues[post["session"] + 1]["time"]
-        if (post["kind"], post["status"]) == ("valid", 409) and is_newest:
+        # What `publish` sends has an edition, and so differs from the audit's own posts.
+        if (post["kind"], post["status"]) == ("valid", 409) and is_newest and "broker" not in record.features:
             yield f"node {post['node']} refused the newest forecast, {post['session']}"
     for bus, views in record.views.items():
         if any(max(view.session, view.forecast) > max(record.issues) for view in views):
@@ -258,9 +259,9 @@ def bad_posts_are_refused(record):
 
 
 def may_be_catching_up(record, post):
-    """Whether the node was struck in the last seconds, or its status showed a bus as joining."""
+    """Whether the node was struck in the last seconds, has restarted since the issue, or its status showed a bus as joining."""
     node, start, end = post["node"], post["sent"] - CATCHES_UP_S, post["time"] + GRACE_S
-    if record.faults_between(node, start, end):
+    if record.faults_between(node, start, end) or record.faults_between(node, record.issues[post["session"]]["time"], end, "kill"):
         return True
     return any(view.node == node and view.phase == "joining" and view.first_answered <= end and start <= view.last_asked for views in record.views.values() for view in views)
 

@@ -5,6 +5,9 @@ dark          two sessions must serve every device but those of the site and nex
 returning     the site is back, perhaps with an old disk, and the session must be applied everywhere
 """
 
+# The rest of the audit has no annotations.
+# mypy: allow-untyped-calls
+
 import asyncio
 import math
 from collections.abc import Iterator
