@@ -92,7 +92,7 @@ Reading the code found it (`the_publisher_gets_the_fingerprint_that_the_hosts_wi
 
 ## Can a node make up for a table that is written by hand?
 
-We went through the five known wrong answers again, asking what more a node could learn by itself. This was argued, and nothing was built. Each has a safe twin that looks the same to the node, and must commit.
+We went through the five known wrong answers again, asking what more a node could learn by itself. Each has a safe twin that looks the same to the node, and must commit.
 
 | wrong answer | what the node does already | the twin | what is left to try, and why not |
 | --- | --- | --- | --- |
@@ -101,5 +101,8 @@ We went through the five known wrong answers again, asking what more a node coul
 | a standby's short wait | hears the home's timers, and saves them | a dead home with the same timers | The other members could pass them on. That fails if the timer was raised while the home was cut off. The longest allowed timer, an hour, would be safe. |
 | an advisory standby | hears that the home drives, and saves that | an advisory fleet whose home has never been up | The same, with the same gap. Refusing both fails a test of the released behaviour. |
 | a short `revert_s` | marks each device with its lease, in the spare seconds of the timer | none: a short timer has too few spare seconds | Refusing timers under 23 s, which files of the last release may have. |
+
+The members now do pass on the timers of a silent host, to a standby that has shorter ones and has not heard that host since its start. That mends both standbys' rows for a single lost disk, and costs a fleet with equal timers one byte in a full message.
+What is left needs every member to have forgotten, or never to have heard.
 
 So the register stays the remedy.

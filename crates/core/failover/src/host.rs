@@ -212,13 +212,12 @@ impl Failover {
 
     /// Those hosts whose revert timer or write delay is longer than this host's, with both in seconds.
     pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
-        let is_longer = |theirs: [u16; 2]| theirs.iter().zip(&self.device_timing_s).any(|(a, b)| a > b);
         let told =
             self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s)).filter(|&(host, _)| {
                 self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
             });
         let retired = self.retired.iter().map(|(&host, &(theirs, _))| (host, theirs));
-        told.chain(retired).filter(move |&(_, theirs)| is_longer(theirs))
+        told.chain(retired).filter(move |&(_, theirs)| is_longer(theirs, self.device_timing_s))
     }
 
     /// Takes one of those from a former process, until that host is heard. If it has been retired, until its timer has run out.
@@ -485,6 +484,12 @@ impl Failover {
         if arrival == Arrival::Stale {
             return;
         }
+        for &(host, timing_s) in &message.news.silent_timings_s {
+            if self.peers.iter().any(|peer| peer.host == host && peer.process().is_none()) {
+                self.recall_device_timing(host, timing_s, now);
+            }
+        }
+        let peer = &mut self.peers[place];
         message.acks.iter().for_each(|&batch| peer.outbox.acknowledge(batch));
         for fragment in peer.open_copies(message, now) {
             let shard = fragment.shard;
@@ -567,6 +572,13 @@ impl Failover {
                     ))
                 })
                 .collect(),
+            silent_timings_s: (self.peers.iter().filter(|peer| !peer.is_heard(now)))
+                .map(|peer| (peer.host, peer.state.device_timing_s))
+                .filter(|&(host, timing_s)| {
+                    is_longer(timing_s, self.peers[place].state.device_timing_s)
+                        && shared().any(|seat| seat.has_candidate(host) && seat.has_candidate(to))
+                })
+                .collect(),
             unclaimable: run_by_both
                 .filter(|seat| !seat.member.hears_quorum(is_up))
                 .map(Seat::home)
@@ -599,6 +611,10 @@ impl Failover {
         let seat = self.seat(shard);
         self.peers.iter().filter(move |peer| seat.is_some_and(|seat| seat.has_candidate(peer.host)))
     }
+}
+
+fn is_longer(timing_s: [u16; 2], other_s: [u16; 2]) -> bool {
+    timing_s.iter().zip(&other_s).any(|(one, other)| one > other)
 }
 
 fn device_timing(timing_s: [u16; 2], holdover_s: Option<u16>) -> DeviceTiming {

@@ -28,7 +28,7 @@ layout! {
 
     struct Message { speaks, stamp, echo, is_echo_proved, news, acks, batch, request, reply, copies } unsent { version };
 
-    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid };
+    struct LeaseNews { state, wall, claims, grants, kept, marking, unclaimable, stuck, outbid, silent_timings_s };
 
     struct HostState { is_ready, has_working_disk, device_timing_s, holdover_s, revisions };
 
@@ -88,6 +88,8 @@ pub(crate) struct LeaseNews {
     pub stuck: Vec<HostId>,
     /// Those whose claims by the receiver it will never grant, with the epoch that it knows of.
     pub outbid: Vec<(HostId, Epoch)>,
+    /// The device timings of hosts that have fallen silent, if they are longer than the receiver's. It may have lost its disk.
+    pub silent_timings_s: Vec<(HostId, [u16; 2])>,
 }
 
 /// What a host says of itself.
@@ -306,6 +308,6 @@ mod tests {
         }
         let lengths =
             [length::<Message>(), length::<Forward>(), length::<RefillNews>(), length::<Fragment>()];
-        assert_eq!(lengths, [189, 4, 2, 7].map(Some));
+        assert_eq!(lengths, [193, 4, 2, 7].map(Some));
     }
 }

@@ -33,16 +33,29 @@ fn a_standby_that_only_advises_commits_nothing_for_a_home_that_drives() {
 }
 
 #[test]
+fn nor_does_it_after_losing_its_disk() {
+    commit_after_advisers_lose_their_disks(|first| vec![first]);
+}
+
+#[test]
 #[should_panic(expected = "nothing is driven")]
-fn known_issue_a_standby_that_only_advises_and_loses_its_disk_commits_for_a_home_that_drives() {
+fn known_issue_a_standby_that_only_advises_commits_for_a_home_that_drives_once_every_member_has_lost_its_disk()
+ {
+    commit_after_advisers_lose_their_disks(|_| vec![0, 2]);
+}
+
+/// `wiped` is given the first standby.
+fn commit_after_advisers_lose_their_disks(wiped: impl Fn(usize) -> Vec<usize>) {
     let case = chains(&[3]).with_each_bus(|spec| spec.devices.retain(|device| device.id == DeviceId(1)));
     let case = crate::changed(case, 1..=4, |all| all.ranges.truncate(1));
     let mut fleet = stand_by_without_a_driver(case, &[0, 2]);
     let first = first_standby(&fleet, 1);
     fleet.kill(1);
     fleet.run_for(30);
-    fleet.wipe(first);
-    fleet.start(first);
+    for machine in wiped(first) {
+        fleet.wipe(machine);
+        fleet.start(machine);
+    }
     fleet.run_for(120);
     fleet.run_session(2);
     let is_applied = fleet.statuses(first).iter().any(|status| status.phase == Phase::Applied);

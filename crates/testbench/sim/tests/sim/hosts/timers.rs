@@ -95,6 +95,17 @@ fn even_if_the_standby_restarts() {
     commit_after_a_home_with_a_long_timer_dies(Fleet::start);
 }
 
+#[test]
+fn or_loses_its_disk_while_a_witness_remembers() {
+    commit_after_a_home_with_a_long_timer_dies(|fleet, machine| {
+        let mut groups = fleet.machines[2].config.failover.groups.iter();
+        if groups.any(|group| group.home == HostId(2) && group.standbys.contains(&HostId(machine as u32))) {
+            fleet.wipe(machine);
+            fleet.start(machine);
+        }
+    });
+}
+
 /// The bundle of a fleet of four, whose hosts have kept their numbers.
 fn without_machine_2(fleet: &mut Fleet, machine: usize) -> Config {
     let homes = std::mem::replace(&mut fleet.homes, vec![0, 1, 2, 2, 3]);
