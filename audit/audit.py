@@ -105,7 +105,7 @@ KINDS = {
     "fleets": (8, lambda seed: [with_standbys(FleetTrial, seed, FLEET_ROUNDS)]),
     "drills": (12, lambda seed: [with_standbys(Drills, seed, 5)]),
     "groups": (4, lambda seed: [GroupDrills(seed, *FLEET_SIZES[seed % 2], cycle(LINKS, seed), 4)]),
-    "sites": (6, lambda seed: [with_standbys(sites.DarkSites, seed, 2, sizes=[(48, 8), (96, 8), (160, 16)])]),
+    "sites": (6, lambda seed: [with_standbys(sites.DarkSites, seed, 2, "sites", sizes=[(48, 8), (96, 8), (160, 16)])]),
     "slow": (2, lambda seed: [SlowFleet(2 * seed, *FLEET_SIZES[seed % 2], "lan", 0)]),
     "soft": (6, softly),
     "taps": (3, commanded),

@@ -26,8 +26,6 @@ KINDS = [("cut", None), ("kill", "intact"), ("flap", None), ("kill", "old")]
 
 
 class DarkSites(Drills):
-    traits = ("fleet", "sites")
-
     async def sessions(self) -> None:
         centre = self.storm.centre()
         for number in range(self.seed * self.rounds, (self.seed + 1) * self.rounds):
