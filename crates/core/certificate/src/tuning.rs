@@ -115,12 +115,11 @@ pub const LIFT_MARGIN: f64 = 0.01;
 /// A lift moves the price in one direction only. It is used if that way into a disc is at most this many times the shortest.
 pub const MAX_DETOUR: f64 = 2.0;
 
-// The weights in the unbalanced bound. Each is on a term that no feasible power flow makes positive, or on a curvature
-// that a device's own term pays for in full.
+// The weights in the unbalanced bound. Each is on a term that no feasible power flow makes positive.
 
 /// On the squared residuals of Kirchhoff's current and voltage laws, in typical prices and the subtree's size. With these,
-/// the laws give way far less than the devices do, and `f32` can still carry a form.
-pub const CURRENT_LAW_WEIGHT: f64 = 1e4;
+/// the laws give way far less than the devices do, and the wire can still carry a form.
+pub const CURRENT_LAW_WEIGHT: f64 = 1e3;
 pub const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
 /// A leg gives up some curvature in its voltage, for curvature in the current that its devices do not explain. It is made
 /// this many times as stiff there as they are: less would waste their curvature, and more would gain little.
@@ -130,6 +129,12 @@ pub const MISMATCH_STIFFNESS: f64 = 2.5;
 pub const PREMIUM_SHARE: f64 = 0.2;
 /// The least and the most that it gives up for that, for each unit of its greatest current, in typical prices.
 pub const VOLTAGE_CURVATURE: RangeInclusive<f64> = 0.02..=0.2;
+/// A [stiffened](crate::Tactics::stiffens_legs) leg gives up this share of the price of losses, over its bus's swing or the
+/// least one. The losses make up for all the legs together, if the lines' resistance is this share of their impedance.
+pub const LOSSES_SHARE: f64 = 0.6;
+pub const LEAST_SWING_PU: f64 = 0.25;
+/// A [turning](crate::Tactics::turning_legs) leg puts at most this many typical prices, times its consumption, on the band of its voltage.
+pub const BAND_WEIGHT: f64 = 0.17;
 /// A leg of a three-phase device also gives up this share of the distance from its price to the mean of the device's legs.
 pub const SPREAD_SHARE: f64 = 0.4;
 /// Where pairs of legs take that over, each gives up this share of it, for voltages that move apart.
@@ -138,5 +143,7 @@ pub const PAIR_SPREAD_SHARE: f64 = 1.5;
 pub const SPENT_SHARE: f64 = 1e-2;
 /// A leg that draws nothing is treated as if it drew this share of the subtree's size, to keep its curvature finite.
 pub const LEAST_POWER_SHARE: f64 = 1e-4;
-/// A device lends at least this many price resolutions over its rating, even if the bound then has to pay for it.
-pub const LEAST_LENT: f64 = 0.15;
+/// It takes at least this many price resolutions to move a device across its range, even if the bound then has to pay for that.
+pub const UNBALANCED_SMOOTHING: f64 = 0.6;
+/// A range counts as no narrower than this share of the device's rating, to keep its curvature finite.
+pub const LEAST_SLAB_SHARE: f64 = 1e-3;

@@ -30,6 +30,20 @@ const FRACTION_STEPS: f64 = ((1 << 23) - 1) as f64;
 const ROUGH_SHIFT: u32 = 13;
 const ROUGH_ORIGIN: u32 = (127 - 32) << (23 - ROUGH_SHIFT);
 
+/// A [scale](Writer::scale) is an `f32` without so many of its lowest bits, counted from 2⁻³².
+const SCALE_SHIFT: u32 = 21;
+const SCALE_ORIGIN: u32 = (127 - 32) << (23 - SCALE_SHIFT);
+pub const GREATEST_SCALE: f64 = scale_of(SCALE_ORIGIN + u8::MAX as u32);
+
+const fn scale_of(code: u32) -> f64 {
+    f32::from_bits(code << SCALE_SHIFT) as f64
+}
+
+/// A number that is no less than `size`. The wire carries it as a scale, unless it is above the greatest.
+pub fn scale_above(size: f64) -> f64 {
+    scale_of(bits_up(size).div_ceil(1 << SCALE_SHIFT).max(SCALE_ORIGIN))
+}
+
 /// The nearest vector that the wire carries exactly.
 pub fn nearest_vector(vector: Vec2) -> Vec2 {
     vector.map(nearest)
@@ -111,6 +125,18 @@ impl Writer<'_> {
         (f64::from(steps) / FRACTION_STEPS - number).abs()
     }
 
+    /// The same for the greatest that is no greater than `number`.
+    pub fn fraction_down(&mut self, number: f64) {
+        assert!(number >= -1.0, "there is a fraction below it");
+        self.fraction((number * FRACTION_STEPS).floor() / FRACTION_STEPS);
+    }
+
+    /// Writes one byte for a result of [`scale_above`].
+    pub fn scale(&mut self, scale: f64) {
+        let code = u8::try_from((bits_up(scale) >> SCALE_SHIFT) - SCALE_ORIGIN);
+        self.byte(code.expect("the scale is not above the greatest"));
+    }
+
     /// Writes the three highest bytes of an `f32` that is no less than `size`, which must not be negative.
     pub fn short_up(&mut self, size: f64) {
         self.0.extend(&bits_up(size).saturating_add(0xff).to_le_bytes()[1..]);
@@ -164,6 +190,10 @@ impl Reader<'_> {
     pub fn fraction(&mut self) -> Option<f64> {
         let [low, middle, high] = self.take()?;
         Some(f64::from(i32::from_le_bytes([0, low, middle, high]) >> 8) / FRACTION_STEPS)
+    }
+
+    pub fn scale(&mut self) -> Option<f64> {
+        self.byte().map(|code| scale_of(SCALE_ORIGIN + u32::from(code)))
     }
 
     pub fn short_size(&mut self) -> Option<f64> {

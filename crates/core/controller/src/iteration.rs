@@ -495,7 +495,9 @@ impl Iteration {
                 // The next session does not start from the iterate of one without a solution.
                 let is_useless = urgency == Urgency::BetweenSessions && self.solver.miss().is_some();
                 let interval = || {
-                    Pace::of(link).iterate_interval(news, urgency).max(self.solver.patience(news, crossing))
+                    Pace::of(link)
+                        .iterate_interval(news, urgency)
+                        .max(self.solver.patience(port, news, crossing))
                 };
                 let due = || if link.is_direct() { now } else { peer.said_at + interval() };
                 let least = if link.is_direct() { sweep::LEAST_DIRECT_NEWS } else { 1.0 };

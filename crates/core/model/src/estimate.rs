@@ -74,6 +74,8 @@ pub struct PhaseEstimate {
     pub toll: f64,
     /// As [`Estimate::size_mva`], with the shunts.
     pub size_mva: f64,
+    /// About how far all the loads and devices of its feeder could move this bus's voltage.
+    pub swing_pu: f64,
     /// The size of the prices in this tree. Always positive.
     pub typical_price: f64,
     /// As [`Estimate::price_resolution`].

@@ -4,6 +4,7 @@
 //! swings the prices. With wide corners, every limit that is near shows some curvature from the start, and the iterate follows
 //! the optimum as they narrow. An interior-point method does the same with its barrier.
 
+use feederwide_model::{DeviceRange, Forecast, Site};
 use serde::{Deserialize, Serialize};
 
 /// The limits begin as wide as this much [oscillation](crate::damping) would make them.
@@ -16,6 +17,19 @@ const SESSION_S: f64 = 54.0;
 const VOTING_S_PER_HOP: f64 = 0.0725;
 const LEAST_FOR_SOLVING_S: f64 = 8.0;
 const UNTIL_FORMED_S: f64 = 1e4;
+
+const GUESSED_PRICE: f64 = 50.0;
+
+/// What a tree can solve before its first forecast: no load, idle devices, and a guess at the prices. Any positive
+/// prices give the lines their curvature, and a balanced solver scales the iterate to the real ones.
+pub fn empty_forecast(site: &Site) -> Forecast {
+    Forecast {
+        energy_price: GUESSED_PRICE,
+        loss_price: GUESSED_PRICE,
+        ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 }; site.devices.len()],
+        ..Forecast::default()
+    }
+}
 
 /// How far an iterate has come since it was cold.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -38,6 +38,7 @@ mod spread;
 mod toll;
 mod unbalanced;
 
+pub use cold_start::empty_forecast;
 pub use formulation::{Estimate, Message};
 pub use method::{Method, UnknownMethod};
 pub use session::Solver;

@@ -122,6 +122,11 @@ impl<M: LineMessage<D>, const D: usize> LineEnd<M, D> {
         self.received.as_ref().map_or(scales.subtree, |received| received.side().totals).size()
     }
 
+    /// The height of the subtree that the line feeds.
+    pub fn height(&self, scales: &Scales) -> f64 {
+        if self.neighbour == Neighbour::Parent { scales.height } else { self.side().height }
+    }
+
     /// Whether the neighbour says that some limit on its side cannot be met.
     pub fn reports_infeasible(&self) -> bool {
         self.received.as_ref().is_some_and(M::is_infeasible)

@@ -19,9 +19,18 @@ const MOST_UNITS: f64 = 4.0;
 const CURRENT_TOLERANCES: f64 = 0.55;
 /// Nobody can move a voltage beside the source. So its unit is at most what this share of the tree's size would drop.
 const SHARE_IN_DOUBT: f64 = 0.004;
-/// The margin follows what is affordable with this lag, and rests within this share of it.
-const LAG_S: f64 = 2.0;
+/// The margin follows what is affordable with this lag, and rests within this share of it. Its price comes from all
+/// over the tree, so with a shorter lag the margin swings, and moves every limit as it does.
+const LAG_S: f64 = 6.0;
 const DEAD_BAND: f64 = 0.04;
+
+/// The buses behind a line vote on its price as it was two journeys earlier. So its unit grows by itself for so many hops below it.
+const HOPS_PER_UNIT: f64 = 60.0;
+
+/// The factor on the unit of a rating whose subtree has this `height`.
+pub fn for_height(height: f64) -> f64 {
+    (height / HOPS_PER_UNIT).max(1.0)
+}
 
 /// A bus's margin.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -66,12 +75,12 @@ impl Margin {
         is_moving
     }
 
-    /// For a bus at `impedance` from the source of a tree of this size.
-    pub fn inset(self, tree_size: f64, impedance: f64) -> Inset {
+    /// For a bus at `impedance` from the source of a tree of this size, whose subtree has this `height`.
+    pub fn inset(self, tree_size: f64, impedance: f64, height: f64) -> Inset {
         Inset {
             units: self.units,
             unit_pu: tolerance::VOLTAGE_PU.min(SHARE_IN_DOUBT * tree_size * impedance),
-            unit_share: CURRENT_TOLERANCES * tolerance::CURRENT_SHARE,
+            unit_share: CURRENT_TOLERANCES * tolerance::CURRENT_SHARE * for_height(height),
         }
     }
 }

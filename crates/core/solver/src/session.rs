@@ -14,8 +14,9 @@ use std::time::Duration;
 /// How often multipliers and anchors are updated at a bus that hears nothing.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The share of a crossing of the tree for which the least news waits.
+/// The share of a crossing of the tree for which the least news waits, on the line of a subtree of up to the next height.
 const PATIENCE: f64 = 0.1;
+const PATIENT_HEIGHT: f64 = 8.0;
 
 /// A bus whose residual is above this steps again unprompted.
 const AT_REST: f64 = 1e-3;
@@ -130,12 +131,22 @@ impl Solver {
     /// With best effort it goes back only once, in case the cause has passed. After that, or if there is only a cold
     /// iterate to go back to, those prices are what the next session needs.
     pub fn has_run_away(&self) -> bool {
-        let earlier = self.fallback.as_ref().and_then(|fallback| fallback.forecast.as_ref());
-        let stays = self.follows_infeasible || earlier.is_none_or(|forecast| forecast.session == Session(0));
-        self.is_infeasible() && !(self.is_best_effort && stays)
+        self.is_infeasible() && !(self.is_best_effort && (self.follows_infeasible || self.began_cold()))
     }
 
-    fn is_infeasible(&self) -> bool {
+    /// Whether it knows of no real session before this one.
+    fn began_cold(&self) -> bool {
+        let earlier = self.fallback.as_ref().and_then(|fallback| fallback.forecast.as_ref());
+        earlier.is_none_or(|forecast| forecast.session == Session(0))
+    }
+
+    /// Whether its tree is so deep, and began so cold, that the farthest buses must vote before they know their prices.
+    pub fn has_stale_prices(&self) -> bool {
+        self.is_deep && self.began_cold()
+    }
+
+    /// Whether its iterate shows that some limit of the feeder cannot be kept.
+    pub fn is_infeasible(&self) -> bool {
         of_any_kind!(&self.iterate, iterate => iterate.infeasible_reports() > 0)
     }
 
@@ -295,12 +306,15 @@ impl Solver {
         self.iterate.news(port, last_sent)
     }
 
-    /// How long after the last message one with this much `news` can wait, in a tree that news needs `crossing` to cross.
+    /// How long after the last message on `port` one with this much `news` can wait, in a tree that news needs `crossing` to cross.
     ///
     /// While changes from all along a feeder trickle in, each hop would otherwise cost every bus a step, though the sum
-    /// matters only over a good part of a crossing. A balanced step is too cheap to wait for.
-    pub fn patience(&self, news: f64, crossing: Duration) -> Duration {
-        of_any_kind!(&self.iterate, _iterate => Duration::ZERO, else crossing.mul_f64(PATIENCE / news.max(1.0).sqrt()))
+    /// matters only over a good part of a crossing. But the waits along a path add up, so a tall subtree's line has shorter
+    /// ones. A balanced step is too cheap to wait for.
+    pub fn patience(&self, port: Port, news: f64, crossing: Duration) -> Duration {
+        let height = of_any_kind!(&self.iterate, _iterate => return Duration::ZERO,
+            else _iterate.ends[port].height(&_iterate.scales));
+        crossing.mul_f64(PATIENCE / news.max(1.0).sqrt() / (height / PATIENT_HEIGHT).max(1.0))
     }
 
     /// The setpoints of this bus's devices, in the site's order. Whatever was heard, they are within range.

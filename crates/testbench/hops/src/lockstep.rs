@@ -2,7 +2,7 @@
 
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{Forecast, Instant, Session, Site};
-use feederwide_solver::{Message, Method, Solver};
+use feederwide_solver::{Message, Method, Solver, empty_forecast};
 use std::time::Duration;
 
 /// About what an iterate takes on a `field` link.
@@ -39,26 +39,40 @@ pub struct Lockstep<'a> {
     pub bytes: u64,
     now: Instant,
     crossing: Duration,
+    is_deep: bool,
 }
 
 impl<'a> Lockstep<'a> {
-    /// The first tree of `case`, cold.
-    pub fn new(case: &'a Case) -> Self {
+    /// The first tree of `case`, cold. Unless it `is_shallow`, its diameter decides whether it is deep.
+    pub fn new(case: &'a Case, is_shallow: bool) -> Self {
         let tree = &case.network().trees()[0];
         let crossing = LEAST_DELAY * tree.diameter as u32;
+        let is_deep = crossing >= DEEP_CROSSING && !is_shallow;
         let bus = |site: &Site| {
             let mut solver = Solver::new(Method::Curvature, site);
-            solver.set_deep(crossing >= DEEP_CROSSING);
+            solver.set_deep(is_deep);
             solver.set_diameter(Some(tree.diameter as u16));
             let ends = vec![End::default(); site.neighbours.len()];
             Bus { site: site.clone(), forecast: Forecast::default(), solver, ends, has_news: false }
         };
         let buses = case.sites()[tree.buses.clone()].iter().map(bus).collect();
-        Self { case, buses, steps: 0, bytes: 0, crossing, now: Instant::default() }
+        Self { case, buses, steps: 0, bytes: 0, crossing, is_deep, now: Instant::default() }
     }
 
     pub fn tree(&self) -> &'a Tree {
         &self.case.network().trees()[0]
+    }
+
+    /// A deep unbalanced tree solves its empty network while it forms.
+    pub fn form(&mut self) {
+        if !self.is_deep || self.buses[0].site.wiring.is_none() {
+            return;
+        }
+        for Bus { site, solver, .. } in &mut self.buses {
+            solver.set_diameter(Some(0));
+            solver.set_forecast(&empty_forecast(site), self.now);
+        }
+        (0..self.tree().diameter).for_each(|_| self.hop());
     }
 
     pub fn begin(&mut self, session: Session) {
@@ -111,7 +125,7 @@ impl<'a> Lockstep<'a> {
         for (port, (end, &far_end)) in ends.iter_mut().zip(self.case.network().links(index)).enumerate() {
             if steps {
                 let news = end.sent.as_ref().map_or(f64::INFINITY, |sent| solver.news(port, sent));
-                end.due = (news >= 1.0).then(|| end.sent_at + solver.patience(news, crossing));
+                end.due = (news >= 1.0).then(|| end.sent_at + solver.patience(port, news, crossing));
             }
             if let Some(message) = end.due.take_if(|due| *due <= now).and_then(|_| solver.message(port)) {
                 self.bytes += message.to_bytes().len() as u64;

@@ -1,6 +1,6 @@
 //! Counts the hops that each session of some cases needs before a wave of votes is proved.
 //!
-//! The real solver and certificate run in lock step. There are no scenarios, ranges or steppers, and no tactics of late votes.
+//! The real solver and certificate run in lock step. There are no balanced scenarios, ranges or steppers, and no tactics of late votes.
 
 mod lockstep;
 mod wave;
@@ -29,6 +29,12 @@ struct Options {
     /// The hops from one wave to the next
     #[arg(long, default_value_t = 20)]
     every: usize,
+    /// Begin each session from its own solution, to see what the proof makes of an iterate at rest
+    #[arg(long)]
+    at_rest: bool,
+    /// Take no tree for deep, as when most links lie inside hosts
+    #[arg(long)]
+    shallow: bool,
     /// Print what each wave's setpoints do, and what the centre makes of them
     #[arg(long)]
     trace: bool,
@@ -41,10 +47,12 @@ fn main() -> anyhow::Result<()> {
     let jobs = (options.cases.iter().zip(&cases))
         .flat_map(|(path, case)| case.sessions().filter(is_wanted).map(move |session| (path, case, session)));
     jobs.par_bridge().for_each(|(path, case, session)| {
-        let mut tree = Lockstep::new(case);
-        if session.0 > 1 {
-            tree.begin(Session(session.0 - 1));
+        let mut tree = Lockstep::new(case, options.shallow);
+        if session.0 > 1 || options.at_rest {
+            tree.begin(Session(session.0 - u32::from(!options.at_rest)));
             tree.settle();
+        } else {
+            tree.form();
         }
         tree.begin(session);
         let (hops, trace) = count(&mut tree, session, &options);

@@ -74,7 +74,8 @@ impl Wave {
                 .map(|(port, &(far, _))| Ok((port, self.summaries[far].take().expect("it has voted")?)))
                 .collect();
             let (setpoints, spread) = (&self.setpoints[network.devices_at(bus)], solver.spread());
-            let (ranges, tactics) = (&[][..], Tactics::USUAL);
+            let (ranges, tactics) =
+                (&[][..], Tactics { stiffens_legs: solver.has_stale_prices(), ..Tactics::USUAL });
             macro_rules! with {
                 ($function:ident $(, $port:ident)?) => {
                     heard.and_then(|heard| match &estimate {

@@ -35,13 +35,17 @@ impl Contents {
     }
 
     pub fn write(&self, out: &mut Writer, size_mva: f64) {
+        let dual = self
+            .dual
+            .as_ref()
+            .and_then(|form| form.for_wire(&self.primal.at_cut(self.is_towards_source), size_mva));
         let direction = TOWARDS_SOURCE * u8::from(self.is_towards_source);
-        let bound = HAS_BOUND * u8::from(self.dual.is_some());
+        let bound = HAS_BOUND * u8::from(dual.is_some());
         let ranges = HAS_RANGES * u8::from(self.primal.has_ranges());
         out.byte(UNBALANCED | direction | bound | ranges | self.primal.phases() as u8);
         self.primal.write(out, self.is_towards_source);
-        if let Some(form) = &self.dual {
-            form.write(out, size_mva);
+        if let Some(form) = dual {
+            form.write(out);
         }
     }
 
@@ -52,7 +56,11 @@ impl Contents {
         let phases = Some(usize::from(first & PHASES)).filter(|phases| (1..=MOST_PHASES).contains(phases))?;
         let is_towards_source = first & TOWARDS_SOURCE != 0;
         let primal = Side::read(input, phases, is_towards_source, first & HAS_RANGES != 0)?;
-        let dual = if first & HAS_BOUND == 0 { None } else { Some(Form::read(input, phases)?) };
+        let dual = if first & HAS_BOUND == 0 {
+            None
+        } else {
+            Some(Form::read(input, &primal.at_cut(is_towards_source))?)
+        };
         Some(Self { is_towards_source, primal, dual })
     }
 }

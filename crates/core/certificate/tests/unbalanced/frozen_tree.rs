@@ -20,6 +20,7 @@ pub struct FrozenTree {
     /// Likewise.
     pub spreads: Vec<Spread>,
     pub estimates: Vec<PhaseEstimate>,
+    pub tactics: Tactics,
 }
 
 /// A small feeder at noon or in the evening, on which limits tend to bind.
@@ -76,7 +77,15 @@ impl FrozenTree {
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
         let estimates = solvers.iter().filter_map(|solver| solver.estimate().unbalanced()).collect();
-        Self { case, sites, setpoints, ranges: Vec::new(), spreads: Vec::new(), estimates }
+        Self {
+            case,
+            sites,
+            setpoints,
+            ranges: Vec::new(),
+            spreads: Vec::new(),
+            estimates,
+            tactics: Tactics { pairs_legs: true, ..Tactics::USUAL },
+        }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -121,9 +130,8 @@ impl FrozenTree {
             site: &self.sites[bus],
             age: Default::default(),
             tactics: Tactics {
-                pairs_legs: true,
                 narrows_regions: bus.is_multiple_of(3) && self.sites[bus].softness != Default::default(),
-                ..Tactics::USUAL
+                ..self.tactics
             },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],

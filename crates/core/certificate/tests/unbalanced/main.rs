@@ -10,7 +10,7 @@ mod three_phase_inverter;
 mod weak_service;
 
 use feederwide_certificate::unbalanced::{bound_cost, summarise};
-use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary};
+use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, Tactics};
 use feederwide_grid::generate::Sampler;
 use feederwide_model::{Complex, Estimate, Forecast, Instant, Phasors, Power, Site, tolerance};
 use feederwide_solver::{Message, Method, Solver};
@@ -96,6 +96,22 @@ fn the_cost_is_proved_when_energy_has_a_negative_price_and_losses_have_none() {
     (conditions.energy_price, conditions.loss_price) = (-20.0, 0.0);
     let tree = FrozenTree::settled(case);
     assert!(tree.setpoints[0].p < 1e-6 && tree.certify_at(0).unwrap().proves_cost());
+}
+
+/// The battery is thirty times as stiff in its real power as in its reactive power. It takes its price to be 6 too high.
+#[test]
+fn a_stale_price_of_real_power_costs_the_bound_little_once_the_legs_are_stiffened() {
+    let buses = "0,,1,,,,1,1,0\n1,0,1,0.01,0.01,,0.95,1.05,";
+    let case = case_of(buses, "0,1,1,battery,100,,50,600,20", "1,1,,1,100,0,,\n1,1,0,,0,,-100,100");
+    let mut tree = FrozenTree::settled(case);
+    tree.estimates[1].current_price[0] += 6.0;
+    let proves_cost = |stiffens_legs| {
+        FrozenTree { tactics: Tactics { stiffens_legs, ..tree.tactics }, ..tree.clone() }
+            .certify_at(0)
+            .unwrap()
+            .proves_cost()
+    };
+    assert_eq!([false, true].map(proves_cost), [false, true]);
 }
 
 /// Moves the setpoints away from the estimates until the certificate refuses, and checks it all the way there.

@@ -241,5 +241,10 @@ fn no_search_raises_the_bound_above_the_central_optimum() {
         climb_by(ALL_PARTS, tree, &mut sampler, above).filter(|_| feasible.worst_excess <= 0.0)
     };
     assert_approached(trees().filter_map(overstated).collect(), 1e-7, 1e-4);
+    let turning = trees().map(|(mut tree, sampler)| {
+        tree.tactics.turning_legs = Some(0.3);
+        (tree, sampler)
+    });
+    assert_approached(turning.filter_map(overstated).collect(), 1e-7, 1e-3);
     assert_approached(strained_trees().filter_map(overstated).collect(), 1e-7, 1e-3);
 }

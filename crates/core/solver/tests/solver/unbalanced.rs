@@ -102,6 +102,14 @@ fn a_cold_row_feels_a_rating_that_is_near_until_its_limits_have_hardened() {
 }
 
 #[test]
+fn a_soft_limit_is_kept_while_it_is_still_soft() {
+    let mut row = row(4.0, false);
+    row.solvers.iter_mut().for_each(|solver| solver.set_diameter(None));
+    let loading = loading(&row.run(60));
+    assert!((0.99..1.002).contains(&loading), "{loading}");
+}
+
+#[test]
 fn in_the_deepest_trees_cold_limits_are_hard_before_the_farthest_buses_must_vote() {
     let mut row = row(2.78, false);
     row.solvers.iter_mut().for_each(|solver| solver.set_diameter(Some(480)));

@@ -310,8 +310,10 @@ fn a_three_phase_inverter_with_little_reactive_power_can_be_curtailed() {
 #[test]
 #[should_panic(expected = "the cost is not proved")]
 fn known_issue_a_curtailed_three_phase_inverter_with_a_fixed_power_factor_can_leave_the_cost_unproved() {
-    let sessions = checked(&large_plant("-0.2,,", 4500.0, 0.0), &Options::default());
-    assert_eq!(sessions[0].reason, None);
+    let case = large_plant("-0.2,,", 4500.0, 0.0);
+    // Whether the last obstacle before the deadline is this one depends on the links' draws.
+    let reason = |seed| checked(&case, &Options { seed, ..Options::default() }).remove(0).reason;
+    assert_eq!([0, 1, 2, 3].map(reason), [const { None }; 4]);
 }
 
 /// Its charge allows it a setpoint of under 5 kW. Left to itself it gives 20, for a quarter of an hour.

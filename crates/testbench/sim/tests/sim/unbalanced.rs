@@ -1,6 +1,8 @@
 //! Unbalanced feeders, whose regulators and capacitors move between sessions.
 
 use crate::{checked, clean_sweep, problem_of, sunny};
+use feederwide_family::{Member, Quirk};
+use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_sim::{Options, Verdict, small_scenario};
 use std::time::Duration;
@@ -48,4 +50,32 @@ fn known_issue_a_large_feeder_with_transformers_anywhere_misses_its_deadline() {
     let options = Options { seed: 6103, period: Duration::from_secs(62), ..Options::default() };
     let verdicts = crate::verdicts(&crate::unchecked(&case, &options).1.sessions);
     assert_eq!(verdicts[1..], [Verdict::Applied; 2], "a warm session failed");
+}
+
+/// Only legs that may turn give its fourth session a lower bound.
+#[test]
+fn a_session_in_which_losses_earn_money_is_proved() {
+    assert_eq!(with_paid_losses(4), None);
+}
+
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_a_session_in_which_losses_earn_much_is_not_proved() {
+    assert_eq!(with_paid_losses(6), None);
+}
+
+/// The reason for which one session fails. The energy price is -3 in the fourth, and -9 in the sixth.
+fn with_paid_losses(session: usize) -> Option<String> {
+    let recipe = Recipe {
+        buses: 600,
+        depth: 30,
+        start_hour: 12.0,
+        sessions: 6,
+        seed: 77,
+        loss_price: 0.0,
+        ..Recipe::default()
+    };
+    let member = Member { recipe, quirks: [Quirk::NegativePrice].into_iter().collect() };
+    let (network, conditions) = member.build().unwrap().unbalanced(77).into_parts();
+    checked(&Case::new(network, vec![conditions[session - 1].clone()]), &Options::default()).remove(0).reason
 }

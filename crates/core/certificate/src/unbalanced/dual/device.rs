@@ -1,64 +1,124 @@
-//! A device's term of the Lagrangian, and the curvature that it can lend to the currents of its legs.
+//! A device's term of the Lagrangian, as a convex quadratic function of its injection.
 //!
-//! The term is the least of `cost(g) - price·g - lent |g - frozen|²` over all that the device may inject. Up to the
-//! curvature that the device has anyway, lending costs nothing: the least is still at its best response to the price.
+//! The term is `cost(g) - price·g`. The device lies within its circle, and within some *slabs* `low <= n·g <= high`. So any
+//! multiples of `|g|² - s_max²` and of `(n·g - low) (n·g - high)` may be added, and `g` may then be left free. They are chosen
+//! to keep the least value at the device's best response. A bound that holds it back there thus makes it stiffer.
 
-use crate::tuning::{SPENT_SHARE, UNBALANCED_BISECTIONS};
+use crate::tuning::{LEAST_SLAB_SHARE, UNBALANCED_BISECTIONS};
 use feederwide_model::{Complex, Device, DeviceRange, Power};
+use nalgebra::{Matrix2, Vector2};
 
 pub struct DeviceTerm<'a> {
     pub device: &'a Device,
     pub range: DeviceRange,
-    pub frozen: Power,
     /// What it earns for real and for reactive power.
     pub price: Complex,
 }
 
+/// The function `least + (g - best)ᵀ softness⁻¹ (g - best)` of an injection `g`. For several devices, the least sum at a
+/// given total injection is the sum of theirs, field by field.
+#[derive(Clone, Copy, Debug, Default, derive_more::AddAssign)]
+pub struct Bowl {
+    pub least: f64,
+    pub best: Vector2<f64>,
+    pub softness: Matrix2<f64>,
+}
+
+/// `low <= normal·g <= high`.
+#[derive(Clone, Copy)]
+struct Slab {
+    normal: Vector2<f64>,
+    low: f64,
+    high: f64,
+}
+
+/// `value + slope·d + dᵀ curvature d`, where `d = g - about`.
+#[derive(Clone, Copy)]
+struct Quadratic {
+    about: Vector2<f64>,
+    value: f64,
+    slope: Vector2<f64>,
+    curvature: Matrix2<f64>,
+}
+
+impl Quadratic {
+    /// Adds `weight (n·g - low) (n·g - high)`.
+    fn add(&mut self, Slab { normal, low, high }: Slab, weight: f64) {
+        let [from_low, from_high] = [low, high].map(|end| normal.dot(&self.about) - end);
+        self.value += weight * from_low * from_high;
+        self.slope += weight * (from_low + from_high) * normal;
+        self.curvature += weight * normal * normal.transpose();
+    }
+
+    /// Adds a slab so that one end has the slope `multiplier`. The other end is moved out to the `least_width`.
+    fn hold(&mut self, slab: Slab, multiplier: f64, least_width: f64) {
+        let width = least_width.max(slab.high - slab.low);
+        let low = if multiplier > 0.0 { slab.high - width } else { slab.low };
+        self.add(Slab { low, high: low + width, ..slab }, multiplier.abs() / width);
+    }
+
+    /// Adds a slab so that it takes a change of `price` to move across it.
+    fn stiffen(&mut self, slab: Slab, price: f64, least_width: f64) {
+        let own = slab.normal.dot(&(self.curvature * slab.normal));
+        self.add(slab, (price / (2.0 * least_width.max(slab.high - slab.low)) - own).max(0.0));
+    }
+
+    fn bowl(&self) -> Option<Bowl> {
+        let softness = self.curvature.cholesky()?.inverse();
+        let step = -softness * self.slope / 2.0;
+        Some(Bowl { least: self.value + self.slope.dot(&step) / 2.0, best: self.about + step, softness })
+    }
+}
+
 impl DeviceTerm<'_> {
-    /// The curvature that it can lend for nothing, if it is frozen at its best response. That is its own, and more
-    /// where a bound holds it back. A limit on `q` counts only `with_q_limits`, since that spoils some bounds.
-    pub fn free_curvature(&self, with_q_limits: bool) -> f64 {
-        let Device { cost_p, cost_pp, cost_qq, s_max_mva, .. } = *self.device;
-        let Some(ratio) = self.device.q_per_p else {
-            let held = if with_q_limits { self.held_by_q_limit() } else { 0.0 };
-            return cost_pp.min(cost_qq + held) + self.circle_multiplier(0.0);
+    /// A function that is nowhere above the term, for all that the device may inject. It takes a change of price of at
+    /// least `smoothing` to move its least point across the device's range.
+    pub fn bowl(&self, smoothing: f64) -> Option<Bowl> {
+        let (multiplier, slabs) = (self.circle_multiplier(), self.slabs());
+        let (at, least_width) = (self.minimiser(multiplier), LEAST_SLAB_SHARE * self.device.s_max_mva);
+        let (about, slopes) = (Vector2::new(at.p, at.q), self.slopes());
+        let curvature = Vector2::new(self.device.cost_pp, self.device.cost_qq).add_scalar(multiplier);
+        let free = Quadratic {
+            about,
+            value: self.device.cost(self.range.p_ref, at) - (self.price.conj() * Complex::from(at)).re
+                + multiplier * (about.norm_squared() - self.device.s_max_mva.powi(2)),
+            slope: Vector2::new(slopes.re, slopes.im) + 2.0 * curvature.component_mul(&about),
+            curvature: Matrix2::from_diagonal(&curvature),
         };
-        let (Power { p, q }, (low, high)) = (self.frozen, self.real_range());
-        let gradient = cost_p + 2.0 * cost_pp * (p - self.range.p_ref) - self.price.re
-            + ratio * (2.0 * cost_qq * q - self.price.im);
-        let is_held = if gradient > 0.0 { p <= low } else { p >= high };
-        let held = if is_held { gradient.abs() / (high - low).max(1e-3 * s_max_mva) } else { 0.0 };
-        (cost_pp + cost_qq * ratio * ratio + held) / (1.0 + ratio * ratio)
+        let held_by = |pair: [Slab; 2]| {
+            let multipliers =
+                Matrix2::from_columns(&pair.map(|slab| slab.normal)).try_inverse()? * -free.slope;
+            let mut held = free;
+            pair.iter().zip(&multipliers).for_each(|(slab, own)| held.hold(*slab, *own, least_width));
+            slabs.iter().for_each(|slab| held.stiffen(*slab, smoothing, least_width));
+            held.bowl()
+        };
+        let pairs = (1..slabs.len()).flat_map(|other| (0..other).map(move |one| [one, other]));
+        pairs.filter_map(|pair| held_by(pair.map(|at| slabs[at]))).max_by(|a, b| a.least.total_cmp(&b.least))
     }
 
-    /// The curvature in `q` that a limit on it adds, by holding the device back.
-    fn held_by_q_limit(&self) -> f64 {
-        let Device { cost_qq, s_max_mva, q_min_mvar, q_max_mvar, .. } = *self.device;
-        let gradient = 2.0 * cost_qq * self.frozen.q - self.price.im;
-        let limit = if gradient > 0.0 { q_min_mvar } else { q_max_mvar };
-
-        let edge = self
-            .device
-            .cone
-            .map(|cone| cone.q_range(self.frozen.p))
-            .map(|(least, most)| if gradient > 0.0 { least } else { most });
-        let is_held = [limit, edge]
-            .into_iter()
-            .flatten()
-            .any(|limit| (self.frozen.q - limit).abs() <= SPENT_SHARE * s_max_mva);
-        let (least, most) = self.device.q_range(0.0);
-        if is_held { gradient.abs() / (most - least).max(1e-3 * s_max_mva) } else { 0.0 }
+    /// Those of its real power, and of its reactive power or its power factor.
+    fn slabs(&self) -> Vec<Slab> {
+        let (low, high) = self.real_range();
+        let (least_q, most_q) = self.reactive_range();
+        let across = |ratio: f64| Vector2::new(-ratio, 1.0).normalize();
+        let mut slabs = vec![Slab { normal: Vector2::x(), low, high }];
+        if let Some(ratio) = self.device.q_per_p {
+            slabs.push(Slab { normal: across(ratio), low: 0.0, high: 0.0 });
+            return slabs;
+        }
+        slabs.push(Slab { normal: Vector2::y(), low: least_q, high: most_q });
+        if let Some(cone) = self.device.cone {
+            slabs.push(Slab { normal: across(cone.injecting), low: -self.device.s_max_mva, high: 0.0 });
+            slabs.push(Slab { normal: across(-cone.absorbing), low: 0.0, high: self.device.s_max_mva });
+        }
+        slabs
     }
 
-    /// A lower bound on the term. The circle is relaxed with a multiplier, and the rest is minimised exactly.
-    pub fn least(&self, lent: f64) -> f64 {
-        let multiplier = self.circle_multiplier(lent);
-        let at = self.minimiser(lent, multiplier);
-        let injection = Complex::from(at);
-        self.device.cost(self.range.p_ref, at)
-            - (self.price.conj() * injection).re
-            - lent * (injection - Complex::from(self.frozen)).norm_sqr()
-            + multiplier * (injection.norm_sqr() - self.device.s_max_mva.powi(2))
+    /// The values of `q` that its limits and circle allow at any `p`.
+    fn reactive_range(&self) -> (f64, f64) {
+        let (low, high) = self.real_range();
+        self.device.q_range(low.max(-high).max(0.0))
     }
 
     /// The values of `p` that its range and circle allow.
@@ -68,20 +128,20 @@ impl DeviceTerm<'_> {
     }
 
     /// The term's slopes in `p` and `q` at the origin.
-    fn slopes(&self, lent: f64) -> Complex {
+    fn slopes(&self) -> Complex {
         let own = self.device.cost_p - 2.0 * self.device.cost_pp * self.range.p_ref;
-        own - self.price + 2.0 * lent * Complex::from(self.frozen)
+        own - self.price
     }
 
     /// Where the term plus `multiplier (p² + q²)` is least, within a rectangle that holds all that the device may do, and any cone.
-    fn minimiser(&self, lent: f64, multiplier: f64) -> Power {
-        let (slopes, (low, high)) = (self.slopes(lent), self.real_range());
-        let [in_p, in_q] = [self.device.cost_pp, self.device.cost_qq].map(|own| own - lent + multiplier);
+    fn minimiser(&self, multiplier: f64) -> Power {
+        let (slopes, (low, high)) = (self.slopes(), self.real_range());
+        let [in_p, in_q] = [self.device.cost_pp, self.device.cost_qq].map(|own| own + multiplier);
         if let Some(ratio) = self.device.q_per_p {
             let p = least_on_interval(in_p + ratio * ratio * in_q, slopes.re + ratio * slopes.im, low, high);
             return Power { p, q: ratio * p };
         }
-        let (least_q, most_q) = self.device.q_range(low.max(-high).max(0.0));
+        let (least_q, most_q) = self.reactive_range();
         let q = least_on_interval(in_q, slopes.im, least_q, most_q);
         let Some(cone) = self.device.cone else {
             return Power { p: least_on_interval(in_p, slopes.re, low, high), q };
@@ -102,19 +162,18 @@ impl DeviceTerm<'_> {
     }
 
     /// About the least multiplier that keeps the minimiser within the circle.
-    fn circle_multiplier(&self, lent: f64) -> f64 {
+    fn circle_multiplier(&self) -> f64 {
         let s_max = self.device.s_max_mva;
-        let is_outside =
-            |multiplier| Complex::from(self.minimiser(lent, multiplier)).norm_sqr() > s_max * s_max;
+        let is_outside = |multiplier| Complex::from(self.minimiser(multiplier)).norm_sqr() > s_max * s_max;
         if self.device.q_per_p.is_some() || !is_outside(0.0) {
             return 0.0;
         }
-        let (mut low, mut high) = (0.0, lent + self.slopes(lent).norm() / s_max);
+        let (mut low, mut high) = (0.0, self.slopes().norm() / s_max);
         for _ in 0..UNBALANCED_BISECTIONS {
             let middle = f64::midpoint(low, high);
             *(if is_outside(middle) { &mut low } else { &mut high }) = middle;
         }
-        low
+        high
     }
 }
 
@@ -134,24 +193,35 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2000))]
+
         #[test]
-        fn no_point_within_a_least_power_factor_is_below_the_bound(
+        fn the_bowl_is_below_the_term_wherever_the_device_may_be_and_nearly_touches_it(
             [injecting, absorbing, p_min, width, most_q] in [(); 5].map(|()| prop_oneof![Just(0.0), 0.0..0.7]),
-            [cost_pp, cost_qq, lent] in [0.0..5.0, 0.0..5.0, 0.0..5.0],
-            [re, im] in [-5.0..5.0, -5.0..5.0],
+            [cost_pp, cost_qq] in [(); 2].map(|()| prop_oneof![Just(0.0), 0.0..5.0]),
+            [re, im] in [-9.0..9.0, -9.0..9.0],
+            kind in 0..4,
         ) {
-            let (cone, plain) = (Some(Cone { injecting, absorbing }), Device::new(DeviceId(0), DeviceKind::Solar, 1.0));
-            let device = &Device { cone, cost_pp, cost_qq, q_max_mvar: Some(most_q), ..plain };
+            const SMOOTHING: f64 = 0.1;
+            let plain = Device { cost_pp, cost_qq, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+            let device = &match kind {
+                0 => Device { cone: Some(Cone { injecting, absorbing }), q_max_mvar: Some(most_q), ..plain },
+                1 => Device { q_per_p: Some(injecting - absorbing), ..plain },
+                2 => Device { q_max_mvar: Some(most_q), ..plain },
+                _ => plain,
+            };
             let range = DeviceRange { p_ref: 0.5, p_min, p_max: (p_min + width).min(1.0) };
-            let frozen = Power { p: p_min, q: 0.0 };
-            let least = DeviceTerm { device, range, frozen, price: Complex::new(re, im) }.least(lent);
-            for (across, up) in (0..=20).flat_map(|across| (0..=20).map(move |up| (f64::from(across), f64::from(up)))) {
-                let p = p_min + (range.p_max - p_min) * across / 20.0;
-                let (low, high) = device.q_range_at(p);
-                let q = low + (high - low) * up / 20.0;
-                let term = device.cost(0.5, Power { p, q }) - re * p - im * q - lent * ((p - p_min).powi(2) + q * q);
-                prop_assert!(least <= term + 1e-9);
+            let own = DeviceTerm { device, range, price: Complex::new(re, im) };
+            let (bowl, mut least) = (own.bowl(SMOOTHING).unwrap(), f64::INFINITY);
+            for (across, up) in (0..=40).flat_map(|across| (0..=40).map(move |up| (f64::from(across), f64::from(up)))) {
+                let p = p_min + (own.real_range().1 - p_min) * across / 40.0;
+                let (low, high) = device.q_per_p.map_or(device.q_range_at(p), |ratio| (ratio * p, ratio * p));
+                let q = low + (high - low) * up / 40.0;
+                let (term, offset) = (device.cost(0.5, Power { p, q }) - re * p - im * q, Vector2::new(p, q) - bowl.best);
+                prop_assert!(bowl.least + offset.dot(&(bowl.softness.try_inverse().unwrap() * offset)) <= term + 1e-9);
+                least = least.min(term);
             }
+            prop_assert!(least - bowl.least < SMOOTHING, "{least} {bowl:?}");
         }
     }
 }

@@ -4,9 +4,9 @@ use super::conditions::{Condition, condense, most_conditions};
 use super::enclosure::{Enclosure, Region, Scope};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
-use crate::wire::{Reader, Writer, nearest};
+use crate::wire::{GREATEST_SCALE, Reader, Writer, nearest, scale_above};
 use feederwide_model::padded::{Matrix, Vector, phasors};
-use feederwide_model::{Complex, MOST_PHASES, Zonotope};
+use feederwide_model::{Complex, MOST_PHASES, Phasors, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
 /// can have: every bus on this side is near its estimate and within its limits, and the side answers with `output` at
@@ -29,7 +29,7 @@ impl Side {
         let (paraboloid, region) = (4 * (coordinates + 1 + phases), 4 * (coordinates + phases));
         let ranges = 3 * phases * (1 + Zonotope::BOX_NUMBERS);
         2 * region
-            + 4 * coordinates * coordinates
+            + (1 + 3 * coordinates * coordinates)
             + paraboloid
             + 4
             + 1
@@ -72,6 +72,13 @@ impl Side {
         phasors(&if is_subtree { &region.centre } else { output }.map(nearest))
     }
 
+    /// The voltages and the currents at the centre of the region, as the wire carries them.
+    pub fn at_cut(&self, is_subtree: bool) -> [Phasors; 2] {
+        let [input, output] = [&self.region.centre, &self.output.value]
+            .map(|parts| Phasors::from_column_slice(&phasors(&parts.map(nearest))[..self.phases()]));
+        if is_subtree { [input, output] } else { [output, input] }
+    }
+
     pub fn phases(&self) -> usize {
         self.region.phases
     }
@@ -91,9 +98,11 @@ impl Side {
         let moved: f64 = (0..size).map(|at| out.near(region.centre[at])).sum();
         assert!(moved == 0.0, "a region's centre is chosen from what the wire can carry");
         (0..phases).for_each(|at| _ = out.down(region.radii[at]));
+        let scale = scale_above(output.slope.amax()).min(GREATEST_SCALE);
+        out.scale(scale);
         for row in 0..size {
-            error[row / 2] +=
-                (0..size).map(|at| out.near(output.slope[(row, at)]) * widest[at / 2]).sum::<f64>();
+            let rounding = |at| scale * out.fraction(output.slope[(row, at)] / scale) * widest[at / 2];
+            error[row / 2] += (0..size).map(rounding).sum::<f64>();
         }
         (0..size).for_each(|row| error[row / 2] += out.near(output.value[row]));
         (0..phases).for_each(|at| _ = out.up(error[at]));
@@ -113,10 +122,10 @@ impl Side {
         let (centre, radii) =
             (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);
         let mut region = Region { phases, centre, radii, range_radii: radii };
-        let mut slope = Matrix::zeros();
+        let (mut slope, scale) = (Matrix::zeros(), input.scale()?);
         for row in 0..size {
-            let entries: Vector = read_vector(input, size, Reader::finite)?;
-            slope.set_row(row, &entries.transpose());
+            let entries: Vector = read_vector(input, size, Reader::fraction)?;
+            slope.set_row(row, &(scale * entries.transpose()));
         }
         let (value, error) =
             (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);

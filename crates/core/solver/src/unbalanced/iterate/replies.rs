@@ -3,7 +3,7 @@
 use super::{Iterate, wiring};
 use crate::line_end::Reply;
 use crate::response::{Response, Vector};
-use crate::scale::Outlay;
+use crate::scale::{Outlay, Side};
 use crate::session::Task;
 use crate::unbalanced::circuit::{Feed, loss_mw, shunt_demand};
 use crate::unbalanced::coordinates::{Part, Ratio};
@@ -131,6 +131,7 @@ impl<const D: usize> Iterate<D> {
         }
         let loaded =
             (!supply.corners.is_empty() && !children.is_empty()).then(|| supply.loaded_with(&demand));
+        let swing_pu = self.swing_pu();
         for (port, child) in site.child_ports().zip(children) {
             let size = self.ends[port].child_size(&self.scales);
             let least_loss = LEAST_HINGE_LOSS * self.scales.prices.resolution * size;
@@ -141,7 +142,7 @@ impl<const D: usize> Iterate<D> {
             let reply = Reply {
                 content: rest.transformed(&child.selection),
                 input: child.selection.apply(&child.demand.at(&self.point.supply)),
-                side: self.scales.for_child(self.ends[port].side()),
+                side: Side { swing_pu, ..self.scales.for_child(self.ends[port].side()) },
                 size,
             };
             self.ends[port].set_outgoing(reply, site, infeasible_reports);
