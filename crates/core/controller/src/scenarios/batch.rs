@@ -1,6 +1,6 @@
 //! The value of the scenario lane.
 
-use super::scenario::SCENARIOS;
+use super::scenario::{EMPTY, SCENARIOS};
 use feederwide_model::Session;
 use feederwide_solver::Message;
 
@@ -23,8 +23,9 @@ impl Batch {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let ((session, mask), mut rest): ((Session, u16), _) = postcard::take_from_bytes(bytes).ok()?;
         let mut batch = Self { session, ..Self::default() };
-        for (_, slot) in batch.messages.iter_mut().enumerate().filter(|(at, _)| mask & 1 << at != 0) {
-            let (message, after) = rest.split_at_checked(Message::BALANCED_BYTES)?;
+        for (at, slot) in batch.messages.iter_mut().enumerate().filter(|(at, _)| mask & 1 << at != 0) {
+            let length = if at == EMPTY { rest.len() } else { Message::BALANCED_BYTES };
+            let (message, after) = rest.split_at_checked(length)?;
             (*slot, rest) = (Some(Message::decode(message)?), after);
         }
         rest.is_empty().then_some(batch)

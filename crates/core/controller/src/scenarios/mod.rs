@@ -9,6 +9,7 @@
 //! - The sun is known only bus by bus. The buses [sample](sun) it for [`SAMPLING_TIME`], and then each may switch.
 //! - Where the next session has a provisional forecast, the scenarios are made from that, and it is one of them.
 //! - Before a tree's first forecast, the scenarios have sun and nothing else.
+//! - An unbalanced tree solves only its empty network, and only then. Every bus thus knows its way to the source from the first hop.
 //!
 //! A scenario is only ever a place to start. It has a lane of its own, is never voted on, and is not saved. After a
 //! restart it is made afresh from the bus's real iterate, once that has caught up, so it holds no reset values.
@@ -23,8 +24,8 @@ use crate::pace::Pace;
 use batch::Batch;
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
-use feederwide_solver::{Message, Solver};
-use scenario::{SCENARIOS, Scenario, empty_forecast, usual_price};
+use feederwide_solver::{Message, Solver, empty_forecast};
+use scenario::{EMPTY, SCENARIOS, Scenario, usual_price};
 use std::time::Duration;
 
 /// The lane that carries the scenarios' messages.
@@ -164,7 +165,7 @@ impl Scenarios {
             }
             let predecessor = match scenario {
                 Scenario::Price(_) => self.nearest_price(forecast.energy_price, base.energy_price),
-                Scenario::Sun(_) => self.iterate(at),
+                Scenario::Sun(_) | Scenario::Empty => self.iterate(at),
             };
             let mut solver = predecessor.filter(|_| has_predecessors).unwrap_or(solver).clone();
             solver.set_deep(true);
@@ -201,6 +202,9 @@ impl Scenarios {
     /// Begins to sample the sun, and returns the iterate to start from if there is a better one than the last.
     pub fn begin_session(&mut self, site: &Site, forecast: &Forecast, now: Instant) -> Option<&Solver> {
         let base = self.base.as_ref()?;
+        if site.wiring.is_some() {
+            return self.iterate(EMPTY);
+        }
         self.sampling = Some(Sampling {
             until: now + SAMPLING_TIME,
             own: SunSample::of_bus(site, base, forecast),
@@ -231,7 +235,7 @@ impl Scenarios {
         let sample = self.sampling.take()?.sum_without(None);
         let suns = SCENARIOS.iter().enumerate().filter_map(|(at, scenario)| match *scenario {
             Scenario::Sun(share) => self.iterate(at).map(|_| (at, share)),
-            Scenario::Price(_) => None,
+            Scenario::Price(_) | Scenario::Empty => None,
         });
         let (at, share) =
             suns.min_by(|one, other| sample.distance_to(one.1).total_cmp(&sample.distance_to(other.1)))?;

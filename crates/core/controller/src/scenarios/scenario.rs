@@ -9,11 +9,13 @@ pub(super) enum Scenario {
     Price(f64),
     /// Every solar device has this share of its rating available.
     Sun(f64),
+    /// The base of a cold unbalanced tree. Such a tree has no other scenarios: their messages would not fit in a datagram.
+    Empty,
 }
 
 /// A scenario's index here names it on the wire. At the highest price the devices' own costs hardly count, so it serves for
 /// any higher one too.
-pub(super) const SCENARIOS: [Scenario; 8] = [
+pub(super) const SCENARIOS: [Scenario; 9] = [
     Scenario::Price(0.0),
     Scenario::Price(0.5),
     Scenario::Price(1.0),
@@ -22,7 +24,11 @@ pub(super) const SCENARIOS: [Scenario; 8] = [
     Scenario::Sun(0.1),
     Scenario::Sun(0.45),
     Scenario::Sun(0.8),
+    Scenario::Empty,
 ];
+
+/// The place of [`Scenario::Empty`]. It is the last, so its message may have any length.
+pub(super) const EMPTY: usize = SCENARIOS.len() - 1;
 
 /// Before the first forecast there is no load to set against the sun, so the scenarios above this share are left out.
 const MOST_NET_SUN: f64 = 0.5;
@@ -43,12 +49,12 @@ pub(super) fn usual_price(usual: f64, price: f64) -> f64 {
     }
 }
 
-const GUESSED_PRICE: f64 = 50.0;
-
 impl Scenario {
     /// This scenario's version of `base`, if it has one.
     pub fn forecast(self, site: &Site, base: &Forecast, usual_price: f64) -> Option<Forecast> {
         match self {
+            Self::Empty => site.wiring.is_some().then(|| base.clone()),
+            _ if site.wiring.is_some() => None,
             Self::Price(factor) => {
                 (usual_price > 0.0).then(|| Forecast { energy_price: factor * usual_price, ..base.clone() })
             }
@@ -63,17 +69,6 @@ impl Scenario {
                 Some(Forecast { ranges: ranges.collect(), ..base.clone() })
             }
         }
-    }
-}
-
-/// What stands in for the base before the first forecast: no load, idle devices, and a guess at the prices. Any positive
-/// prices give the lines their curvature, and the solver scales the iterate to the real ones.
-pub(super) fn empty_forecast(site: &Site) -> Forecast {
-    Forecast {
-        energy_price: GUESSED_PRICE,
-        loss_price: GUESSED_PRICE,
-        ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 }; site.devices.len()],
-        ..Forecast::default()
     }
 }
 
