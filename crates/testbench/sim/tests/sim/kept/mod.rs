@@ -73,8 +73,7 @@ fn a_stopped_clock_that_no_link_shows_does_not_make_the_boot_seem_later() {
 
 /// Session 1 collapses the voltage, and every host is down from after it until just before session 3. Most seeds show it.
 #[test]
-#[should_panic(expected = "NoRecovery")]
-fn known_issue_the_first_session_after_an_outage_begins_from_an_iterate_that_has_run_away() {
+fn the_first_session_after_an_outage_does_not_begin_from_an_iterate_that_has_run_away() {
     for seed in 1..9 {
         let (period, links, policy) = (Duration::from_secs(77), Profile::Field, Policy::BestEffort);
         let options =
