@@ -22,9 +22,9 @@ const MONEY_MARGIN: f64 = 0.95;
 /// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
 /// further tries and the last resort begin with the usual ones.
 pub(super) const STAGES: [(Duration, Tactics); 11] = [
-    (Duration::from_secs(10), narrowing(PAIRING)),
+    (Duration::from_secs(10), softening(narrowing(PAIRING))),
     (LATE, searching(Tactics::USUAL)),
-    (Duration::from_secs(19), turning(1.0, doubting(3.0))),
+    (Duration::from_secs(19), turning(1.0, softening(doubting(3.0)))),
     (Duration::from_secs(22), turning(1.8, doubting(8.0))),
     (Duration::from_secs(25), Tactics::USUAL),
     (Duration::from_secs(31), PAIRING),
@@ -44,6 +44,10 @@ const OTHER_ROUNDINGS: Range<Duration> = Duration::from_secs(19)..Duration::from
 
 const fn doubting(edge_doubts: f64) -> Tactics {
     Tactics { edge_doubts, ..Tactics::USUAL }
+}
+
+const fn softening(tactics: Tactics) -> Tactics {
+    Tactics { softens_legs: true, ..tactics }
 }
 
 const fn turning(strength: f64, tactics: Tactics) -> Tactics {
@@ -107,6 +111,7 @@ impl Basis<'_> {
             edge_share: if staged.edge_doubts > 1.0 { 1.0 } else { self.iteration.solver().edge_share() },
             pairs_legs: staged.pairs_legs && is_unbalanced && !self.site.devices.is_empty(),
             stiffens_legs: self.iteration.solver().has_stale_prices(),
+            softens_legs: staged.softens_legs && is_unbalanced,
             turning_legs: staged.turning_legs.filter(|_| is_unbalanced && !has_margin && !is_best_effort),
             searches_widely: staged.searches_widely && is_unbalanced && !self.site.devices.is_empty(),
             narrows_regions: staged.narrows_regions && is_unbalanced && (has_margin || is_best_effort),
