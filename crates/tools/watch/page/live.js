@@ -68,7 +68,9 @@ function setTree(nth) {
 function take(view) {
   noteGap();
   Object.assign(live, { view, received: Date.now() });
-  if (!live.isTreePicked && view.worst_tree !== null) setTree(view.worst_tree);
+  const isAHostLost = view.hosts.some((host) => host.answers === false);
+  const worst = view.worst_tree ?? (isAHostLost ? view.tree_order[0] : null);
+  if (!live.isTreePicked && worst !== null) setTree(worst);
   view.trees.forEach(({ counts }, nth) => {
     const timeline = live.timelines[nth];
     if (JSON.stringify(timeline.at(-1)?.counts) !== JSON.stringify(counts)) timeline.push({ time: live.received, counts });
