@@ -39,6 +39,7 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## When the forecast is wrong
 - [Weather](weather.md): volt-var curves, the width of the margin, and shedding overloads.
+- [Beating tuned curves](beating-tuned-curves.md): steeper and slower curves, and shedding for voltage and for import.
 - [Regulators and capacitors](regulators.md): why their own controls must be off, and how their buses command them.
 
 ## Agreeing on them
@@ -72,6 +73,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Devices](devices.md): releasing real inverters, register steps, devices out of reach, and batteries.
 - [Measured delivery](measured-delivery.md): judging a device by what it does, without false alarms.
 - [One record of a device](device-record.md), one authority to write, and an interface without timers.
+- [The changeover](changeover.md): keeping devices steady between two sessions, and what a lost device or regulator must cost.
 - [The register](register.md): one list from which every bundle's devices are written.
 - [Devices that poll](polling-clients.md): the changeover and the takeover for IEEE 2030.5 clients, and the choice of libraries.
 - [SunSpec without sockets](sunspec-without-sockets.md), [what a device is found with](what-a-device-is-found-with.md), and [a least power factor](least-power-factor.md).

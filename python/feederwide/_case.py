@@ -113,7 +113,7 @@ class Case:
     def add_curves_and_margins(self, machines: "pd.Series[bool] | bool" = False) -> None:
         """Prepares the case for real weather (docs/study/weather.md), and says so in `notes`. Call it again after adding much solar power.
 
-        Solar inverters and batteries get volt-var curves, and `limits` is replaced by margins that suit the network.
+        Solar inverters and batteries get volt-var curves, flexible loads may be shed, and `limits` is replaced by margins that suit the network.
         `machines` marks the devices that are no inverters, and so keep fixed setpoints. So do those at a bus with a `referral`,
         and those with an `export_limit_kw`.
         """
@@ -121,7 +121,7 @@ class Case:
             machines = machines | self.devices["export_limit_kw"].notna()
         if "referral" in self.buses:  # a curve would be in the case's voltages, but an inverter measures real ones
             machines = machines | self.devices["bus"].isin(self.buses["bus"][(self.buses["referral"] - 1).abs() > 1e-4])
-        control = ((self.devices["kind"] == "flex") | machines).map({True: "fixed", False: "curve"})
+        control = (((self.devices["kind"] == "flex") & self.devices["q_per_p"].isna()) | machines).map({True: "fixed", False: "curve"})
         self.devices["control"] = control.mask(self.devices.get("control", control).isin(["untimed"]), "untimed")
         self.limits = pd.DataFrame(self._checked().sized_margins())
         widest_pu, share = self.limits["v_margin_pu"].max(), self.limits["i_margin_share"].max()

@@ -136,6 +136,9 @@ impl Order {
                 ("following", Some(session.0), shed_mw.or(Some(told.told_p())), told.curve())
             }
             Mode::Local => ("released", None, device.fallback_mw, own_curve),
+            Mode::Bridge(bridge) => {
+                ("released", None, bridge.cap_mw.or(device.fallback_mw), bridge.curve(own_curve))
+            }
             Mode::Fallback => ("fallback", None, device.fallback_mw, own_curve),
         };
         Self {

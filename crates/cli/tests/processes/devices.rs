@@ -67,7 +67,7 @@ impl Rig {
             (None, None) => is_near(seen.q, told("q_kvar")),
             (Some([first, low, high, last]), Some(slope)) => {
                 let slope_share = (first.1 - last.1) / (last.0 - high.0 + low.0 - first.0) / slope;
-                (seen.q, seen.response_s, high.1) == (None, Some(10.0), low.1)
+                (seen.q, seen.response_s, high.1) == (None, Some(20.0), low.1)
                     && is_near(Some(low.0 + CURVE_PU), told("v_pu"))
                     && is_near(Some(high.0 - CURVE_PU), told("v_pu"))
                     && is_near(Some(low.1), told("q_kvar"))
@@ -362,18 +362,22 @@ fn curves_outlive_their_timer_and_a_restart_and_then_give_way_to_the_fallback_cu
 }
 
 #[test]
-fn a_curve_that_cannot_be_dropped_holds_its_neighbour_at_a_slow_ramp_until_its_timer_is_out() {
+fn a_curve_that_cannot_be_dropped_holds_its_neighbour_on_a_bridge_until_its_timer_is_out() {
     let rig = Rig::new(&[("curved solar", "705"); 2], 12);
     let first = rig.run_session(1);
     assert_eq!(first[1].ramp, Some(100));
     rig.inverters.set_mood(0, "deaf");
     rig.host.give(2);
     rig.wait_for_problem(0, "unconfirmed", "has not adopted");
+    let has_local_curve = |seen: Seen| {
+        let is_level = |[_, low, high, _]: [(f64, f64); 4]| low.0 < 0.95 && high.0 > 1.05 && low.1 == high.1;
+        seen.response_s == Some(60.0) && seen.curve.is_some_and(is_level)
+    };
     let waiting = rig.inverters.look()[1];
-    assert!((waiting.p, waiting.ramp) == (None, Some(1)) && has_fallback_curve(waiting), "{waiting:?}");
+    assert!((waiting.p, waiting.ramp) == (None, Some(1)) && has_local_curve(waiting), "{waiting:?}");
     wait_until("the neighbour applies", || {
         let seen = rig.inverters.look();
-        let has_applied = seen[1].p.is_some() || !has_fallback_curve(seen[1]);
+        let has_applied = seen[1].p.is_some() || !has_local_curve(seen[1]);
         assert!(!has_applied || seen[0].curve != first[0].curve, "two sessions at once: {seen:?}");
         has_applied
     });

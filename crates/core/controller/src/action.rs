@@ -2,7 +2,7 @@
 
 use crate::LeftOut;
 use crate::Slot;
-use feederwide_model::{HostId, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
+use feederwide_model::{HostId, Leeway, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use strum::{IntoStaticStr, VariantArray};
@@ -49,13 +49,17 @@ pub enum Action {
         order: Order,
         /// With a release, the positions of devices that are known to hold no older setpoint. It need not wait for them.
         already_released: Vec<usize>,
+        /// With a release, the setpoints that are to follow once the neighbours have released. It is empty if none will.
+        next: Vec<Option<Setpoint>>,
     },
     /// Contact the bus's devices now, and call `on_device` for each, even if nothing has changed.
     ///
     /// Only a host that has called `on_device` before is asked.
     ProbeDevices,
-    /// Have the bus's solar inverters shed, or give back, in proportion to this.
+    /// Have the bus's devices shed, or give back, in proportion to this.
     Shed(Overload),
+    /// Have each device shed by these terms, under the setpoints that come next.
+    Allow(Vec<Leeway>),
     /// Put this in the record.
     Report(Event),
 }
@@ -78,16 +82,6 @@ pub enum Order {
         /// One for each of its steppers. They are absolute, so a repeat of the order moves nothing.
         positions: Vec<Position>,
     },
-}
-
-impl Order {
-    /// The setpoints and their session, unless this is a release.
-    pub fn setpoints(&self) -> Option<(Session, &[Option<Setpoint>])> {
-        match self {
-            Self::Release => None,
-            Self::Apply { session, setpoints, .. } => Some((*session, setpoints)),
-        }
-    }
 }
 
 /// Something that happened at this bus, for the record.

@@ -1,6 +1,6 @@
-//! Tells the buses beyond an overloaded line to shed export. `docs/operate/devices.md` has the whole story.
+//! Tells the buses beyond an overloaded line to shed. `docs/operate/devices.md` has the whole story.
 //!
-//! Each bus tells its children one number: the worst overload by export between itself and the source. A line speaks up
+//! Each bus tells its children one number: the worst overload between itself and the source, with its direction. A line speaks up
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
 //! nothing. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
@@ -13,8 +13,8 @@ use std::time::Duration;
 
 pub(crate) const OVERLOAD_LANE: Lane = 4;
 
-/// With a lower power factor than this, shedding all of a line's export would take less than a seventh off its current.
-const LEAST_EXPORT_SHARE: f64 = 0.5;
+/// With a lower power factor than this, shedding all of a line's real power would take less than a seventh off its current.
+const LEAST_REAL_SHARE: f64 = 0.5;
 
 /// A line falls silent when it has had this share of room for so long.
 const SPARE_ROOM: f64 = 0.02;
@@ -32,12 +32,16 @@ pub(crate) struct Message {
     pub per_mille: i16,
     /// The time from the measurement until this was offered.
     pub age_ms: u16,
+    pub is_import: bool,
 }
 
 impl Message {
+    const NO_NEWS: Self = Self { per_mille: 0, age_ms: u16::MAX, is_import: false };
+
+    /// Before version 6, every overload is taken for one by export.
     fn encode(&self, wire_version: u8) -> Vec<u8> {
         let mut out = Writer::after(Vec::new(), wire_version);
-        out.put(self);
+        out.put(if self.is_import && wire_version < 6 { &Self::NO_NEWS } else { self });
         out.bytes
     }
 }
@@ -64,12 +68,13 @@ impl Overloads {
         let Some((Measurement { v_pu, i_pu, p }, level_pu)) = meter.reading(site, now).zip(level_pu) else {
             return;
         };
-        let share = if -p > LEAST_EXPORT_SHARE * v_pu * i_pu { i_pu / level_pu - 1.0 } else { -1.0 };
+        let share = if p.abs() > LEAST_REAL_SHARE * v_pu * i_pu { i_pu / level_pu - 1.0 } else { -1.0 };
         if share > 0.0 || (now < self.speaks_until && share > -SPARE_ROOM) {
             self.speaks_until = now + QUIET_AFTER;
         }
         if now < self.speaks_until && share > -Overload::MOST_ROOM {
-            self.own = Some(Overload { share, measured_at: now, expires: now + READING_LASTS });
+            self.own =
+                Some(Overload { share, is_import: p > 0.0, measured_at: now, expires: now + READING_LASTS });
         }
     }
 
@@ -79,7 +84,8 @@ impl Overloads {
             self.is_unsupplied = true;
             return true;
         }
-        let Some(Message { per_mille, age_ms }) = Reader::new(update.bytes, update.wire_version).take()
+        let Some(Message { per_mille, age_ms, is_import }) =
+            Reader::new(update.bytes, update.wire_version).take()
         else {
             return false;
         };
@@ -87,6 +93,7 @@ impl Overloads {
         let age = update.age + Duration::from_millis(age_ms.into());
         self.heard = (age < OLDEST).then(|| Overload {
             share: (f64::from(per_mille) / 1e3).max(-Overload::MOST_ROOM),
+            is_import,
             measured_at: Instant::default() + (now - Instant::default()).saturating_sub(age),
             expires: now + READING_LASTS.saturating_sub(update.age),
         });
@@ -110,16 +117,17 @@ impl Overloads {
     /// Tells the children any news that is due, and returns it for the bus's own devices.
     pub fn tell(&mut self, site: &Site, links: &mut [Link], now: Instant) -> Option<Overload> {
         if std::mem::replace(&mut self.has_told_unsupplied, self.is_unsupplied) != self.is_unsupplied {
-            let no_news = Message { per_mille: 0, age_ms: u16::MAX };
-            let write =
-                |version| if self.is_unsupplied { UNSUPPLIED.to_vec() } else { no_news.encode(version) };
+            let write = |version| {
+                if self.is_unsupplied { UNSUPPLIED.to_vec() } else { Message::NO_NEWS.encode(version) }
+            };
             site.child_ports()
                 .for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, Duration::ZERO, now));
         }
         let worst = self.news(now).filter(|_| self.next_message <= now)?;
         (self.told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
         let age_ms = (now - worst.measured_at).as_millis().try_into().unwrap_or(u16::MAX);
-        let message = Message { per_mille: (1e3 * worst.share).round() as i16, age_ms };
+        let message =
+            Message { per_mille: (1e3 * worst.share).round() as i16, age_ms, is_import: worst.is_import };
         let write = |version| message.encode(version);
         site.child_ports().for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, LATENCY_BUDGET, now));
         Some(worst)
@@ -140,7 +148,7 @@ mod tests {
     fn a_message_that_has_waited_or_a_measurement_that_is_old_is_no_news() {
         let now = Instant::default() + 2 * OLDEST;
         let is_news = |waited_s, age_ms| {
-            let bytes = &Message { per_mille: 100, age_ms }.encode(crate::WIRE_VERSION);
+            let bytes = &Message { per_mille: 100, age_ms, is_import: false }.encode(crate::WIRE_VERSION);
             let (mut overloads, age) = (Overloads::default(), Duration::from_secs(waited_s));
             overloads.hear(
                 Update {

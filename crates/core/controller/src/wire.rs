@@ -128,7 +128,7 @@ layout! {
         0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample), 5 SpreadIterate(session, sample, spread),
     };
 
-    struct overloads::Message { per_mille, age_ms };
+    struct overloads::Message { per_mille, age_ms, is_import since 6 };
 }
 
 #[cfg(test)]
@@ -152,6 +152,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [88, 13, 22, 41, 2].map(Some));
+        assert_eq!(lengths, [88, 13, 22, 41, 3].map(Some));
     }
 }

@@ -220,7 +220,7 @@ impl EndDevice {
                 let Offer { order, power, .. } = wanted.ok_or(Cause::Outdated)?;
                 self.schedule.publish(order, power, end_s, now);
             }
-            Change::Release => {
+            Change::Release | Change::Bridge(_) => {
                 self.schedule.release(Power { p: self.cap(fallback_mw).unwrap_or(0.0), q: 0.0 }, now)
             }
             Change::Fallback | Change::Rehearse(_) => {}

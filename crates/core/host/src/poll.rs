@@ -5,7 +5,9 @@ use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Record, Tap};
-use feederwide_controller::{Action, Address, Cause, ERASED_RECORD, EventKind, Hindrance, Slot, Ticket};
+use feederwide_controller::{
+    Action, Address, Cause, ERASED_RECORD, EventKind, Hindrance, Order, Slot, Ticket,
+};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, SessionId, Train};
 use feederwide_supervisor::{Output as Supervised, Supervisor};
@@ -115,11 +117,14 @@ impl<T: Tap> Host<T> {
                 self.copy(place, slot, &record, now);
                 self.write(place, slot, record.into(), Some(ticket), now, out);
             }
-            Action::Command { ticket, order, already_released } => {
+            Action::Command { ticket, order, already_released, next } => {
                 if bus.supervising.is_some() {
                     let arrived = bus.arrived_devices();
                     self.tell_supervisor(place, |own| {
-                        own.command(ticket, &order, &already_released);
+                        match order {
+                            Order::Release => own.change_over(ticket, &next, &already_released),
+                            Order::Apply { .. } => own.command(ticket, &order, &already_released),
+                        }
                         arrived.into_iter().for_each(|position| own.set_arrived(position));
                     });
                 } else {
@@ -129,6 +134,7 @@ impl<T: Tap> Host<T> {
             }
             Action::ProbeDevices => self.tell_supervisor(place, Supervisor::probe),
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),
+            Action::Allow(leeways) => self.tell_supervisor(place, |supervisor| supervisor.allow(&leeways)),
             Action::Report(event) => {
                 if bus.inbox.held.note_report(&event) {
                     bus.write_held(&mut self.disk, now, out);

@@ -30,11 +30,13 @@ pub struct Terminals {
     pub v_pu: Option<f64>,
 }
 
-/// How the worst line between a bus and its source is loaded by export.
+/// How the worst line between a bus and its source is loaded.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Overload {
     /// By what share its current is above the level at which it sheds. Below that level it is negative.
     pub share: f64,
+    /// Whether its power flows away from the source.
+    pub is_import: bool,
     /// When that was measured, as far as the links can tell.
     pub measured_at: Instant,
     /// From when it is to be ignored.
@@ -44,4 +46,13 @@ pub struct Overload {
 impl Overload {
     /// No line tells of more room than this, and where none tells anything there is this much.
     pub const MOST_ROOM: f64 = 0.2;
+}
+
+/// When and how far one device may leave its setpoint, for what it measures itself or hears of the lines.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Leeway {
+    /// The lowest and the highest voltage that the session has proved of its bus.
+    pub proved_pu: [f64; 2],
+    /// The most that its forecast lets it inject, in MW.
+    pub most_mw: f64,
 }

@@ -1,6 +1,7 @@
 //! All the controls of one device.
 
 use crate::Fault;
+use crate::bridge::Spares;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED};
 use crate::older::{Mirroring, OlderLimit};
@@ -33,6 +34,7 @@ pub(crate) struct Controls {
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
+    pub spares: Spares,
     pub rivals: Rivals,
     pub capability: Capability,
     pub cone: Option<Cone>,
@@ -103,6 +105,8 @@ impl Controls {
             (is_whole, lacks_cap) = (false, true);
             keeps_other_curve |= self.volt_var.is_none();
         }
+        is_in_force |= self.spares.are_in_force(device).await?.contains(&true);
+        let bridge = if is_in_force { self.read_bridge(device).await? } else { None };
         let has_rivals = !device.holds(&self.rivals.switches).await?;
         is_whole &= !has_rivals;
         timers_s.retain(|&timer_s| timer_s != real.timer_s);
@@ -128,7 +132,7 @@ impl Controls {
         }
         if let Some(limit) = &self.older_limit {
             let mut own = Vec::new();
-            for control in self.separate_cap.iter().chain([&self.real]) {
+            for control in self.separate_cap.iter().chain(&self.spares.limit).chain([&self.real]) {
                 let found = control.read(device).await?;
                 own.extend(found.is_set_up.then_some((found.value, found.timer_s)));
             }
@@ -141,6 +145,7 @@ impl Controls {
             cap_mw: Some(cap_mw),
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
+            bridge,
             resolution: Resolution {
                 p,
                 q,
@@ -194,7 +199,11 @@ impl Controls {
                 Ok(())
             }
             Change::Rehearse(setpoint) => self.prepare(writer, setpoint, None).await.map(drop),
-            Change::Release => self.release(writer).await,
+            Change::Release => {
+                let outcome = self.switch_off(writer, None).await;
+                outcome.and(self.spares.release(writer).await).and(self.fallback_curve(writer).await)
+            }
+            Change::Bridge(bridge) => self.bridge(writer, bridge).await,
             Change::Fallback => {
                 self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await?;
                 writer.ensure_all(&self.leftovers).await?;
@@ -314,13 +323,14 @@ impl Controls {
         writer.try_span([self.real.enable, reactive.enable], to).await
     }
 
-    /// The cap comes back before the setpoint goes. A control that fails does not keep the others in force.
-    async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+    /// The cap comes back before the setpoint goes, unless that is the switch to `keep`. A control that fails does not keep the others in force.
+    pub async fn switch_off(&self, writer: &mut Writer<'_>, keep: Option<Register>) -> Result<(), Fault> {
         let mut outcome = Ok(());
         if let Some(ramp) = self.ramp {
             outcome = writer.ensure(ramp, RELEASED_RAMP).await;
         }
-        for control in self.separate_cap.iter().chain(self.of_setpoint()).chain(&self.displaced) {
+        let controls = self.separate_cap.iter().chain(self.of_setpoint()).chain(&self.displaced);
+        for control in controls.filter(|control| Some(control.enable) != keep) {
             if control.enable == self.real.enable && control.read(writer.device).await?.is_in_force {
                 outcome = outcome.and(self.switch_both(writer, DISABLED).await.map(drop));
             }
@@ -328,10 +338,10 @@ impl Controls {
                 outcome = outcome.and(control.release(writer).await);
             }
         }
-        outcome.and(self.fallback_curve(writer).await)
+        outcome
     }
 
-    async fn fallback_curve(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+    pub async fn fallback_curve(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         let Some(volt_var) = &self.volt_var else { return Ok(()) };
         volt_var.fall_back(writer).await
     }

@@ -8,6 +8,7 @@
 //! A limit stands for a setpoint only on a solar inverter. A function without a revert timer is used only in a device
 //! whose case says so. A fallback cap is kept by `WMaxLimPct`, which can revert to a value only in model 704.
 
+use crate::bridge::Spares;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED, WATTS_PER_MEGAWATT};
 use crate::controls::{CapProblem, Controls, FREE_RAMP};
@@ -18,7 +19,7 @@ use crate::ratings::{self, PowerLimit};
 use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::{Fault, Target};
-use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
+use feederwide_model::{ControlMode, Curve, Device, DeviceKind, KW_PER_MW, tolerance};
 use sunspec::models::{model121::Model121, model123::Model123, model124::Model124};
 use sunspec::models::{model702::Model702, model704::Model704, model705::Model705};
 use sunspec::{EnumValue, ModelAddr};
@@ -94,8 +95,21 @@ async fn controls_704(
 
     let vars = || vars_704(model, at, ratings.as_ref());
     let reactive = || choose(device, [vars()], "VarSet and VarSetPct in model 704, and so needs a `q_per_p`");
+    let is_fixed = device.q_per_p.is_none() && !device.has_curve();
+    let idle_curves = if is_fixed { models.read_if_sound::<Model705>(unit).await? } else { None };
     let mut leftovers =
         if volt_var.is_none() { former_curve(unit, models, model).await? } else { Vec::new() };
+    let is_limit_off = model.w_max_lim_pct_ena.is_some_and(|switch| i32::from(switch.to_repr()) == DISABLED);
+    let may_borrow_limit = is_limit_idle && (is_limit_off || !former_cap(model, at).is_empty());
+    let spares = Spares {
+        limit: limit().filter(|_| may_borrow_limit).and_then(Spares::lifted),
+        curves: idle_curves
+            .filter(|curves| i32::from(curves.ena.to_repr()) == DISABLED || !leftovers.is_empty())
+            .zip(ratings.as_ref().and_then(ratings::va_max))
+            .and_then(|(curves, va_max)| VoltVar::new(curves, models.at(), va_max, Curve::flat(0.0))),
+        rating_mw: device.most_p(),
+        are_borrowed: false,
+    };
     if is_limit_idle {
         leftovers.extend(former_cap(model, at));
     }
@@ -109,6 +123,7 @@ async fn controls_704(
         ramp: has_ramp.then(|| Register::of("WRmp", at, Model704::W_RMP)),
         separate_cap,
         cap_problem,
+        spares: Spares { are_borrowed: !leftovers.is_empty(), ..spares },
         leftovers,
         rivals: Rivals::default(),
         capability,
@@ -151,6 +166,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         separate_cap: None,
         cap_problem,
         leftovers: Vec::new(),
+        spares: Spares { rating_mw: device.most_p(), ..Spares::default() },
         rivals: Rivals::default(),
         capability: older.capability,
         cone: older.cone,

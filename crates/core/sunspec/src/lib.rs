@@ -27,6 +27,7 @@
 //! | `meter` | what a line's meter measures |
 //! | `stepper` | regulators and capacitors, over plain Modbus |
 
+mod bridge;
 mod connection;
 mod control;
 mod controls;

@@ -112,6 +112,15 @@ impl Models {
         M::parse(&words).map(Some).map_err(|error| failed(error.to_string()))
     }
 
+    /// The same for a model that the device can be driven without. One that it refuses, or that makes no sense, counts as none.
+    pub async fn read_if_sound<M: Model>(&self, unit: &mut Connection) -> Result<Option<M>, Fault> {
+        let ModelAddr { addr, len, .. } = self.at::<M>();
+        match unit.read_span(addr..addr + len).await {
+            Err(error) if !error.is_illegal() => Err(Fault::Discovery(format!("model {}: {error}", M::ID))),
+            words => Ok(words.ok().and_then(|words| M::parse(&words).ok())),
+        }
+    }
+
     /// Has a model remembered, so that its points cost no further requests.
     pub async fn fetch<M: Model>(&self, unit: &mut Connection) -> Result<(), Fault> {
         let ModelAddr { addr, len, .. } = self.at::<M>();

@@ -12,7 +12,7 @@ use crate::{Fault, Line, Permission, discovery};
 
 use feederwide_host::Now;
 use feederwide_model::{ControlMode, Curve, Device, DeviceKind, Instant, Site};
-use feederwide_supervisor::{Reading, Request, Restraint, Writes};
+use feederwide_supervisor::{Change, Reading, Request, Restraint, Writes};
 use std::time::Duration;
 
 /// The caller gives up a discovery after this time, and likewise all the reads and writes of a request.
@@ -155,6 +155,7 @@ impl Unit {
                 writes,
                 quirks: &mut self.quirks,
             };
+            controls.spares.are_borrowed |= matches!(change, Change::Bridge(_));
             controls.write(writer, change).await?;
         } else {
             measured = sensors.read(connection, self.target.device.kind, &mut self.known_points).await?;

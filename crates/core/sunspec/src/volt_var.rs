@@ -8,7 +8,7 @@ use crate::Fault;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{DISABLED, ENABLED, Found, per_cent};
 use crate::writer::Writer;
-use feederwide_model::{CURVE_RESPONSE_S, Corner, Curve, DeviceTiming, FALLBACK_RESPONSE_S, Levels};
+use feederwide_model::{Bridge, CURVE_RESPONSE_S, Corner, Curve, DeviceTiming, FALLBACK_RESPONSE_S, Levels};
 use std::time::Duration;
 use sunspec::models::model705::{Crv, CrvDeptRef, CrvPri, Model705, Pt};
 use sunspec::{EnumValue, Group, ModelAddr};
@@ -92,18 +92,46 @@ impl VoltVar {
 
     /// Stores a session's curve, and prepares the way back from it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
+        self.prepare_with(writer, curve, CURVE_RESPONSE_S).await
+    }
+
+    async fn prepare_with(
+        &self,
+        writer: &mut Writer<'_>,
+        curve: Curve,
+        response_s: f64,
+    ) -> Result<(), Fault> {
         writer.ensure(self.timer, writer.timer_s).await?;
         self.store_fallback(writer).await?;
-        self.store(writer, SESSION, curve, CURVE_RESPONSE_S).await
+        self.store(writer, SESSION, curve, response_s).await
     }
 
     /// Puts the prepared curve in force. The timer is running before it is adopted.
     pub async fn hold(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
+        self.hold_with(writer, curve, CURVE_RESPONSE_S).await
+    }
+
+    /// Puts the curve of `bridge` in force. It has the fallback's response time, which no session's curve has.
+    pub async fn bridge(&self, writer: &mut Writer<'_>, bridge: Bridge) -> Result<(), Fault> {
+        self.prepare_with(writer, bridge.curve(self.fallback), FALLBACK_RESPONSE_S).await?;
+        self.hold_with(writer, bridge.curve(self.fallback), FALLBACK_RESPONSE_S).await
+    }
+
+    /// The reactive power of such a curve, if one is in force.
+    pub async fn bridged_q(&self, device: &mut Connection) -> Result<Option<f64>, Fault> {
+        if device.read(self.enable_switch()).await? == DISABLED {
+            return Ok(None);
+        }
+        let q = self.read(device).await?.0.value.0[1].q;
+        Ok((q != 0.0 && device.holds(&self.settings(ACTIVE, FALLBACK_RESPONSE_S)).await?).then_some(q))
+    }
+
+    async fn hold_with(&self, writer: &mut Writer<'_>, curve: Curve, response_s: f64) -> Result<(), Fault> {
         if writer.device.read(self.enable_switch()).await? == DISABLED {
             self.adopt(writer, FALLBACK, &self.fallback_in(ACTIVE)).await?;
         }
         self.enable(writer).await?;
-        self.adopt(writer, SESSION, &self.image(ACTIVE, curve, CURVE_RESPONSE_S)).await
+        self.adopt(writer, SESSION, &self.image(ACTIVE, curve, response_s)).await
     }
 
     pub async fn enable(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {

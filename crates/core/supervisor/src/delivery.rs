@@ -56,6 +56,8 @@ pub(crate) struct Told {
     pub values: Values,
     /// The real power that the proof counts on, which is less than a lifted cap.
     pub proved_mw: f64,
+    /// What it has been shed to. That moves, so anything between it and the setpoint is right.
+    pub shed_mw: Option<f64>,
 }
 
 /// What a device measured.
@@ -244,12 +246,12 @@ fn findings(device: &Device, told: Told, at: Option<Measured>) -> [Finding; 2] {
     [find(at.p, real_band(device, told, at)), reactive]
 }
 
-fn real_band(device: &Device, Told { values, proved_mw }: Told, at: Measured) -> [f64; 2] {
-    let rating = device.s_max_mva;
+fn real_band(device: &Device, Told { values, proved_mw, shed_mw }: Told, at: Measured) -> [f64; 2] {
+    let (rating, shed_mw) = (device.s_max_mva, shed_mw.unwrap_or(values.p));
     if device.kind != DeviceKind::Solar {
-        return within_circle([values.p; 2], device, at.power().q);
+        return within_circle([values.p, shed_mw], device, at.power().q);
     }
-    let counted_on = proved_mw.min(values.p);
+    let counted_on = proved_mw.min(shed_mw);
     let is_dead = counted_on > SUNNY_SHARE * rating && at.p < DARK_SHARE * rating;
     [if is_dead { counted_on } else { f64::MIN }, values.p]
 }

@@ -1,5 +1,6 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
+mod bridging;
 mod restraint;
 
 use crate::ability::Ability;
@@ -141,6 +142,11 @@ pub(crate) struct DeviceVisits {
     lacks_cap: bool,
     pub shedding: Shedding,
     restrained: restraint::Restrained,
+    bridging: Option<bridging::Bridging>,
+    /// Whether it has failed to take one. It then gets only the simplest.
+    has_refused_bridge: bool,
+    /// By the last reading.
+    reading_time: Duration,
     /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
     shed_read: Option<f64>,
     shed_written: Option<f64>,
@@ -193,6 +199,9 @@ impl DeviceVisits {
             lacks_cap: false,
             shedding: Shedding::new(device),
             restrained: Default::default(),
+            bridging: None,
+            has_refused_bridge: false,
+            reading_time: Duration::ZERO,
             shed_read: None,
             shed_written: None,
             reporter: Reporter::new(position, device.id, now),
@@ -261,7 +270,7 @@ impl DeviceVisits {
             (self.shed_read, self.shed_written) = (None, None);
             (self.judge, self.reporter.status.delivery) = (Judge::default(), None);
         }
-        (self.goal, self.needs_reading) = (goal, true);
+        (self.goal, self.needs_reading, self.bridging) = (goal, true, None);
         self.reporter.status.was_found_following = false;
     }
 
@@ -307,7 +316,8 @@ impl DeviceVisits {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }
         if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
-            let cap_mw = self.reporter.record.cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
+            let cap_mw = self.bridge().and_then(|bridge| bridge.cap_mw).or(self.reporter.record.cap_mw);
+            let cap_mw = cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
             status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
         }
         // A former host that has not heard of the move visits it twice in this time, and restores its setpoint.
@@ -393,7 +403,7 @@ impl DeviceVisits {
             if self.permitted_until.take().is_some() && self.is_effect_of(change, &reading) {
                 self.permit.left(contents);
             }
-            if matches!(change, Change::Hold(..) | Change::Renew) {
+            if matches!(change, Change::Hold(..) | Change::Renew | Change::Bridge(_)) {
                 self.renewals.schedule(asked, self.timer().revert, &reading, self.timing);
                 self.lapse.set_untimed(contents.lasts.is_none());
             }
@@ -428,6 +438,7 @@ impl DeviceVisits {
         }
         self.recognise(&reading, turn);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
+        self.reading_time = reading.reading_time;
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
@@ -457,8 +468,7 @@ impl DeviceVisits {
             }
             // Only the first reading of a visit moves the cap, so that every visit ends.
             if change.is_none() {
-                let output_mw = reading.terminals.map(|terminals| terminals.power.p);
-                self.shedding.step(setpoint.told_p(), output_mw, turn.now);
+                self.shedding.step(setpoint, self.counted_on().capability, reading.terminals, turn.now);
             }
         }
         if self.needs_reading || is_new_successor {
@@ -483,6 +493,9 @@ impl DeviceVisits {
             Change::Release | Change::Fallback | Change::Rehearse(_) => {
                 after.holder == before.holder && !after.is_in_force
             }
+            Change::Bridge(_) => {
+                after.holder == before.holder && (!after.is_in_force || self.is_on_bridge(reading))
+            }
             Change::Renew => false,
         }
     }
@@ -503,7 +516,8 @@ impl DeviceVisits {
             }
         }
         let is_marked = self.mark == Some(holder);
-        self.lapse.note_found(is_marked && !self.is_mark_blind, is_in_force, turn.now, turn.terms);
+        let has_setpoint = is_in_force && !self.is_on_bridge(reading);
+        self.lapse.note_found(is_marked && !self.is_mark_blind, has_setpoint, turn.now, turn.terms);
         // Marks come round, so without the lease a mark is ours only if it has been so without a break.
         self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(turn.now));
         let is_ours = self
@@ -514,7 +528,7 @@ impl DeviceVisits {
         self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));
         // A device that polls could not show a successor's mark, so its setpoint is not held over.
         self.own_until = if is_own && !reading.is_polled { turn.now + self.timing.revert } else { turn.now };
-        let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
+        let is_met = self.follows(reading) || (self.goal == Goal::Release && !has_setpoint);
         if is_in_force && !is_met && (self.progress == Progress::Held || self.may_hold.is_none()) {
             self.may_hold = Some(Lingering::Unknown);
         }
@@ -562,6 +576,7 @@ impl DeviceVisits {
     fn needed_change(&self, reading: &Reading) -> Option<Change> {
         let Contents { holder, is_in_force, .. } = reading.contents;
         match self.goal {
+            _ if self.bridging.is_some() => None,
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark != Some(holder) => {
                 // A successor is overtaken in its turn, so that it can see that.
@@ -581,20 +596,21 @@ impl DeviceVisits {
         }
     }
 
-    /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` the cap only rises.
+    /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` it only sheds less.
     /// That goes back towards what was committed, and needs no more than a renewal does.
     fn needed_shedding(&self, is_permitted: bool) -> Option<Change> {
         let Goal::Hold(_, setpoint) = self.goal else { return None };
         let shed_mw = self.lowered(setpoint);
-        let rises = shed_mw.unwrap_or(f64::INFINITY) > self.shed_read.unwrap_or(f64::INFINITY);
-        (shed_mw != self.shed_read && (rises || is_permitted)).then_some(Change::Shed(setpoint, shed_mw))
+        let [from_mw, to_mw] = [self.shed_read, shed_mw].map(|mw| mw.unwrap_or(setpoint.told_p()));
+        let goes_back = self.shedding.gives_way(to_mw, from_mw);
+        (shed_mw != self.shed_read && (goes_back || is_permitted)).then_some(Change::Shed(setpoint, shed_mw))
     }
 
     /// Writes, or ends the visit. `done` is the write that `reading` came from.
     fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
         let (now, terms) = (turn.now, turn.terms);
-        let needed = self.needed_change(reading).filter(|&change| self.orders_allow(change));
-        let needed = needed.filter(|&change| !reading.awaits(change));
+        let needed = self.keep_bridging(reading, done, turn).or_else(|| self.needed_change(reading));
+        let needed = needed.filter(|&change| self.orders_allow(change) && !reading.awaits(change));
         let follows = self.follows(reading);
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
@@ -618,7 +634,7 @@ impl DeviceVisits {
                 self.write(Change::Renew, reading, renew_until, turn)
             }
             _ if follows => self.rest(DeviceState::Following, asked, turn),
-            _ if !reading.contents.is_in_force => {
+            _ if !reading.contents.is_in_force || self.is_on_bridge(reading) => {
                 let state = self.state_when_released(asked, terms);
                 self.rest(state, asked, turn)
             }
@@ -632,7 +648,10 @@ impl DeviceVisits {
     }
 
     fn state_when_released(&mut self, asked: Instant, terms: Terms) -> DeviceState {
-        let is_settled = self.lapse.note_released(asked, terms);
+        let is_settled = match self.bridging {
+            Some(_) => self.lapse.is_settled(asked, terms),
+            None => self.lapse.note_released(asked, terms),
+        };
         match self.goal {
             Goal::Hold(..) => DeviceState::Unconfirmed,
             Goal::Release if !is_settled => DeviceState::Unconfirmed,
@@ -649,7 +668,7 @@ impl DeviceVisits {
             }
             Change::Hold(_, _, shed_mw) => (self.shed_read, self.shed_written) = (shed_mw, shed_mw),
             Change::Shed(_, shed_mw) => self.shed_written = shed_mw,
-            Change::Renew | Change::Release | Change::Fallback | Change::Rehearse(_) => {}
+            Change::Renew | Change::Release | Change::Bridge(_) | Change::Fallback | Change::Rehearse(_) => {}
         }
         // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
         if matches!(change, Change::Hold(..)) {
@@ -691,7 +710,9 @@ impl DeviceVisits {
     }
 
     fn take_failure(&mut self, failure: Failure, asked: Instant, change: Option<Change>, turn: &mut Turn) {
-        self.permitted_until = None;
+        (self.permitted_until, self.bridging) = (None, None);
+        self.has_refused_bridge |=
+            matches!((change, &failure.cause), (Some(Change::Bridge(_)), Cause::Faulty(_)));
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
             if self.lacks_cap && failure.writes == Writes::InDoubt {
@@ -837,13 +858,14 @@ impl DeviceVisits {
             _ if state != DeviceState::Following => None,
             Goal::Hold(_, setpoint) => {
                 let values = Values::of(setpoint, self.capped(setpoint.told_p()), self.resolution);
-                Some(Told { values, proved_mw: self.shed_read.map_or(setpoint.p, |cap| cap.min(setpoint.p)) })
+                let shed_mw = self.shed_read.filter(|&mw| self.shedding.gives_way(values.p, mw));
+                Some(Told { values, proved_mw: setpoint.p, shed_mw })
             }
             // Its real power may be a lifted cap.
             Goal::Keep(values) if self.device.control == ControlMode::Curve => {
-                Some(Told { values, proved_mw: 0.0 })
+                Some(Told { values, proved_mw: 0.0, shed_mw: None })
             }
-            Goal::Keep(values) => Some(Told { values, proved_mw: values.p }),
+            Goal::Keep(values) => Some(Told { values, proved_mw: values.p, shed_mw: None }),
             Goal::Adopt | Goal::Leave | Goal::Release => None,
         };
         let (device, measured) = (&self.device, self.ability.measured);

@@ -3,7 +3,9 @@
 //! Nothing here belongs to one protocol. The supervisor asks to claim a device, and to hold, renew and release a setpoint.
 //! The driver answers whose [`Claim`] the device has, and how long a setpoint [lasts](Contents::lasts) in it.
 
-use feederwide_model::{Corner, Curve, Instant, Levels, Position, Resolution, Session, Setpoint, Terminals};
+use feederwide_model::{
+    Bridge, Corner, Curve, Instant, Levels, Position, Resolution, Session, Setpoint, Terminals,
+};
 use serde::{Deserialize, Serialize};
 use std::iter::zip;
 use std::time::Duration;
@@ -59,6 +61,8 @@ pub enum Change {
     Renew,
     /// Go back to local control.
     Release,
+    /// The same, under as much of this bridge as the device has local settings for. That [lasts](Contents::lasts) from now.
+    Bridge(Bridge),
     /// Put its fallback cap and curve in force.
     Fallback,
     /// Write as much of this setpoint as can be written without putting any of it in force.
@@ -75,6 +79,9 @@ pub struct Reading {
     pub contents: Contents,
     /// A claim that has reached only a part of it, if only that keeps it from being [whole](Contents::is_whole).
     pub partial_claim: Option<Claim>,
+    /// The bridge that they hold, if nothing else is [in force](Contents::is_in_force).
+    #[serde(default)]
+    pub bridge: Option<Bridge>,
     /// What they can express.
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.

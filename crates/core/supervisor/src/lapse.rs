@@ -78,6 +78,13 @@ impl Lapse {
         self.found_revert
     }
 
+    /// Whether our timer is too short to linger, and it has shown no longer or dead one since it was last released.
+    pub fn has_short_timer(&self) -> bool {
+        self.timing.longest_hold() <= LONGEST_WAIT
+            && self.found_revert <= self.timing.revert
+            && !self.has_outstayed
+    }
+
     /// It may hold a setpoint under a timer of this length.
     pub fn note_timer(&mut self, revert: Duration) {
         self.found_revert = self.found_revert.max(revert);
@@ -197,7 +204,7 @@ impl Lapse {
         terms.formers_settled_at(self.timing).map(|formers| formers.max(self.unsettled_until))
     }
 
-    fn is_settled(&self, at: Instant, terms: Terms) -> bool {
+    pub fn is_settled(&self, at: Instant, terms: Terms) -> bool {
         self.settled_at(terms).is_some_and(|settled_at| settled_at <= at)
     }
 

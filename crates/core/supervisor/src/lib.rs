@@ -13,7 +13,7 @@
 //! | `fitness` | whether a device that answers can be counted on to take a setpoint |
 //! | `delivery` | whether it is measured to do as it is told |
 //! | `ability` | what sessions can count on it for, after that |
-//! | `shedding` | the cap that an overloaded line brings down |
+//! | `shedding` | how far real power gives way to an overload, or to a voltage at its limit |
 //! | `orders` | an operator's caps and hand-backs |
 //! | `device` | the visits to one device |
 //! | `stepper` | the visits to one regulator or capacitor |
@@ -46,7 +46,7 @@ pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
-use feederwide_model::{Device, DeviceTiming, Instant, Overload, Stepper};
+use feederwide_model::{Device, DeviceTiming, Instant, Leeway, Overload, Setpoint, Stepper};
 use lapse::Lapse;
 use std::time::Duration;
 use stepper::StepperVisits;
@@ -175,20 +175,32 @@ impl Supervisor {
 
     /// Takes an order in place of any earlier one. A release does not wait for devices that are `already_released`.
     pub fn command(&mut self, ticket: Ticket, order: &Order, already_released: &[usize]) {
+        let &Order::Apply { session, ref setpoints, ref positions } = order else {
+            return self.change_over(ticket, &[], already_released);
+        };
         for (position, device) in self.devices.iter_mut().enumerate() {
-            match order.setpoints().map(|(session, setpoints)| (session, setpoints[position])) {
-                Some((session, Some(setpoint))) => device.assign(Goal::Hold(session, setpoint), false),
+            match setpoints[position] {
+                Some(setpoint) => device.assign(Goal::Hold(session, setpoint), false),
                 // A device that an apply leaves out has met the release before it.
-                Some((_, None)) => device.assign(Goal::Release, true),
-                None => device.assign(Goal::Release, already_released.contains(&position)),
+                None => device.assign(Goal::Release, true),
             }
         }
         for (place, stepper) in self.steppers.iter_mut().enumerate() {
-            stepper.assign(match order {
-                Order::Release => None,
-                Order::Apply { session, positions, .. } => Some((*session, positions[place])),
-            });
+            stepper.assign(Some((session, positions[place])));
         }
+        self.open = Some(ticket);
+    }
+
+    /// Takes an order to release, which the `next` setpoints are to follow. The devices that have one are bridged meanwhile.
+    pub fn change_over(&mut self, ticket: Ticket, next: &[Option<Setpoint>], already_released: &[usize]) {
+        for (position, device) in self.devices.iter_mut().enumerate() {
+            match next.get(position) {
+                _ if already_released.contains(&position) => device.assign(Goal::Release, true),
+                Some(&Some(next)) => device.release_for(next),
+                _ => device.assign(Goal::Release, false),
+            }
+        }
+        self.steppers.iter_mut().for_each(|stepper| stepper.assign(None));
         self.open = Some(ticket);
     }
 
@@ -202,6 +214,14 @@ impl Supervisor {
     /// Takes news of the lines between the bus and its source.
     pub fn shed(&mut self, overload: Overload) {
         self.devices.iter_mut().for_each(|device| device.shedding.hear(overload));
+    }
+
+    /// Takes the leeway of each device. Without one, it answers nothing but an overload by export.
+    pub fn allow(&mut self, leeways: &[Leeway]) {
+        self.devices
+            .iter_mut()
+            .zip(leeways)
+            .for_each(|(device, &leeway)| device.shedding.leeway = Some(leeway));
     }
 
     /// A session has found no setpoints that keep the limits, so the next may try what devices are only presumed to lack.

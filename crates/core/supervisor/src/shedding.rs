@@ -1,19 +1,42 @@
-//! The second cap of a solar inverter, which an overloaded line between it and the source brings down.
+//! How far a device's real power gives way from its setpoint, while something is measured beyond its limit.
+//!
+//! | device | gives way to | at most to |
+//! | --- | --- | --- |
+//! | a solar inverter | an overload by export towards the source, or a high voltage of its own | 0 |
+//! | a battery or a flexible load | an overload by import, or a low voltage | the top of its forecast range |
 //!
 //! ```text
-//! d(cap)/dt = -rate × rating × overload            rate = min(FASTEST_RATE, DELAY_GAIN / delay)
+//! d(power)/dt = ∓ rate × rating × overload            rate = min(FASTEST_RATE, DELAY_GAIN / delay)
 //! ```
 //!
 //! An integrator with a gain `k` and a delay `d` is stable while `k d < π/2`. Here `k` is the rate times the ratio of the
-//! inverters' ratings to the line's, so `DELAY_GAIN` allows that ratio to be about three. The lower of this cap and the
-//! setpoint holds. It is written only together with a setpoint or into one that is in force, so a release ends it too.
+//! devices' ratings to the line's, so `DELAY_GAIN` allows that ratio to be about three. The result is written only together
+//! with a setpoint or into one that is in force, so a release ends it too.
+//!
+//! No voltage counts that the proved point may have, so that point stays an equilibrium. Sun beyond that point is shed
+//! outright. Any more is shed along a droop, so that neighbours share it, and so that a meter's error costs little.
 
-use feederwide_model::{ControlMode, Device, DeviceKind, Instant, Levels, METER_INTERVAL, Overload};
+use feederwide_model::{
+    Capability, ControlMode, Device, DeviceKind, Instant, Leeway, Levels, METER_INTERVAL, Overload, Setpoint,
+    Terminals, tolerance,
+};
 use std::time::Duration;
 
 /// In ratings a second, for an overload of 100%.
 const FASTEST_RATE: f64 = 0.3;
 const DELAY_GAIN: f64 = 0.5;
+
+/// A voltage that is this far off counts as an overload of 100%. All the sun of a weak feeder raises it three times as far.
+const OVERLOAD_PU: f64 = 0.05;
+
+/// The droop: a voltage that stays this far off takes a whole rating from the proved point.
+const DROOP_PU: f64 = 0.02;
+
+/// A device is read at every step while its voltage is this near to where it sheds.
+const WATCH_PU: f64 = 0.005;
+
+/// A device trips before its voltage is this far beyond a limit, so such a reading is wrong.
+const PLAUSIBLE_PU: f64 = 0.15;
 
 /// A cap far above the output would do nothing, so an overload first brings it to within this share of the rating.
 const HEADROOM_SHARE: f64 = 0.02;
@@ -26,52 +49,100 @@ const LONGEST_STEP: Duration = Duration::from_secs(2);
 pub(crate) struct Shedding {
     /// `None` for a device that does not shed.
     rating_mw: Option<f64>,
+    /// Whether it gives way by injecting more, and so answers an overload by import.
+    is_load: bool,
+    pub leeway: Option<Leeway>,
     overload: Option<Overload>,
     has_news: bool,
-    cap_mw: Option<f64>,
+    /// Whether its last voltage was near where it sheds, and it has something to shed.
+    is_watched: bool,
+    /// The real power that takes the place of the setpoint's.
+    shed_mw: Option<f64>,
     stepped_at: Instant,
 }
 
 impl Shedding {
     pub fn new(device: &Device) -> Self {
-        let sheds = (device.kind, device.control) == (DeviceKind::Solar, ControlMode::Curve);
-        Self { rating_mw: sheds.then(|| device.most_p()), ..Self::default() }
+        let rating_mw = (device.control == ControlMode::Curve).then(|| device.most_p());
+        Self { rating_mw, is_load: device.kind != DeviceKind::Solar, ..Self::default() }
     }
 
     pub fn hear(&mut self, overload: Overload) {
-        (self.overload, self.has_news) = (Some(overload), true);
+        if overload.is_import == self.is_load {
+            (self.overload, self.has_news) = (Some(overload), true);
+        }
     }
 
-    /// When the next step is due, unless there is nothing to shed or to give back.
+    /// When the next step is due, unless there is nothing to shed, to give back or to watch.
     pub fn due(&self, now: Instant) -> Option<Instant> {
         let is_overloaded = self.fresh(now).is_some_and(|overload| overload.share > 0.0);
+        let is_busy = self.shed_mw.is_some() || self.is_watched || is_overloaded;
         let wait = if self.has_news { SHORTEST_STEP } else { LONGEST_STEP };
-        self.rating_mw.filter(|_| self.cap_mw.is_some() || is_overloaded).map(|_| self.stepped_at + wait)
+        self.rating_mw.filter(|_| is_busy).map(|_| self.stepped_at + wait)
     }
 
-    /// Moves the cap, if that is due. The device is told `told_mw`, and may have said what it injects.
-    pub fn step(&mut self, told_mw: f64, output_mw: Option<f64>, now: Instant) {
-        let Some((_, rating_mw)) = self.due(now).filter(|&due| due <= now).zip(self.rating_mw) else {
+    /// Takes a step, if that is due. The device has been `told` this, and may have said what it measures.
+    pub fn step(&mut self, told: Setpoint, able: Capability, measured: Option<Terminals>, now: Instant) {
+        let Some(rating_mw) = self.rating_mw else { return };
+        let farthest_mw = self.farthest_mw(told, able, rating_mw);
+        let excess_pu = measured.and_then(|at| self.excess_pu(told, at));
+        self.is_watched = excess_pu > Some(-WATCH_PU) && self.gives_way(told.told_p(), farthest_mw);
+        if self.due(now).is_none_or(|due| now < due) {
             return;
-        };
-        let (share, age) = self
-            .fresh(now)
-            .map_or((-Overload::MOST_ROOM, Duration::ZERO), |news| (news.share, now - news.measured_at));
-        let rate = FASTEST_RATE.min(DELAY_GAIN / (age + METER_INTERVAL).as_secs_f64());
-        let elapsed = self.cap_mw.map_or(METER_INTERVAL, |_| LONGEST_STEP.min(now - self.stepped_at));
-        let mut from_mw = self.cap_mw.unwrap_or(told_mw).min(told_mw);
-        if let Some(output_mw) = output_mw.filter(|&output_mw| share > 0.0 && output_mw >= 0.0) {
-            from_mw = from_mw.min(output_mw + HEADROOM_SHARE * rating_mw);
         }
-        let cap_mw = (from_mw - elapsed.as_secs_f64() * rate * share * rating_mw).max(0.0);
-        (self.cap_mw, self.has_news, self.stepped_at) = ((cap_mw < told_mw).then_some(cap_mw), false, now);
+        let elapsed = self.shed_mw.map_or(METER_INTERVAL, |_| LONGEST_STEP.min(now - self.stepped_at));
+        let held_mw = self.power(told.told_p(), None).unwrap_or(told.told_p());
+        let output_mw = measured.map(|at| at.power.p).filter(|&mw| !self.is_load && mw >= 0.0);
+        let binding_mw = output_mw.map_or(held_mw, |mw| held_mw.min(mw + HEADROOM_SHARE * rating_mw));
+
+        let for_lines = self.fresh(now).map_or(-Overload::MOST_ROOM * FASTEST_RATE, |news| {
+            news.share
+                * FASTEST_RATE.min(DELAY_GAIN / (now - news.measured_at + METER_INTERVAL).as_secs_f64())
+        });
+        let droop_pu = DROOP_PU * (self.sign() * (binding_mw - told.p)).max(0.0) / rating_mw;
+        let for_voltage = excess_pu.map(|excess_pu| FASTEST_RATE * (excess_pu - droop_pu) / OVERLOAD_PU);
+        let speed = for_voltage.into_iter().fold(for_lines, f64::max);
+
+        let from_mw = if speed > 0.0 { binding_mw } else { held_mw };
+        let to_mw = from_mw + self.sign() * speed * elapsed.as_secs_f64() * rating_mw;
+        self.shed_mw = Some(if self.gives_way(farthest_mw, to_mw) { farthest_mw } else { to_mw });
+        (self.shed_mw, self.has_news, self.stepped_at) = (self.power(told.told_p(), None), false, now);
     }
 
-    /// The cap on one of these levels, if it is below `told_mw`.
-    pub fn cap(&self, told_mw: f64, levels: Option<Levels>) -> Option<f64> {
-        let on_level =
-            |cap_mw: f64| levels.map_or(cap_mw, |Levels { step, .. }| (cap_mw / step).floor() * step);
-        self.cap_mw.filter(|&cap_mw| cap_mw < told_mw).map(on_level)
+    /// A battery leaves room for the reactive power that it is `told`.
+    fn farthest_mw(&self, told: Setpoint, able: Capability, rating_mw: f64) -> f64 {
+        let room_mw = (able.s_max.min(rating_mw).powi(2) - told.q.powi(2)).max(0.0).sqrt();
+        match self.leeway {
+            _ if !self.is_load => 0.0,
+            Some(leeway) => leeway.most_mw.min(able.p_max).min(room_mw),
+            None => told.p,
+        }
+    }
+
+    /// The real power in place of `told_mw`, on one of these levels, if the device is giving way.
+    pub fn power(&self, told_mw: f64, levels: Option<Levels>) -> Option<f64> {
+        let on_level = |mw: f64| levels.map_or(mw, |Levels { step, .. }| (mw / step).floor() * step);
+        self.shed_mw.map(on_level).filter(|&mw| self.gives_way(told_mw, mw))
+    }
+
+    /// Whether a change between these two powers sheds more.
+    pub fn gives_way(&self, from_mw: f64, to_mw: f64) -> bool {
+        self.sign() * (to_mw - from_mw) > 0.0
+    }
+
+    fn sign(&self) -> f64 {
+        if self.is_load { 1.0 } else { -1.0 }
+    }
+
+    /// How far its voltage is beyond where it sheds. That is the proved bound, or up to a dead band inside the limit if its
+    /// curve shows the proved point to be farther in.
+    fn excess_pu(&self, told: Setpoint, at: Terminals) -> Option<f64> {
+        let (side, outward) = (usize::from(!self.is_load), -self.sign());
+        let bound_pu = self.leeway?.proved_pu[side];
+        let room_pu =
+            if told.slope > 0.0 { outward * (bound_pu - told.curve().0[1 + side].v_pu) } else { 0.0 };
+        let v_pu = at.v_pu.filter(|v_pu| (v_pu - bound_pu).abs() < PLAUSIBLE_PU)?;
+        Some(outward * (v_pu - bound_pu) + room_pu.clamp(0.0, tolerance::CURVE_PU + tolerance::VOLTAGE_PU))
     }
 
     fn fresh(&self, now: Instant) -> Option<Overload> {

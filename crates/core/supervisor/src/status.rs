@@ -66,7 +66,7 @@ pub struct DeviceStatus {
     /// Likewise a battery's state of charge, from 0 to 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub soc: Option<f64>,
-    /// The cap below its setpoint that it is held to, because a line is overloaded or by an order.
+    /// The real power that it is held to in place of its setpoint's, by shedding or by an order.
     pub shed_kw: Option<f64>,
     /// How it stands under an operator's orders, if it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -544,7 +544,12 @@ impl Bench {
     /// A line is overloaded by half for this many seconds. Returns the cap that the device is then shedding to.
     fn overload(&mut self, own: &mut Incarnation, seconds: u32) -> Option<f64> {
         for _ in 0..seconds {
-            own.supervisor.shed(Overload { share: 0.5, measured_at: own.now, expires: own.now + LEASE });
+            own.supervisor.shed(Overload {
+                share: 0.5,
+                is_import: false,
+                measured_at: own.now,
+                expires: own.now + LEASE,
+            });
             self.run(own, 1.0);
         }
         self.device.shed_mw()
@@ -1115,4 +1120,48 @@ fn a_device_whose_setpoints_never_end_is_released_only_when_it_says_so() {
     assert_eq!(own.confirmed, None);
     bench.device.cut_off(false);
     assert!(bench.seconds_to_confirm(&mut own) < 5.0);
+}
+
+impl Bench {
+    /// Follows a setpoint with reactive power, and is ordered to change over to the same again.
+    fn changing_over(&mut self, own: &mut Incarnation) {
+        let setpoints = vec![Some(Power { p: 0.5, q: 0.2 }.into())];
+        own.order(&Order::Apply { session: Session(2), setpoints: setpoints.clone(), positions: Vec::new() });
+        self.seconds_to_confirm(own);
+        (own.confirmed, self.modes) = (None, Vec::new());
+        own.supervisor.change_over(Ticket(0), &setpoints, &[]);
+    }
+}
+
+#[test]
+fn a_release_waits_out_the_bridge_of_a_device_that_is_lost_on_it() {
+    let (mut bench, mut own) = Bench::following();
+    bench.changing_over(&mut own);
+    bench.seconds_to_confirm(&mut own);
+    bench.device.cut_off(true);
+    assert!(bench.release(&mut own) > 30.0);
+    assert!(matches!(bench.modes[..], [Mode::Bridge(_), Mode::Local]), "{:?}", bench.modes);
+}
+
+#[test]
+fn neither_a_successor_nor_a_holdover_renews_a_bridge() {
+    for is_succeeded in [false, true] {
+        let (mut bench, mut own) = Bench::following();
+        bench.changing_over(&mut own);
+        bench.seconds_to_confirm(&mut own);
+        own.holds_over = true;
+        bench.run(&mut if is_succeeded { Incarnation::new() } else { own }, 31.0);
+        assert!(matches!(bench.modes[..], [Mode::Bridge(_), Mode::Local]), "{:?}", bench.modes);
+    }
+}
+
+#[test]
+fn a_device_that_refuses_a_bridge_is_released_and_delays_no_later_changeover() {
+    let (mut bench, mut own) = Bench::following();
+    bench.refusal = Some((|change| matches!(change, Change::Bridge(_)), Cause::Faulty("refused".into())));
+    for is_delayed in [true, false] {
+        bench.changing_over(&mut own);
+        assert_eq!(bench.seconds_to_confirm(&mut own) > 1.0, is_delayed);
+        assert_eq!(bench.modes, [Mode::Local]);
+    }
 }

@@ -10,13 +10,13 @@
 //! while the device is released.
 
 use crate::Defect;
-use crate::local::{Baseline, LocalCurves};
+use crate::local::{BASELINE_RESPONSE_S, Baseline, LocalCurves};
 use crate::store::Store;
 use feederwide_grid::Case;
 use feederwide_grid::planning::SunReading;
 use feederwide_model::{
-    CURVE_RESPONSE_S, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, FALLBACK_RESPONSE_S, Power,
-    RELEASED_RAMP_SHARE, Session, Setpoint, VOLT_VAR_SHARE,
+    Bridge, CURVE_RESPONSE_S, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, FALLBACK_RESPONSE_S,
+    Power, RELEASED_RAMP_SHARE, Session, Setpoint, VOLT_VAR_SHARE,
 };
 use feederwide_record::What;
 use serde::{Deserialize, Serialize};
@@ -34,8 +34,10 @@ const CURTAILED_SHARE: f64 = 1e-3;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
-    /// Local control, as between one session's setpoint and the next.
+    /// Local control, after a release.
     Local,
+    /// Local control under these settings, between one session's setpoint and the next.
+    Bridge(Bridge),
     /// Its fallback: it is left out, or its revert timer has run out. Only a setpoint ends this.
     Fallback,
     /// A session's setpoint.
@@ -57,6 +59,10 @@ impl Mode {
         if matches!(self, Self::Setpoint(..)) { CURVE_RESPONSE_S } else { FALLBACK_RESPONSE_S }
     }
 
+    fn is_released(self) -> bool {
+        matches!(self, Self::Local | Self::Bridge(_))
+    }
+
     /// A voltage that its curve does not answer.
     pub(crate) fn neutral_pu(self) -> f64 {
         if let Self::Setpoint(_, setpoint) = self { setpoint.v_pu } else { 1.0 }
@@ -65,7 +71,7 @@ impl Mode {
     /// What the record is told when a device takes up this mode.
     pub fn observed_at(self, device: DeviceId) -> What {
         match self {
-            Self::Local => What::Released(device),
+            Self::Local | Self::Bridge(_) => What::Released(device),
             Self::Fallback => What::FellBack(device),
             Self::Setpoint(session, setpoint) => What::Told { session, device, setpoint },
         }
@@ -145,7 +151,7 @@ impl Unit {
     pub fn follow_range(&mut self, range: DeviceRange) {
         let rise = range.p_ref - self.range.p_ref;
         self.set_range(range);
-        let is_slowed = (self.device.control, self.mode) == (ControlMode::Curve, Mode::Local);
+        let is_slowed = self.device.control == ControlMode::Curve && self.mode.is_released();
         if self.device.kind == DeviceKind::Solar && !is_slowed {
             let p = self.output.p + rise.min(self.way_to_go().0).max(0.0);
             self.output = self.possible(Power { p, ..self.output });
@@ -181,21 +187,21 @@ impl Unit {
         let elapsed_s = (time_s - self.as_of_s).max(0.0);
         self.as_of_s += elapsed_s;
         if self.device.kind == DeviceKind::Solar {
-            self.cap_share +=
-                (self.local.cap_share(self.v_pu) - self.cap_share) * made_good(elapsed_s, CURVE_RESPONSE_S);
+            self.cap_share += (self.local.cap_share(self.v_pu) - self.cap_share)
+                * made_good(elapsed_s, BASELINE_RESPONSE_S);
         }
         let (dp, dq, distance) = self.way_to_go();
         let (p_before, ramp_mva_s) = (self.output.p, self.ramp_share_s() * self.device.s_max_mva);
         if self.device.control == ControlMode::Curve {
             self.output = self.along_curve(dp, dq, elapsed_s);
         } else if distance > 0.0 {
-            let wanted = if self.mode != Mode::Local { 1.0 } else { 1.0 - (-elapsed_s / LOCAL_LAG_S).exp() };
+            let wanted = if !self.mode.is_released() { 1.0 } else { 1.0 - (-elapsed_s / LOCAL_LAG_S).exp() };
             let share = wanted.min(ramp_mva_s * elapsed_s / distance);
             self.output = Power { p: self.output.p + share * dp, q: self.output.q + share * dq };
         }
         if let Some(store) = &mut self.store {
             // A lag delivers as much as a ramp that takes twice its time constant.
-            let lag_s = if self.mode != Mode::Local { 0.0 } else { 2.0 * LOCAL_LAG_S };
+            let lag_s = if !self.mode.is_released() { 0.0 } else { 2.0 * LOCAL_LAG_S };
             let moving_s = (distance / ramp_mva_s).max(lag_s).min(elapsed_s);
             store.discharge(self.output.p * elapsed_s - (self.output.p - p_before) * moving_s / 2.0);
             self.output = self.possible(self.output);
@@ -204,7 +210,7 @@ impl Unit {
 
     /// Where a device in [`ControlMode::Curve`] is after `elapsed_s`, if it had `dp` and `dq` to go.
     fn along_curve(&self, dp: f64, dq: f64, elapsed_s: f64) -> Power {
-        let rise_share_s = if self.mode == Mode::Local { RELEASED_RAMP_SHARE } else { self.ramp_share_s() };
+        let rise_share_s = if self.mode.is_released() { RELEASED_RAMP_SHARE } else { self.ramp_share_s() };
         let response_s =
             if self.mode == Mode::Fallback { self.local.response_s } else { self.mode.response_s() };
         let reach = |share_s: f64| share_s * self.device.s_max_mva * elapsed_s;
@@ -248,6 +254,14 @@ impl Unit {
             Mode::Setpoint(_, setpoint) => {
                 Power { p: self.shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.curve().at(self.v_pu) }
             }
+            Mode::Bridge(bridge) => Power {
+                p: bridge.cap_mw.map_or(own_p, |cap| cap.min(self.range.p_ref)),
+                q: if self.device.has_curve() {
+                    bridge.curve(self.local.volt_var).at(self.v_pu)
+                } else {
+                    bridge.q
+                },
+            },
             _ if self.device.control == ControlMode::Curve => {
                 let p = own_p.min(self.cap_share * self.device.s_max_mva);
                 Power { p, q: self.local.volt_var.at(self.v_pu) }

@@ -151,7 +151,7 @@ impl Feeder {
 
     fn stage(&self, time_s: f64, at_rest: bool) -> Stage {
         let is_current = |unit: &Unit| match unit.mode {
-            Mode::Local => false,
+            Mode::Local | Mode::Bridge(_) => false,
             Mode::Fallback => self.ordered_s.is_some(),
             Mode::Setpoint(session, _) => session == self.session,
         };

@@ -1,9 +1,12 @@
 //! What a device with curves does while it has no setpoint.
 
-use feederwide_model::{CURVE_RESPONSE_S, Corner, Curve, Device, FALLBACK_RESPONSE_S, Site, VOLT_VAR_SHARE};
+use feederwide_model::{Corner, Curve, Device, FALLBACK_RESPONSE_S, Site, VOLT_VAR_SHARE};
 
 /// Volt-watt lowers a solar plant's cap to this share of its rating.
 const LEAST_CAP_SHARE: f64 = 0.2;
+
+/// The response time of volt-watt, and of the tuned curves.
+pub(crate) const BASELINE_RESPONSE_S: f64 = 10.0;
 
 /// A way to run a feeder without sessions. Batteries and flexible loads keep to their preferred real power.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -40,11 +43,11 @@ impl LocalCurves {
         let in_band = |share: f64| site.v_min_pu + share * (site.v_max_pu - site.v_min_pu);
         let (volt_var, response_s, volt_watt_pu) = match baseline {
             None => (Curve::fallback(site, device), FALLBACK_RESPONSE_S, None),
-            Some(Baseline::None) => (Curve::flat(0.0), CURVE_RESPONSE_S, None),
+            Some(Baseline::None) => (Curve::flat(0.0), BASELINE_RESPONSE_S, None),
             Some(Baseline::Ieee1547) => (through([0.92, 0.98, 1.02, 1.08]), 5.0, Some([1.06, 1.10])),
             Some(Baseline::Tuned) => (
                 through([0.0, 0.4, 0.5, 0.9].map(in_band)),
-                CURVE_RESPONSE_S,
+                BASELINE_RESPONSE_S,
                 Some([site.v_max_pu - 0.01, site.v_max_pu + 0.01]),
             ),
         };

@@ -3,7 +3,7 @@
 //! A device with a revert timer that is not written to again in time goes to its fallback.
 
 use crate::Mode;
-use feederwide_model::{Device, Instant, Position, Resolution, Session, Setpoint, Terminals};
+use feederwide_model::{Bridge, Device, Instant, Position, Resolution, Session, Setpoint, Terminals};
 use feederwide_supervisor::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Values, Writes,
 };
@@ -24,6 +24,8 @@ pub struct Registers {
     pub terminals: Option<Terminals>,
     /// While the setpoint is in force, when its timer runs out.
     expiry: Option<Instant>,
+    /// What is in force in place of the setpoint, under the same timer.
+    bridge: Option<Bridge>,
     /// The faults that keep it out of reach. They may overlap.
     faults: u32,
     changes: Vec<Mode>,
@@ -73,16 +75,16 @@ impl Registers {
             lasts: self.lasts(),
             values,
             is_in_force,
-            is_whole: is_in_force,
+            is_whole: is_in_force && self.bridge.is_none(),
             position,
         };
-        let Self { resolution, cap_mw, terminals, .. } = *self;
-        Some(Ok(Reading { contents, resolution, cap_mw, terminals, ..Reading::default() }))
+        let Self { resolution, cap_mw, terminals, bridge, .. } = *self;
+        Some(Ok(Reading { contents, bridge, resolution, cap_mw, terminals, ..Reading::default() }))
     }
 
     /// The real power that is in force in place of the setpoint's, if any.
     pub fn shed_mw(&self) -> Option<f64> {
-        self.expiry.and(self.shed_mw)
+        self.expiry.and(self.shed_mw).filter(|_| self.bridge.is_none())
     }
 
     /// When the timer runs out. Call [`take_changes`](Self::take_changes) then.
@@ -107,6 +109,7 @@ impl Registers {
         match change {
             Change::Claim(holder) => self.holder = holder,
             Change::Hold(session, setpoint, shed_mw) => {
+                self.bridge = None;
                 (self.written, self.shed_mw, self.expiry) = ((session, setpoint), shed_mw, restarted)
             }
             // It is one register, which knows nothing of the setpoint that the writer takes to be in force.
@@ -114,8 +117,9 @@ impl Registers {
                 self.shed_mw =
                     Some(shed_mw.unwrap_or(setpoint.told_p())).filter(|&p| p != self.written.1.told_p())
             }
-            Change::Renew => self.expiry = restarted,
-            Change::Release => self.expiry = None,
+            Change::Renew => (self.bridge, self.expiry) = (None, restarted),
+            Change::Release => (self.bridge, self.expiry) = (None, None),
+            Change::Bridge(bridge) => (self.bridge, self.expiry) = (Some(bridge), restarted),
             Change::Rehearse(setpoint) if self.expiry.is_none() => {
                 (self.written.1, self.shed_mw) = (setpoint, None)
             }
@@ -130,10 +134,14 @@ impl Registers {
     }
 
     fn mode(&self) -> Mode {
-        self.expiry.map_or(Mode::Local, |_| Mode::Setpoint(self.written.0, self.written.1))
+        self.expiry.map_or(Mode::Local, |_| {
+            self.bridge.map_or(Mode::Setpoint(self.written.0, self.written.1), Mode::Bridge)
+        })
     }
 
     fn run_timer(&mut self, now: Instant) {
-        self.changes.extend(self.expiry.take_if(|expiry| *expiry <= now).map(|_| Mode::Fallback));
+        if self.expiry.take_if(|expiry| *expiry <= now).is_some() {
+            self.changes.push(self.bridge.take().map_or(Mode::Fallback, |_| Mode::Local));
+        }
     }
 }

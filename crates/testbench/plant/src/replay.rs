@@ -38,7 +38,7 @@ impl Plant<'_> {
         self.finish(time_s);
         let units = self.feeders.iter().flat_map(|feeder| &feeder.units);
         let control = |mode| match mode {
-            Mode::Local => Control::Local,
+            Mode::Local | Mode::Bridge(_) => Control::Local,
             Mode::Fallback => Control::Fallback,
             Mode::Setpoint(session, setpoint) => Control::Setpoint(session, setpoint.power()),
         };

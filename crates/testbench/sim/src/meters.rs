@@ -36,7 +36,7 @@ enum Behaviour {
     Dead,
     Frozen,
     Absurd,
-    /// It reads about this share of its line's rating, as export.
+    /// It reads about this share of its line's rating: as export, or at every fourth bus as import.
     Loaded(f64),
 }
 
@@ -73,12 +73,13 @@ impl<'a> Erratic<'a> {
                 };
             }
             let rating = site.line.and_then(|line| line.i_max_pu).unwrap_or(1.0);
-            let export = |i_pu: f64| Some(Measurement { v_pu: 1.0, i_pu, p: -i_pu });
+            let sign = if site.bus.0 % 4 == 3 { 1.0 } else { -1.0 };
+            let carrying = |i_pu: f64| Some(Measurement { v_pu: 1.0, i_pu, p: sign * i_pu });
             *reading = match *behaviour {
                 Behaviour::Dead => None,
                 Behaviour::Frozen => *reading,
-                Behaviour::Absurd => export(f64::from_bits(random.random())),
-                Behaviour::Loaded(share) => export(rating * (share + random.random_range(0.0..0.02))),
+                Behaviour::Absurd => carrying(f64::from_bits(random.random())),
+                Behaviour::Loaded(share) => carrying(rating * (share + random.random_range(0.0..0.02))),
             };
         }
         for ((_, device), terminals) in case.network().devices().iter().zip(&mut readings.devices) {

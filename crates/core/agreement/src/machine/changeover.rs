@@ -9,7 +9,7 @@
 
 use super::Agreement;
 use super::rewiring::Rewired;
-use crate::{Commit, Outcomes, Output, Payload};
+use crate::{Commit, Outcomes, Output, Payload, Receipt};
 use feederwide_model::{Fingerprint, Instant};
 
 impl<P: Payload> Agreement<P> {
@@ -66,6 +66,13 @@ impl<P: Payload> Agreement<P> {
     /// Whether this bus will apply the newest commit as soon as it and its neighbours have released.
     pub fn can_apply(&self) -> bool {
         !self.is_unsupplied && self.is_newest(&self.known_outcomes())
+    }
+
+    /// The orders that will follow the release with this `receipt`, if it is for nothing but a commit that this bus can apply.
+    pub fn follows(&self, receipt: Receipt) -> Option<&P::Setpoints> {
+        let Receipt::Released(Some(commit)) = receipt else { return None };
+        let vote = self.applicable_vote().filter(|vote| vote.session == commit.session)?;
+        (self.can_apply() && self.rewired() == Rewired::No).then_some(&vote.setpoints)
     }
 
     /// Only the tree that made a commit can say that it made no other.

@@ -91,9 +91,12 @@ pub struct Bus {
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
     backups: Vec<Store>,
     writing: Option<(u16, Saved)>,
-    orders: VecDeque<(Receipt, Order<Plan>)>,
+    /// Each with the session that it bridges the devices to.
+    orders: VecDeque<(Receipt, Order<Plan>, Option<SessionId>)>,
     /// The session that the devices may be following: from the order to apply until a release is confirmed.
     pub following: Option<SessionId>,
+    /// Where devices can go dark: the session that they may be on a bridge to. That ends only with the next confirmed order.
+    pub bridged_to: Option<SessionId>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
     /// Whether its devices are out of reach, and whether this incarnation has found them so.
@@ -122,6 +125,7 @@ impl Bus {
             writing: None,
             orders: VecDeque::new(),
             following: None,
+            bridged_to: None,
             has_lease: true,
             is_dark: false,
             is_lingering: false,
@@ -303,7 +307,8 @@ impl Bus {
     }
 
     pub fn confirm_order(&mut self) {
-        let (receipt, order) = self.orders.pop_front().expect("an order awaits confirmation");
+        let (receipt, order, bridged_to) = self.orders.pop_front().expect("an order awaits confirmation");
+        self.bridged_to = self.following.and(bridged_to);
         if order == Order::Release {
             self.following = None;
         }
@@ -381,7 +386,8 @@ impl Bus {
                     let is_kept = self.following.is_none_or(|held| may_drop(held) || is_rewired(held));
                     history.demand(is_kept, Promise::Kept);
                 }
-                self.orders.push_back((receipt, order));
+                let next = self.agreement.follows(receipt).filter(|_| scenario.dark & 1 << self.index != 0);
+                self.orders.push_back((receipt, order, next.map(|plan| plan.session)));
             }
             Output::Report(event) if self.is_durable(&event) => {
                 if let Event::InDoubt { reason: Some(Reason::OutOfTouch), session } = event {

@@ -65,7 +65,8 @@ fn is_buffered(scenario: &Scenario, world: &World) -> bool {
     let plans = || world.history.stories().filter_map(|(_, story)| story.plan());
     plans().all(|plan| {
         let is_covered = |bus: usize| {
-            let held = plans().find(|held| Some(held.session) == world.buses[bus].following);
+            let session = world.buses[bus].following.or(world.buses[bus].bridged_to);
+            let held = plans().find(|held| Some(held.session) == session);
             let older =
                 held.filter(|held| held.session < plan.session && held.stances[bus] == Stance::Active);
             older.is_none_or(|held| plan.covered[bus] & 1 << meant(held.session).0 != 0)

@@ -9,6 +9,7 @@
 //! ```
 //!
 //! `s` and `g` have an entry for each phase, the bars take magnitudes entry by entry, and a balanced line has `N = 1`.
+//! Between two phases, `X` is the part of their mutual impedance that is reactive once it is turned by the angle between them.
 //! With the slope `rating × LOOP_GAIN / G`, no error in the voltages comes back more than `LOOP_GAIN` times as large, in
 //! the linear model. All this changes only with the network. A device whose swing is not yet known has no slope.
 
@@ -17,8 +18,8 @@ use nalgebra::{DMatrix, DVector};
 use serde::{Deserialize, Serialize};
 
 /// A device with the time constant `τ` and the delay `d` is stable while `(1 + gain) (1 - exp(-d/τ)) < 2`. With a response
-/// time of 10 s and a delay of 1 s, that allows a gain of 8.7. On a weak line the AC gain can be twice the linear one.
-const LOOP_GAIN: f64 = 3.0;
+/// time of 20 s and a delay of 1 s, that allows a gain of 17.4. On a weak line the AC gain can be twice the linear one.
+const LOOP_GAIN: f64 = 8.0;
 
 /// For each phase of a link: `|N|ᵀ s` towards the source, and `g` away from it. Without curves beyond the link it is
 /// empty, both ways.
@@ -117,7 +118,12 @@ fn branch_magnitudes(site: &Site) -> Option<(DMatrix<f64>, DMatrix<f64>)> {
     match &site.wiring {
         None => site.line.map(|line| (DMatrix::identity(1, 1), DMatrix::repeat(1, 1, line.x_pu.abs()))),
         Some(wiring) => {
-            wiring.branch.as_ref().map(|branch| (branch.ratio.abs(), branch.impedance.map(|z| z.im.abs())))
+            let (branch, turn) = (wiring.branch.as_ref()?, |phase: usize| {
+                wiring.no_load[phase].unscale(wiring.no_load[phase].norm())
+            });
+            let reactance =
+                branch.impedance.map_with_location(|to, from, z| (z * turn(from) / turn(to)).im.abs());
+            Some((branch.ratio.abs(), reactance))
         }
     }
 }

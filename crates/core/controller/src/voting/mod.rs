@@ -2,6 +2,7 @@
 
 mod assessment;
 mod certificate;
+mod leeway;
 mod objection;
 mod report;
 
@@ -275,10 +276,22 @@ impl Voting {
                     });
                 }
                 Output::Command { receipt, order } => {
+                    if let agreement::Order::Apply { setpoints: plan, .. } = &order {
+                        let leeways = basis
+                            .iteration
+                            .forecast()
+                            .and_then(|forecast| plan.leeways(basis.site, forecast));
+                        out.extend(leeways.map(Action::Allow));
+                    }
                     let order = self.order(order, now);
                     let already_released = self.already_released(receipt, basis.site.devices.len());
                     let ticket = pending_io.issue(IoRequest::Order(receipt));
-                    out.push(Action::Command { ticket, order, already_released });
+                    let next = self
+                        .agreement
+                        .follows(receipt)
+                        .map(|plan| plan.setpoints.clone())
+                        .unwrap_or_default();
+                    out.push(Action::Command { ticket, order, already_released, next });
                 }
                 Output::Report(event) => {
                     out.push(Action::Report(report::event(event, basis.site, self.certificate)))

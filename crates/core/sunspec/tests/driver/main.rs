@@ -1,5 +1,6 @@
 //! The driver against devices that are nothing but their registers, in virtual time.
 
+mod bridges;
 mod fallbacks;
 mod functions;
 mod limits;

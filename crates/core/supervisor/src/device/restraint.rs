@@ -72,7 +72,7 @@ impl DeviceVisits {
 
     /// The real power to write in place of a setpoint's, under shedding and any cap.
     pub(super) fn lowered(&self, setpoint: Setpoint) -> Option<f64> {
-        let shed_mw = self.shedding.cap(setpoint.told_p(), self.resolution.p);
+        let shed_mw = self.shedding.power(setpoint.told_p(), self.resolution.p);
         self.capped(shed_mw.unwrap_or(setpoint.told_p())).or(shed_mw)
     }
 

@@ -544,7 +544,7 @@ components:
             is_lasting: { type: boolean }
             overrides_setpoint: { type: boolean }
         soc: { type: number, description: "A battery's state of charge at the last visit, from 0 to 1." }
-        shed_kw: { type: [number, "null"], description: "The cap below its setpoint that it is held to, because a line is overloaded." }
+        shed_kw: { type: [number, "null"], description: "The real power that it is held to in place of its setpoint's, because a line is overloaded or its voltage is at a limit." }
         kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }
         drops_idle_connections: { type: [boolean, "null"], description: "Whether it closes an idle connection, once that has been tested. If not, a paused virtual machine can make a late write." }

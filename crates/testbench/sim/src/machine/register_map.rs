@@ -5,7 +5,8 @@
 
 use super::driver::{Outcome, drive_at_once};
 use feederwide_model::{
-    Device, DeviceKind, Instant, Position, Resolution, Session, Setpoint, Terminals, tolerance,
+    Bridge, Device, DeviceKind, FALLBACK_RESPONSE_S, Instant, Position, Resolution, Session, Setpoint,
+    Terminals, tolerance,
 };
 use feederwide_plant::{Mode, Registers};
 use feederwide_sunspec::{Call, CallError, Point as StepperPoint, StepperPoints, Table, Target};
@@ -73,6 +74,9 @@ pub(super) struct RegisterMap {
     /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
     order: (Session, Setpoint),
     is_shedding: bool,
+    /// Whether a bridge has been written since the last setpoint.
+    is_bridging: bool,
+    rating_mw: f64,
     mode: Mode,
     changes: Vec<Mode>,
 }
@@ -161,6 +165,8 @@ impl RegisterMap {
             measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
             order: Default::default(),
             is_shedding: false,
+            is_bridging: false,
+            rating_mw: device.most_p(),
             mode: Mode::Local,
             changes: Vec::new(),
         };
@@ -173,7 +179,7 @@ impl RegisterMap {
             map.add_ratings(watts, volt_amperes);
             map.add_controls(watts, may_be_limited && make == 1);
         }
-        if has_curve {
+        if has_curve || (make == 0 && !wanted.lacks_curves) {
             map.add_curves(volt_amperes.2);
         }
         // An untimed device lacks the timer of its reactive power, or all.
@@ -363,10 +369,12 @@ impl RegisterMap {
         }
         match request {
             Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
+                self.is_bridging &= !self.holds_setpoint();
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
             Request::Write { change: Change::Shed(..), .. } => self.is_shedding = true,
+            Request::Write { change: Change::Bridge(_), .. } => self.is_bridging = true,
             _ => {}
         }
         self.note_mode(Mode::Local);
@@ -414,6 +422,22 @@ impl RegisterMap {
         self.functions.iter().filter(|one| one.role == role).find_map(|one| self.in_force(one))
     }
 
+    /// Whether anything is in force that no bridge may use. That leaves a limit beside `WSet`, one that limits nothing, and
+    /// a curve that is as slow as the fallback.
+    fn holds_setpoint(&self) -> bool {
+        self.functions.iter().any(|function| {
+            self.in_force(function).is_some_and(|value| match function.reversion {
+                Reversion::Off => true,
+                Reversion::To { .. } => {
+                    function.role == Role::Real && value <= self.rating_mw - function.step
+                }
+                Reversion::Curve(model) => {
+                    f64::from(self.get(&at(curve_at(model, 1).start, Crv::RSP_TMS))) != FALLBACK_RESPONSE_S
+                }
+            })
+        })
+    }
+
     /// It holds a session for as long as any part of a setpoint is in force, and is `otherwise`. The setpoint is that
     /// of the order, but for the values in which its registers differ from that.
     fn note_mode(&mut self, otherwise: Mode) {
@@ -426,9 +450,14 @@ impl RegisterMap {
         let is_in_force = self.functions.iter().any(|one| self.in_force(one).is_some());
         let found = Setpoint { p: other_p.unwrap_or(ordered.p), q: other_q.unwrap_or(ordered.q), ..ordered };
         let mode = match self.mode {
+            _ if is_in_force && self.is_bridging && !self.holds_setpoint() => Mode::Bridge(Bridge {
+                cap_mw: self.value_of(Role::Cap).or(self.value_of(Role::Real)),
+                q: self.value_of(Role::Reactive).unwrap_or(0.0),
+            }),
             Mode::Setpoint(before, _) if is_in_force && before != session && found != ordered => self.mode,
             _ if is_in_force => Mode::Setpoint(session, found),
             Mode::Setpoint(..) => otherwise,
+            Mode::Bridge(_) => Mode::Local,
             Mode::Local | Mode::Fallback => self.mode,
         };
         if std::mem::replace(&mut self.mode, mode) != mode {

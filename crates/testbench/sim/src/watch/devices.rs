@@ -4,7 +4,7 @@ use super::Violation;
 use crate::log::{HostEvent, Outage};
 use feederwide_controller::{EventKind, Order};
 use feederwide_grid::Network;
-use feederwide_model::Session;
+use feederwide_model::{DeviceKind, Session};
 use feederwide_plant::Mode;
 use feederwide_record::Promise;
 use std::collections::BTreeSet;
@@ -64,13 +64,23 @@ impl<'a> Devices<'a> {
                     return self.take_setpoint(bus, session);
                 }
             }
-            &HostEvent::Shed(device, Some(shed_mw)) if !(0.0..self.told_mw[device]).contains(&shed_mw) => {
-                let what = "had a device shed to a power that is not below its setpoint".into();
+            &HostEvent::Shed(device, Some(shed_mw)) if !self.gives_way(device, shed_mw) => {
+                let what = "had a device shed to a power on the wrong side of its setpoint".into();
                 return Err((Promise::Converged, self.holding[device].unwrap_or_default(), what));
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// An inverter sheds down to 0, a load up to that, and a battery up to its rating.
+    fn gives_way(&self, device: usize, shed_mw: f64) -> bool {
+        let (told_mw, (_, device)) = (self.told_mw[device], self.network.devices()[device]);
+        match device.kind {
+            DeviceKind::Solar => (0.0..told_mw).contains(&shed_mw),
+            DeviceKind::Flex => told_mw < shed_mw && shed_mw <= 0.0,
+            DeviceKind::Battery => told_mw < shed_mw && shed_mw <= device.most_p(),
+        }
     }
 
     /// Whoever wrote it, the setpoint must be of the bus's last order, and no adjacent device may hold another session's.

@@ -17,7 +17,7 @@ fn setpoints_of(case: &Case, session: Session) -> Vec<Setpoint> {
 
 /// From rest, every device changes `q` by a small share of its rating, and the AC power flow says how far each curve answers.
 #[test]
-fn the_slopes_bring_the_loop_gain_near_to_three_and_no_further() {
+fn the_slopes_bring_the_loop_gain_near_to_eight_and_no_further() {
     // With ordinary ratings, every slope would be the steepest that is allowed.
     let enlarge = |spec: &mut BusSpec| spec.devices.iter_mut().for_each(|device| device.s_max_mva *= 5.0);
     let balanced = sunny(60, 30, 2).with_curves().with_each_bus(enlarge);
@@ -39,7 +39,7 @@ fn the_slopes_bring_the_loop_gain_near_to_three_and_no_further() {
                 - problem.terminal_voltage(&before, bus, device);
             greatest = greatest.max(setpoint.slope * rise / (SHARE * device.s_max_mva));
         }
-        assert!((2.5..3.3).contains(&greatest), "{greatest}");
+        assert!((6.7..8.8).contains(&greatest), "{greatest}");
     }
 }
 

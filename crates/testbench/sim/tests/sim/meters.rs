@@ -4,7 +4,7 @@ use crate::seeds::mixed_scenario;
 use crate::{clean_sweep, problem_of, sunny, with_plant};
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::{Case, PowerFlow};
-use feederwide_model::{METER_INTERVAL, Measurement, Power};
+use feederwide_model::{DeviceKind, METER_INTERVAL, Measurement, Power};
 use feederwide_plant::{Mode, Readings, Sky};
 use feederwide_sim::{Meters, Options, Simulation};
 use std::time::Duration;
@@ -85,11 +85,19 @@ fn no_line_sheds_at_a_proved_point_that_lies_in_its_margin() {
 }
 
 #[test]
-fn an_overload_that_is_imported_reactive_absurd_frozen_or_old_sheds_nothing() {
+fn an_overload_by_import_sheds_loads_and_no_sun() {
+    let case = congested();
+    let mut rig = Rig::new(&case);
+    assert!(rig.run(5, |exact, noise| scaled(1.1)(Measurement { p: -exact.p, ..exact }, noise)) > 0);
+    let mut devices = case.network().devices().iter().zip(rig.simulation.shed_mw());
+    assert!(devices.all(|((_, device), shed_mw)| shed_mw.is_none() || device.kind != DeviceKind::Solar));
+    assert_eq!(rig.run(40, |_, _| None), 0);
+}
+
+#[test]
+fn an_overload_that_is_reactive_absurd_frozen_or_old_sheds_nothing() {
     let case = congested();
     let (mut rig, overloaded) = (Rig::new(&case), scaled(1.1));
-    let imported = |exact, noise| overloaded(exact, noise).map(|one| Measurement { p: one.p.abs(), ..one });
-    assert_eq!(rig.run(5, imported), 0);
     assert_eq!(rig.run(5, |exact, noise| overloaded(Measurement { p: exact.p / 3.0, ..exact }, noise)), 0);
     assert_eq!(rig.run(5, |exact, noise| scaled(1e4)(exact, noise)), 0);
     let collapsed = |exact: Measurement| Measurement { v_pu: 0.4, p: exact.p / 2.0, ..exact };

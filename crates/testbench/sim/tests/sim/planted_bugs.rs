@@ -15,7 +15,7 @@ fn with_a_failure() -> [Options; 2] {
 
 /// It has a ticket that no controller is waiting for.
 fn command(order: Order) -> Action {
-    Action::Command { ticket: Ticket(u64::MAX), order, already_released: Vec::new() }
+    Action::Command { ticket: Ticket(u64::MAX), order, already_released: Vec::new(), next: Vec::new() }
 }
 
 fn assert_caught(promise: Promise, bug: Bug) {

@@ -49,12 +49,10 @@ impl Case {
         })
     }
 
-    /// The same case, with every solar inverter and battery in [`ControlMode::Curve`].
+    /// The same case, with every device in [`ControlMode::Curve`].
     pub fn with_curves(self) -> Self {
         self.with_each_bus(|spec| {
-            for device in spec.devices.iter_mut().filter(|device| device.kind != DeviceKind::Flex) {
-                device.control = ControlMode::Curve;
-            }
+            spec.devices.iter_mut().for_each(|device| device.control = ControlMode::Curve)
         })
     }
 }

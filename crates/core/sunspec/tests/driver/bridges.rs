@@ -1,0 +1,123 @@
+//! From one setpoint to the next over a bridge, judged after every write.
+
+use crate::{ABSENT, ACTIVE_CURVE, BATTERY, CONTROLS, CURVED, DEVICE, Rig, VOLT_VAR, Visits, at};
+use feederwide_model::{Bridge, Device, Power, Session, Setpoint};
+use feederwide_supervisor::Change;
+use sunspec::Group;
+use sunspec::models::model704::Model704;
+use sunspec::models::model705::{Crv, Model705, Pt};
+
+const SUN_W: i16 = 9000;
+
+/// The W and var of an inverter with these registers.
+fn output(words: &[u16]) -> [i16; 2] {
+    let if_on = |switch: usize, value: usize| (words[switch] == 1).then_some(words[value].cast_signed());
+    let set = if_on(at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::W_SET));
+    let limit = if_on(at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA), at(CONTROLS, Model704::W_MAX_LIM_PCT));
+    let vars = if_on(at(CONTROLS, Model704::VAR_SET_ENA), at(CONTROLS, Model704::VAR_SET));
+    let curve =
+        if_on(at(VOLT_VAR, Model705::ENA), at(ACTIVE_CURVE + usize::from(Crv::LEN + Pt::LEN), Pt::VAR));
+    let watts = set.into_iter().chain(limit.map(|per_cent| 100 * per_cent)).fold(SUN_W, i16::min);
+    [watts, vars.or(curve.map(|per_cent| 100 * per_cent)).unwrap_or(0)]
+}
+
+fn told([watts, vars]: [i16; 2]) -> Setpoint {
+    Power { p: f64::from(watts) / 1e6, q: f64::from(vars) / 1e6 }.into()
+}
+
+fn capped(device: Device) -> Device {
+    Device { fallback_mw: Some(0.0015), ..device }
+}
+
+/// With that setpoint in force, and no history.
+fn holding(rig: &Rig, device: Device, power: [i16; 2]) -> Visits {
+    let mut unit = rig.unit(device);
+    unit.visit(Change::Fallback);
+    unit.visit(Change::Hold(Session(1), told(power), None));
+    rig.served().history.clear();
+    unit
+}
+
+fn between(device: Device, old: [i16; 2], new: [i16; 2]) -> Change {
+    Change::Bridge(Bridge::between(&device, told(old), told(new)))
+}
+
+#[test]
+fn an_inverter_stays_between_its_setpoints_although_they_are_switched_off() {
+    let powers = [[8000, -2000], [5000, -3000], [1000, 500]];
+    for device in [DEVICE, CURVED, capped(DEVICE), capped(CURVED)] {
+        for (old, new) in powers.into_iter().flat_map(|old| powers.map(|new| (old, new))) {
+            let rig = Rig::new();
+            let mut unit = holding(&rig, device, old);
+            assert_eq!(unit.read().unwrap().bridge, None);
+            assert!(unit.visit(between(device, old, new)).bridge.is_some());
+            assert_eq!((rig.word(Model704::W_SET_ENA), rig.word(Model704::VAR_SET_ENA)), (0, 0));
+            assert!(unit.visit(Change::Hold(Session(2), told(new), None)).contents.is_whole);
+            let outputs = Vec::from_iter(rig.served().history.iter().map(|words| output(words)));
+            let is_between =
+                |at: &[i16; 2]| (0..2).all(|n| (old[n].min(new[n])..=old[n].max(new[n])).contains(&at[n]));
+            assert!(
+                outputs.iter().all(is_between) && outputs.last() == Some(&new),
+                "{device:?}: {outputs:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_bridge_counts_as_in_force_and_a_release_ends_it() {
+    for (device, fallback_w) in [(DEVICE, SUN_W), (capped(DEVICE), 1500), (capped(CURVED), 1500)] {
+        let (rig, power) = (Rig::new(), [5000, -2000]);
+        let mut unit = holding(&rig, device, power);
+        let before = unit.read().unwrap();
+        unit.visit(between(device, power, power));
+        let found = unit.read().unwrap();
+        assert!(found.contents.is_in_force && !found.contents.is_whole);
+        assert_eq!(
+            (found.cap_mw, found.resolution.capability),
+            (before.cap_mw, before.resolution.capability)
+        );
+        assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_RVRT_TMS), 30);
+        assert_eq!(rig.served().words[at(VOLT_VAR, Model705::RVRT_TMS)], 30);
+        assert!(!unit.visit(Change::Release).contents.is_in_force);
+        assert_eq!(output(&rig.served().words), [fallback_w, 0]);
+    }
+}
+
+#[test]
+fn a_limit_that_carries_the_setpoints_stays_only_if_it_limits_nothing() {
+    for (told_w, bridged_w) in [(10_000, SUN_W), (8000, 1500)] {
+        let (rig, power) = (Rig::new(), [told_w, 0]);
+        rig.put(CONTROLS, Model704::W_SET_ENA, ABSENT.into());
+        rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 30);
+        holding(&rig, capped(DEVICE), power).visit(between(DEVICE, power, power));
+        assert_eq!(output(&rig.served().words), [bridged_w, 0]);
+    }
+}
+
+#[test]
+fn an_inverter_that_cannot_go_on_absorbing_gets_its_fallback_cap() {
+    let (rig, power) = (Rig::new(), [8000, -2000]);
+    rig.put(VOLT_VAR, Model705::RVRT_CRV, ABSENT.into());
+    holding(&rig, capped(DEVICE), power).visit(between(DEVICE, power, power));
+    assert_eq!(output(&rig.served().words), [1500, 0]);
+}
+
+#[test]
+fn a_function_that_someone_else_has_switched_on_is_not_borrowed() {
+    let (rig, power) = (Rig::new(), [5000, 2000]);
+    rig.put(VOLT_VAR, Model705::ENA, 1);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_ENA, 1);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, 70);
+    holding(&rig, DEVICE, power).visit(between(DEVICE, power, power));
+    assert_eq!(output(&rig.served().words), [7000, 0]);
+}
+
+#[test]
+#[should_panic(expected = "nothing holds its real power")]
+fn known_issue_a_battery_drops_its_real_power_in_a_changeover() {
+    let (rig, power) = (Rig::new(), [5000, 2000]);
+    holding(&rig, BATTERY, power).visit(between(BATTERY, power, power));
+    assert_eq!(output(&rig.served().words)[1], 2000);
+    assert_eq!(output(&rig.served().words)[0], 5000, "nothing holds its real power");
+}

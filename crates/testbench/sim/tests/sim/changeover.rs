@@ -1,0 +1,111 @@
+//! What devices are steered by between two sessions' setpoints.
+
+use crate::obedience::small_case;
+use crate::{passed, script, with_script};
+use feederwide_grid::Case;
+use feederwide_model::Session;
+use feederwide_plant::{Mode, Plant};
+use feederwide_sim::{Options, Simulation};
+use std::time::Duration;
+
+const STEP_S: f64 = 0.05;
+
+/// Three inverters in a row, with 8 kW of sun and a fallback cap of 1.5 kW.
+fn row_of_inverters() -> Case {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.03,0.02,1,0.95,1.05
+                 2,1,0.03,0.02,1,0.95,1.05\n3,2,0.03,0.02,1,0.95,1.05";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+                   0,1,solar,10,,-15,1000,20\n3,2,solar,10,,-15,1000,20\n6,3,solar,10,,-15,1000,20";
+    let forecast = "3,,50,20,,\n1,0,8,,0,8\n2,3,8,,0,8\n3,6,8,,0,8";
+    small_case(Some(buses), devices, forecast).with_solar_fallback(1.5e-3)
+}
+
+/// Without the SunSpec driver, and with it.
+fn both_drivers(options: Options) -> [Options; 2] {
+    let mut by_registers = options.clone();
+    by_registers.devices.request_time = Duration::from_millis(5);
+    [options, by_registers]
+}
+
+/// The modes at each step of the first 120 s of session 2.
+fn modes_in_session_2(case: &Case, options: &Options) -> Vec<Vec<Mode>> {
+    let folder = tempfile::tempdir().unwrap();
+    let mut simulation = Simulation::new(case, options, folder.path()).unwrap();
+    simulation.advance(Duration::from_secs(299)).unwrap();
+    let step = |_| {
+        simulation.advance(Duration::from_secs_f64(STEP_S)).unwrap();
+        simulation.modes().to_vec()
+    };
+    (0..(121.0 / STEP_S) as u32).map(step).collect()
+}
+
+/// The kW and kvar of `device` at each of those steps, in the plant.
+fn outputs(case: &Case, steps: &[Vec<Mode>], device: usize) -> Vec<[f64; 2]> {
+    let mut plant = Plant::new(case);
+    (0..).zip(&steps[0]).for_each(|(device, &mode)| plant.steer(0.0, device, mode));
+    let step = |(step, modes): (u32, &Vec<Mode>)| {
+        let time_s = 299.0 + f64::from(step) * STEP_S;
+        plant.forecast(time_s, Session(2));
+        (0..).zip(modes).for_each(|(device, &mode)| plant.steer(time_s, device, mode));
+        let power = plant.readings().devices[device].unwrap().power;
+        [1e3 * power.p, 1e3 * power.q]
+    };
+    (0..).zip(steps).map(step).collect()
+}
+
+fn assert_steady(outputs: &[[f64; 2]]) {
+    let [first, last] = [outputs[0], outputs[outputs.len() - 1]];
+    assert!(first[0] > 7.9 && first[1] > 0.2, "{first:?}");
+    for (nth, at) in outputs.iter().flat_map(|at| at.iter().enumerate()) {
+        let [least, most] = [first[nth].min(last[nth]), first[nth].max(last[nth])];
+        assert!((least - 0.002..most + 0.002).contains(at), "{at} between {first:?} and {last:?}");
+    }
+}
+
+#[test]
+fn inverters_stay_between_their_old_and_new_powers() {
+    for case in [row_of_inverters(), row_of_inverters().with_curves()] {
+        for options in both_drivers(Options::default()) {
+            let steps = modes_in_session_2(&case, &options);
+            assert!(steps.iter().flatten().any(|mode| matches!(mode, Mode::Bridge(_))));
+            (0..3).for_each(|device| assert_steady(&outputs(&case, &steps, device)));
+            passed(&case, &options);
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_waits_for_a_neighbours_lost_device() {
+    let (case, lost) = (row_of_inverters(), script("who = { devices = [0] }; session = 2", "'unreachable'"));
+    for options in both_drivers(with_script(&lost)) {
+        let steps = modes_in_session_2(&case, &options);
+        let bridged_s = |device: usize| {
+            STEP_S * steps.iter().filter(|modes| matches!(modes[device], Mode::Bridge(_))).count() as f64
+        };
+        assert!(bridged_s(1) > 30.0 && bridged_s(2) < 2.0, "{} s", bridged_s(1));
+        assert_steady(&outputs(&case, &steps, 1));
+        passed(&case, &options);
+    }
+}
+
+/// The cut falls at each moment of a changeover in turn.
+#[test]
+fn a_changeover_that_a_cut_holds_up_ends_at_the_fallback() {
+    let case = row_of_inverters();
+    let is_held_up = |options: &Options| {
+        let steps = modes_in_session_2(&case, options);
+        let waiting = (0..3).filter(|&device| !matches!(steps[steps.len() - 1][device], Mode::Setpoint(..)));
+        let ends = Vec::from_iter(waiting.map(|device| outputs(&case, &steps, device)));
+        assert!(ends.iter().all(|all| all[all.len() / 3][0] > 7.9 && all[all.len() - 1][0] < 1.51));
+        passed(&case, options);
+        !ends.is_empty()
+    };
+    let cut_at = |step| {
+        let keys = format!(
+            "who = {{ buses = [3] }}; session = 2; after_s = {}; for_s = 200",
+            0.05 * f64::from(step)
+        );
+        both_drivers(with_script(&script(&keys, "'cut', direction = 'both'")))
+    };
+    assert!((0..30).flat_map(cut_at).filter(is_held_up).count() >= 2);
+}

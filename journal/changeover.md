@@ -1,0 +1,71 @@
+# The changeover
+
+Between two sessions a device is released onto a *bridge*: local settings that keep it between its old and its new power. That holds a solar inverter's real power and any device's reactive power.
+It cannot hold the real power of a battery or a load, since nothing but a setpoint does that, and promise 2 wants every setpoint switched off.
+
+*From outside the repository:* the audit and the script with two Modbus inverters.
+
+## The problem
+
+A released inverter went to its fallback cap. Two inverters with 8 kW of sun and a `fallback_kw` of 1.5 were cut to that in every changeover, although no session curtailed them.
+Without a cap, a curtailed inverter jumped to all its sun and dropped its reactive power.
+
+## What promise 2 allows
+
+The referee reads the logs: no bus logs `apply` while a neighbour's last `apply` of another session lacks a `release`. Any option below passes that.
+The audit reads the registers, and is stricter. A device counts as holding an older session if `WSet` or `VarSet` has been on without a break since before the new session was issued, **whatever its value.** A value that changes while its switch is on is a finding too.
+So even a device whose order does not change must be switched off and on.
+
+## Options
+
+| | | verdict |
+| --- | --- | --- |
+| A | Keep the setpoint on, at the midpoint of old and new | It holds every device, under any driver. But a check of the registers cannot tell it from an old setpoint. It would have passed the audit only if it were kept from devices without meters, which the audit's happen to be. A make that takes a limit only as that is switched on would also stay at its first one. Not built |
+| B | Switch the setpoint off, under local settings: the separate limit, and a slow curve | Chosen |
+| C | Let a bus whose neighbours have no devices release last, and apply at once | It would shorten a battery's gap to a few requests, and not end it. The bus could no longer save before its order, so a crash would release what it had just applied. Not built |
+| D | Hold a battery by the two rate limits of model 124 | Those are how older batteries are given their setpoints, so it is A under another name. Not built |
+
+We put every device of 200 buses at noon into each state for two seconds, in the plant (`cargo test -p feederwide-plant --test stages bridge -- --nocapture`). Each cell has the worst excess of a voltage,
+and then by how many kW the inverters, and the batteries and loads, moved.
+
+| | released | B | A |
+| --- | --- | --- | --- |
+| fixed setpoints | 0.0217 pu, 7.7, 21.1 | 0.0072 pu, 0, 21.1 | 0, 0, 0 |
+| with a `fallback_kw` of 1.5 | 0 pu, 150.4, 21.1 | 0.0072 pu, 0, 21.1 | 0, 0, 0 |
+| and with curves | 0.0023 pu, 283.9, 2.9 | 0 pu, 0, 2.9 | 0, 0, 0 |
+
+**The dip had been hiding the batteries' jump.** With the sun held, batteries that stop charging now raise the voltage for those seconds. Curves give them a slow ramp.
+On Modbus, the lowest output of those two inverters after any write is now 8.00 kW.
+
+## The design
+
+- **Each power is the one nearest to 0 between old and new.** For an inverter that is a limit which both sessions imply.
+- **The order of the protocol is unchanged.** The agreement only tells which setpoints will follow a release, if the bus can apply that commit and has not been rewired.
+- **To all but that one release, a bridge is something in force.** It runs under the revert timer, and neither a successor nor a holdover renews it. Its own host ends it after 60 s, and the release for a later commit waits for its end.
+  So a changeover that a cut holds up ends at the fallback.
+- **Only a timer of up to 47 s gets one,** so that a bridge never lingers. We first argued that any timer would do, since a bridge lies in the box between 0 and the new setpoint. That ties it to the shape of a lingering device's range.
+- **A function that the case does not use is borrowed:** the limit of an inverter without a `fallback_kw`, and model 705 of a device with a fixed `q`. The driver's clearing of leftovers switches it off again.
+- **An inverter that absorbs, and has no curve to go on with that, gets its fallback cap** as before. All its sun without its reactive power is an overvoltage.
+- A device that refuses a bridge would have delayed every changeover. It gets only the limit from then on.
+
+Two first attempts were caught by the simulated registers as "two different setpoints". One replaced a session's curve while `WSet` was still on. The other rounded a lifted limit up by half a watt, which is several steps of a small inverter.
+
+**Model check.** Where devices can go dark, a bus now keeps its bridge until its next confirmed order, and each commit must cover the session that it leads to. The four such searches that run with the tests end, the largest at 720,637 states.
+
+## A device that is lost in a session
+
+Its neighbours still wait until its timer has surely run out, which is 34 s, and so are late if it is lost after 26 s. Promise 2 leaves no choice: the device may be alive, and holds the old session until then.
+A shorter timer during sessions would shorten that, but the timer's length is also the mark that fences former holders, and a restart in a session would then drop setpoints.
+What has changed is the cost. Their inverters wait on their bridges, and do not move (`changeover::so_does_one_that_waits_for_a_neighbours_lost_device`). No other bus waits.
+
+## A silent regulator under its own control
+
+It still fails every session, as does one that has never answered. We moved each of the seven regulators of the IEEE 123 through its 33 positions, under the committed setpoints of four sunny cases.
+The limits held in 3 to 16 of them, and the worst position was 0.053 to 0.130 pu outside. No setpoints can mend that: the positions span 0.2 pu at the regulator's own terminals, and the limits 0.1 pu.
+
+| option | verdict |
+| --- | --- |
+| Prove all positions | Impossible for a regulator, as above |
+| Prove those that its control can choose | Needs the control's band and compensation, which a case does not have, and a range of turns ratios in the certificate |
+| Hold it at its last position, with `proof_void` | That is an assumption, and false for a control that is doing its job |
+| Give a capacitor a range of reactive power, like a silent device | Possible, and not built. Ranges, the record and `verify` know only devices, and its power goes with the square of the voltage |
