@@ -25,8 +25,6 @@ enum Move {
     RestartHome,
     RestartStandby,
     Publish,
-    /// The operator's guide forbids this while a standby cannot hear the home.
-    LengthenHoldover,
 }
 
 /// A move, and the seconds that pass after it.
@@ -42,7 +40,8 @@ fn set_timing(fleet: &mut Fleet, machine: usize, holdover_s: u64, revert_s: u64)
 }
 
 /// After the `moves` a session waits for the device, and the one after that has every bus again.
-fn run([own_s, others_s, revert_s]: [u64; 3], moves: &[Step]) {
+/// Returns whether the former was committed while the device still had the first setpoint.
+fn run([own_s, others_s, revert_s]: [u64; 3], moves: &[Step]) -> bool {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
     (0..5).for_each(|at| set_timing(&mut fleet, at, if at == HOME { own_s } else { others_s }, revert_s));
     fleet.publish(1, fleet.wall());
@@ -63,18 +62,20 @@ fn run([own_s, others_s, revert_s]: [u64; 3], moves: &[Step]) {
             Publish => {
                 unpublished.take().into_iter().for_each(|session| fleet.publish(session, fleet.wall()))
             }
-            LengthenHoldover => set_timing(&mut fleet, HOME, 360, revert_s),
         }
         fleet.run_for(wait_s);
     }
     fleet.publish(3, fleet.wall());
-    fleet.run_for(2 * own_s.max(others_s) + revert_s + 30);
+    fleet.run_for(15);
+    let has_lingered = held_round_the_middle(&fleet) == [Some(3), None, Some(1)];
+    fleet.run_for(2 * own_s.max(others_s) + revert_s + 15);
     assert_eq!(fleet.held([0, 4]), [Some(3)], "the ends are served");
     cut_all(&mut fleet, false);
     fleet.run_for(30);
     fleet.publish(4, fleet.wall());
     fleet.run_for(20);
     assert_eq!(fleet.held(0..5), [Some(4)], "the site rejoins");
+    has_lingered
 }
 
 /// The sequences that fail, in which the home is cut off and so many moves follow.
@@ -107,7 +108,6 @@ fn deep_any_three() {
 }
 
 #[test]
-#[should_panic(expected = "hold different sessions")]
-fn a_holdover_that_is_lengthened_unheard_is_found() {
-    run(TIMINGS_S[0], &[(FlapHome, 0), (LengthenHoldover, WAITS_S[0])]);
+fn the_search_meets_a_device_that_lingers() {
+    assert!(run(TIMINGS_S[2], &[(FlapHome, WAITS_S[0]), (RestartStandby, WAITS_S[1])]));
 }
