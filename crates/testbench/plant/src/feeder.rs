@@ -140,7 +140,10 @@ impl Feeder {
         self.sample_s = match stage {
             _ if !at_rest => time_s + STEP_S,
             Stage::Solving => self.deadline_s.min(cut_off_s),
-            Stage::Changeover => self.ramped_s().map_or(cut_off_s, |at_s| cut_off_s.min(at_s + STEP_S)),
+            Stage::Changeover => self
+                .ramped_s()
+                .filter(|&at_s| time_s <= at_s)
+                .map_or(cut_off_s, |at_s| cut_off_s.min(at_s + STEP_S)),
             _ => cut_off_s,
         };
     }
