@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// In a holdover, a renewal waits until this share of the timer is left, or this time. That allows for one visit that fails.
 const MARGIN_SHARE: f64 = 0.2;
-const LONGEST_MARGIN: Duration = Duration::from_secs(8);
+const LONGEST_MARGIN: Duration = Duration::from_secs(10);
 
 /// Otherwise it waits no longer than until this is left, or two thirds of a short timer.
 const RESERVE: Duration = Duration::from_secs(20);
