@@ -76,6 +76,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The changeover](changeover.md): keeping devices steady between two sessions, and what a lost device or regulator must cost.
 - [The register](register.md): one list from which every bundle's devices are written.
 - [Devices that poll](polling-clients.md): the changeover and the takeover for IEEE 2030.5 clients, and the choice of libraries.
+- [Devices without timers](devices-without-timers.md): the makes that people own, the probe, and a tenth of the writes.
 - [SunSpec without sockets](sunspec-without-sockets.md), [what a device is found with](what-a-device-is-found-with.md), and [a least power factor](least-power-factor.md).
 
 ## The daemon and the tools
