@@ -7,11 +7,13 @@ use crate::{Reading, Terms};
 use feederwide_model::{DeviceTiming, Instant};
 use std::time::Duration;
 
-/// In a holdover, a renewal waits until this share of the timer is left, or this time. That allows for one visit that fails.
+/// In a holdover, a renewal waits until this share of the timer is left. With 30 s, that allows for one visit that fails.
 const MARGIN_SHARE: f64 = 0.2;
-const LONGEST_MARGIN: Duration = Duration::from_secs(10);
 
-/// Otherwise it waits no longer than until this is left, or two thirds of a short timer.
+/// If too few renewals would be left for the rest of the holdover, it waits on, until as little as this is left.
+const LEAST_MARGIN: Duration = Duration::from_secs(6);
+
+/// With the lease, it waits no longer than until this is left, or two thirds of a short timer.
 const RESERVE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
@@ -19,7 +21,10 @@ pub(crate) struct Renewals {
     /// Each write since the lease was confirmed that may have started the timer: when, and at most how long after the last.
     unconfirmed: Vec<(Instant, Duration)>,
     due: Instant,
-    due_in_holdover: Instant,
+    /// When the last was asked for, and the timer that it has started.
+    started: (Instant, DeviceTiming),
+    /// The least and the most time from that to the next, in a holdover.
+    interval: [Duration; 2],
 }
 
 impl Renewals {
@@ -31,14 +36,20 @@ impl Renewals {
             // It may take half of the revert time to fetch the renewal.
             self.due = self.due.min(asked + timing.revert / 4);
         }
+        self.started = (asked, DeviceTiming { revert: timer, ..timing });
         let timer = timer.min(timing.revert);
-        let margin = timer.mul_f64(MARGIN_SHARE).clamp(DeviceTiming::ANSWER_TIME, LONGEST_MARGIN)
-            + 2 * reading.reading_time;
-        self.due_in_holdover = self.due.max(asked + timer.saturating_sub(margin));
+        let margin = timer.mul_f64(MARGIN_SHARE).max(DeviceTiming::ANSWER_TIME);
+        self.interval = [margin, margin.min(LEAST_MARGIN)]
+            .map(|margin| timer.saturating_sub(margin + 2 * reading.reading_time));
     }
 
     pub fn due(&self, terms: Terms) -> Instant {
-        if terms.is_holdover { self.due_in_holdover } else { self.due }
+        if !terms.is_holdover {
+            return self.due;
+        }
+        let ((asked, timer), [least, most]) = (self.started, self.interval);
+        let covered = most.saturating_mul(self.left(timer, terms));
+        self.due.max(asked + (terms.renew_until - asked).saturating_sub(covered).clamp(least, most))
     }
 
     /// A write may have started the timer, at most `span` after the last did.
@@ -55,8 +66,13 @@ impl Renewals {
 
     /// Whether a renewal under this `timer` is surely one that a successor waits for.
     pub fn allow(&self, timer: DeviceTiming, terms: Terms) -> bool {
+        !terms.is_holdover || self.left(timer, terms) > 0
+    }
+
+    /// How many such renewals a holdover has left.
+    fn left(&self, timer: DeviceTiming, terms: Terms) -> u32 {
         let spans = self.unconfirmed.iter().filter(|&&(at, _)| at >= terms.confirmed_at);
-        !terms.is_holdover
-            || spans.fold(timer.longest_hold(), |sum, &(_, span)| sum + span) <= timer.last_renewal()
+        let rest = timer.last_renewal().saturating_sub(spans.map(|&(_, span)| span).sum());
+        rest.div_duration_f64(timer.longest_hold()) as u32
     }
 }
