@@ -161,7 +161,7 @@ impl Bus {
     pub fn wait_without_driver(&mut self, timing: DeviceTiming, epoch: Epoch, now: Instant) {
         if self.supervising.is_none() && !self.config.site.devices.is_empty() {
             let mut supervisor = Supervisor::new(&[], &[], timing, now);
-            supervisor.wait_for_removed(false, timing, now);
+            supervisor.wait_for_undriven(&self.config.site.devices, timing, now);
             supervisor.recall_revert(self.found_revert(now));
             self.supervising = Some(Supervising { supervisor, epoch });
         }

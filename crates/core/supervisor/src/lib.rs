@@ -121,6 +121,12 @@ impl Supervisor {
         self.removed = Some((lapse, now));
     }
 
+    /// Likewise for `devices` that the bus has, and that this host cannot drive. One without a timer is waited for for ever.
+    pub fn wait_for_undriven(&mut self, devices: &[Device], timing: DeviceTiming, now: Instant) {
+        let slowest = devices.iter().min_by_key(|device| device.has_timer());
+        self.removed = slowest.map(|device| (Lapse::of(device, timing, now), now));
+    }
+
     /// The device at `position` has come from another bus, whose host may renew its setpoint until the next commit, with
     /// these timings.
     pub fn set_moved(&mut self, position: usize, former: DeviceTiming) {

@@ -197,3 +197,15 @@ fn finding_it_unchanged_is_no_evidence_that_there_is_no_successor() {
     bench.run(1, |_| None);
     assert!(bench.is_confirmed);
 }
+
+#[test]
+fn a_host_without_a_driver_waits_out_only_devices_that_have_timers() {
+    for other in [INVERTER, UNTIMED] {
+        let (mut bench, timing) = (Bench::following(other, 30), DeviceTiming::default());
+        (bench.supervisor, bench.coming) = (Supervisor::new(&[], &[], timing, bench.now), None);
+        bench.supervisor.wait_for_undriven(&[INVERTER, other], timing, bench.now);
+        bench.order(&Order::Release);
+        bench.run(600, silence);
+        assert_eq!(bench.is_confirmed, other.has_timer());
+    }
+}
