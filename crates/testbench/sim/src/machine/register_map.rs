@@ -112,6 +112,8 @@ enum Reversion {
         enable: usize,
         value: usize,
     },
+    /// It is a limit that no timer ends. With this many counts it keeps the device's fallback cap, and no setpoint.
+    RestsAt(i32),
     /// It adopts a stored curve. Model 705 begins here.
     Curve(usize),
 }
@@ -186,6 +188,14 @@ impl RegisterMap {
         let lacks_timer = |one: &&Function| !device.has_timer() && (make != 0 || one.role == Role::Reactive);
         for function in map.functions.iter().filter(lacks_timer) {
             map.words[function.timer.clone()].fill(0xffff);
+        }
+        if let Some(cap_mw) = device.fallback_mw.filter(|_| !device.has_timer()) {
+            let limit = map
+                .functions
+                .iter_mut()
+                .rfind(|one| one.role != Role::Reactive)
+                .expect("each make has a limit");
+            limit.reversion = Reversion::RestsAt(((cap_mw + tolerance::DEVICE_MW / 2.0) / limit.step) as i32);
         }
         map.add_measurements(watts.1);
         map.words.extend([0xffff, 0]);
@@ -393,7 +403,7 @@ impl RegisterMap {
             }
             let (own_enable, own_value) = (function.enable, function.value.start);
             match function.reversion {
-                Reversion::Off => self.words[own_enable] = 0,
+                Reversion::Off | Reversion::RestsAt(_) => self.words[own_enable] = 0,
                 Reversion::To { enable, value } => {
                     function.has_reverted = true;
                     (self.words[own_enable], self.words[own_value]) = (self.words[enable], self.words[value])
@@ -408,6 +418,7 @@ impl RegisterMap {
     fn in_force(&self, function: &Function) -> Option<f64> {
         let is_at_rest = match function.reversion {
             Reversion::Off => false,
+            Reversion::RestsAt(counts) => self.get(&function.value) == counts,
             Reversion::To { enable, value } => {
                 (self.words[enable] == 1 || function.has_reverted)
                     && self.words[value] == self.words[function.value.start]
