@@ -1,0 +1,88 @@
+# Devices without timers, the probe, and fewer writes
+
+All seven published register maps that have a control model can be driven. Four need the `control` `untimed`, and linger while they are silent.
+A register's fleet gets a tenth of the writes, and a hand-written table does not. No physical device has been driven.
+
+*From outside the repository:* the published maps, and the script that served them.
+
+## The problem
+
+Three of nine published devices could be driven. Two SMA inverters and an OutBack hybrid have no revert timer, and a FranklinWH battery has none for reactive power.
+The OutBack takes only per cent. The two SolarEdge maps have no controls at all.
+
+## Who knows that a device has no timer?
+
+The supervisor already let a device linger that it had *seen* to hold a setpoint with no timer. The hard case is a host with an empty disk and a silent device.
+
+| option | verdict |
+| --- | --- |
+| Learn it from the registers, and save it | Not built. A lost disk forgets it, the device is waited out, and promise 2 breaks |
+| Take every silent device without a record for untimed | Not built. A twentieth of a fleet is offline for good, and each would keep its neighbours out from the first start on |
+| Let the case say so | Chosen. Every bundle, standby and simulation has that, and a node refuses the device until it does |
+
+It is a third `control`, and no new column, since a curve needs a timer too. It also covers a timer that exists and does not work, which an owner reports of the FranklinWH.
+
+Nothing was added to the agreement or the proof. The timer of such a device just never runs out, so [lingering and buffers](dark-sites.md) do the rest.
+
+- **All or no timers.** With one timer of two, a lost device would keep half a setpoint, and still need renewals. So any that it has are set to 0.
+- **No mark.** The mark is the timer's length. So all that rested on it is off for such a device: every write without the lease, and "unchanged" as evidence for a setpoint.
+- **A cap comes free.** Only a release ends the setpoint, and that can write the cap. So even model 123 keeps a `fallback_kw`.
+- **A trap.** The driver took a limit with no timer for a lasting cap. A session's own setpoint would then have narrowed the range that is proved after its release.
+- **Removal is left to a procedure.** A device that has left the case keeps its setpoint for good. `change` says so, and does not refuse.
+
+The larger SMA shows its limit and its reactive power as "not implemented", though its mode names them. The driver writes them anyway, and reading back decides. A real one may never read them back.
+
+`sweep --untimed` takes the timers from a fifth, a half or all of the devices:
+
+| with | new seeds | failing |
+| --- | --- | --- |
+| nothing else | 200 | 0 |
+| `--failover` | 200 | 0 |
+| `--sites --failover --layout real` | 100 | 0 |
+| `--caps --device-request-ms 20` | 120 | 73 at first, and then SW3 |
+
+The 73 were the simulated map's mistake. It knew a cap only by its revert values, and took one that a release had written for a setpoint.
+
+## A tenth of the writes
+
+Two switches every 7.5 s are 23,040 writes a day. Even one write at the last moment of a 30 s timer is 2,880, so only a longer timer can give a tenth.
+One write from switch to switch would halve the requests, but writes more registers, and a late one would carry a value.
+
+These are one seed of a generated region with 1,200 buses, 502 devices and 24 sessions, under its `outages.toml`, with standbys, `bursty` links and the real layout.
+It is from before `Make the generated region harder`. The writes were counted at a simulated inverter under a real node.
+
+| timer | renewed every | writes in 240 s | served, of 11,324 | last device told, p99 | sessions that are late round a device, and the most exposed buses in one | money |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 s | 7.5 s | 64 | all | 7.7 s | 1, and 0 | 39.72 |
+| **120 s** | 80 s | 6 | all | 36.3 s | 4, and 255 | 39.68 |
+| 300 s | 80 s | not counted | 99.95% | 7.7 s | 9, and 267 | 39.71 |
+| 30 s, and half of the devices untimed | | 0 for those | 99.91% | 8.4 s | 11, and 266 | 43.86 |
+
+So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range can expose limits.
+
+**Only the register's default changed.** A hand-written table without `revert_s` was released with 30 s, and scripts wait for that long. The simulator's default is still 30 s too, so that seeds keep their meaning.
+
+### The holdover
+
+The inequalities of `timings.rs` are unchanged. But they allow only three renewals under a timer of 118 to 120 s, and the last one before a split can now be 80 s old.
+
+| a holdover renews when this is left | outcome |
+| --- | --- |
+| a fifth of the timer, as before | By arithmetic the setpoint can end after 328 s of the 360 |
+| 8 s, and then 10 s (`Leave a long timer ten seconds in a holdover`) | An old test lost the setpoint in an unseen pause of 20 s. We first blamed the count, wrongly |
+| **a fifth, or as little as 6 s if the renewals that are left would not cover the rest** | Chosen. It changes nothing for 30 s |
+
+A renewal just after the lease's last confirmation still uses one of the three. By arithmetic the setpoint then ends after about 340 s, which is the known issue of long timers.
+
+## The probe
+
+It runs the driver's own discovery, first with all that a case could ask for, and then with less until that succeeds. So it cannot disagree with a node.
+It sends nothing while the timer runs, since a make may restart that at any request.
+
+Its first version shortened the timer without renewing first. The tests' devices count from the last renewal, and dropped the setpoint between two writes.
+
+## Not done
+
+- Model 802 has no power setpoint, so a battery needs 124 or 704. A hybrid by model 124 is judged by a meter that also sees its sun.
+- `VarSetPri`, `VarRmp` and `WRmpRef` are still not set, and the least power factor of model 120 is not read.
+- The simulated maps have neither per cent nor model 124, so only the driver's own tests cover those.
