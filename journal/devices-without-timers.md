@@ -39,7 +39,7 @@ The larger SMA shows its limit and its reactive power as "not implemented", thou
 | nothing else | 200 | 0 |
 | `--failover` | 200 | 0 |
 | `--sites --failover --layout real` | 100 | 0 |
-| `--caps --device-request-ms 20` | 120 | 73 at first, and then SW3 |
+| `--caps --device-request-ms 20` | 120 | 73 at first |
 
 The 73 were the simulated map's mistake. It knew a cap only by its revert values, and took one that a release had written for a setpoint.
 
@@ -51,14 +51,14 @@ One write from switch to switch would halve the requests, but writes more regist
 These are one seed of a generated region with 1,200 buses, 502 devices and 24 sessions, under its `outages.toml`, with standbys, `bursty` links and the real layout.
 It is from before `Make the generated region harder`. The writes were counted at a simulated inverter under a real node.
 
-| timer | renewed every | writes in 240 s | served, of 11,324 | last device told, p99 | sessions that are late round a device, and the most exposed buses in one | money |
+| timer | renewed every | writes in 240 s | served, of 11,324 | last device told, p99 | `exposed`, summed over the sessions | money |
 | --- | --- | --- | --- | --- | --- | --- |
-| 30 s | 7.5 s | 64 | all | 7.7 s | 1, and 0 | 39.72 |
-| **120 s** | 80 s | 6 | all | 36.3 s | 4, and 255 | 39.68 |
-| 300 s | 80 s | not counted | 99.95% | 7.7 s | 9, and 267 | 39.71 |
-| 30 s, and half of the devices untimed | | 0 for those | 99.91% | 8.4 s | 11, and 266 | 43.86 |
+| 30 s | 7.5 s | 64 | all | 7.7 s | 2,963 | 39.72 |
+| **120 s** | 80 s | 6 | all | 36.3 s | 3,174 | 39.68 |
+| 300 s | 80 s | not counted | 99.95% | 7.7 s | 3,024 | 39.71 |
+| 30 s, and half of the devices untimed | | 0 for those | 99.91% | 8.4 s | 3,064 | 43.86 |
 
-So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range can expose limits.
+So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range exposed 7% more.
 
 **Only the register's default changed.** A hand-written table without `revert_s` was released with 30 s, and scripts wait for that long. The simulator's default is still 30 s too, so that seeds keep their meaning.
 
