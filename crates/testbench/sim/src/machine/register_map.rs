@@ -438,7 +438,7 @@ impl RegisterMap {
     fn holds_setpoint(&self) -> bool {
         self.functions.iter().any(|function| {
             self.in_force(function).is_some_and(|value| match function.reversion {
-                Reversion::Off => true,
+                Reversion::Off | Reversion::RestsAt(_) => true,
                 Reversion::To { .. } => {
                     function.role == Role::Real && value <= self.rating_mw - function.step
                 }
