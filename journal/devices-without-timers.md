@@ -39,7 +39,7 @@ The larger SMA shows its limit and its reactive power as "not implemented", thou
 | nothing else | 200 | 0 |
 | `--failover` | 200 | 0 |
 | `--sites --failover --layout real` | 100 | 0 |
-| `--caps --device-request-ms 20` | 120 | 73 at first |
+| `--caps --device-request-ms 20` | 120 | 73 at first, and 0 on the same seeds since |
 
 The 73 were the simulated map's mistake. It knew a cap only by its revert values, and took one that a release had written for a setpoint.
 
