@@ -60,6 +60,8 @@ It is from before `Make the generated region harder`. The writes were counted at
 
 So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range exposed 7% more.
 
+These runs are from before changeovers were bridged. A device that could linger gets no bridge, so 120 s also costs that, by an amount that was not measured.
+
 **Only the register's default changed.** A hand-written table without `revert_s` was released with 30 s, and scripts wait for that long. The simulator's default is still 30 s too, so that seeds keep their meaning.
 
 ### The holdover
