@@ -3,8 +3,8 @@
 //! In the primal half each is one more condition. The dual half adds `toll · P - rent`, which is the toll's size times the
 //! bound's excess, and so is positive at no feasible point.
 
-use crate::USABLE;
-use feederwide_model::{FlowBound, Forecast};
+use crate::{Frozen, USABLE};
+use feederwide_model::{FlowBound, Forecast, Limit};
 
 /// What the power flow must be proved not to pass.
 pub fn proved_mw(bound: FlowBound) -> f64 {
@@ -19,12 +19,16 @@ pub struct Toll {
 }
 
 impl Toll {
-    /// At the `estimated` price, if the forecast has a bound on that side.
-    pub fn new(forecast: &Forecast, estimated: f64) -> Self {
+    /// At the `estimated` price, if the forecast has a bound on that side. The optimum keeps room for the ranges, as at any limit.
+    pub fn new<E>(&Frozen { forecast, spread, .. }: &Frozen<E>, estimated: f64) -> Self {
+        let with_room = |bound: FlowBound| {
+            let room_mw = spread.flow_mw[usize::from(bound.kind == Limit::Export)].linear
+                * spread.up_to_date[Limit::Current as usize];
+            if bound.is_target { bound.most_mw } else { bound.most_mw - f64::from(room_mw) }
+        };
         let is_priced =
             |bound: &FlowBound| (0.0..Forecast::LARGEST).contains(&(bound.kind.sign() * estimated));
-        let tightest_mw =
-            forecast.flow_bounds().filter(is_priced).map(|bound| bound.most_mw).reduce(f64::min);
+        let tightest_mw = forecast.flow_bounds().filter(is_priced).map(with_room).reduce(f64::min);
         tightest_mw.map_or_else(Self::default, |mw| Self { price: estimated, rent: estimated.abs() * mw })
     }
 }

@@ -14,7 +14,7 @@
 
 use crate::tuning::{EDGE_DOUBT, KINK_ROUNDING, NEAR_EDGE, UNBALANCED_EDGE_DOUBT};
 use crate::{Frozen, USABLE};
-use feederwide_model::{Declaration, Kink, Limit, LimitCost, Reach, Site, Softness};
+use feederwide_model::{Declaration, Kink, Leg, Limit, LimitCost, Reach, Site, Softness};
 use std::ops::Add;
 
 /// One limit, with what its bus has declared.
@@ -114,10 +114,23 @@ pub fn feasible_voltages(site: &Site) -> [f64; 2] {
     [Limit::VoltageLow, Limit::VoltageHigh].map(farthest)
 }
 
-/// The `mu` nearest to the estimated one, and the `limit`, for which a bus's voltage limits cost at least
+impl<E> Frozen<'_, E> {
+    /// One limit of one `leg`, as the optimum must keep it: with the room that this session's ranges need in the linearised circuit, but no
+    /// more than its `estimated` magnitude leaves. What the proof needs beyond that is paid for out of the cost tolerance.
+    pub(crate) fn limit_with_room(&self, leg: &Leg, kind: Limit, estimated: f64) -> Option<LimitCost> {
+        let cost = self.site.limit_cost(kind)?;
+        let left = (kind.sign() * (cost.limit.at - estimated)).max(0.0);
+        Some(cost.with_room(
+            left.min((self.spread.of(leg, kind).linear * self.spread.up_to_date[kind as usize]).into()),
+        ))
+    }
+}
+
+/// The `mu` nearest to the estimated one, and the `limit`, for which the voltage limits of a `leg` cost at least
 /// `mu (v - limit²)`.
-pub fn voltage_tangent(site: &Site, estimated_mu: f64) -> (f64, f64) {
+pub fn voltage_tangent<E>(own: &Frozen<E>, leg: &Leg, estimated_pu: f64, estimated_mu: f64) -> (f64, f64) {
     let kind = if estimated_mu > 0.0 { Limit::VoltageHigh } else { Limit::VoltageLow };
-    let tangent = site.limit_cost(kind).expect("only a source has no limits").tangent(estimated_mu.abs());
+    let limit = own.limit_with_room(leg, kind, estimated_pu).expect("only a source has no limits");
+    let tangent = limit.tangent(estimated_mu.abs());
     (tangent.slope.copysign(estimated_mu), tangent.at)
 }

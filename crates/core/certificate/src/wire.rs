@@ -23,8 +23,10 @@ fn bits_up(size: f64) -> u32 {
     (at_most(-size.abs()) as f32).abs().to_bits()
 }
 
-/// A [fraction](Writer::fraction) of 1 has this many steps.
-const FRACTION_STEPS: f64 = ((1 << 23) - 1) as f64;
+/// The steps that a [fraction](Writer::fraction) of 1 has in so many bytes.
+fn fraction_steps(bytes: usize) -> f64 {
+    f64::from((1 << (8 * bytes - 1)) - 1)
+}
 
 /// A [rough](Writer::rough_up) number is an `f32` without so many of its lowest bits, counted from 2⁻³².
 const ROUGH_SHIFT: u32 = 13;
@@ -118,31 +120,51 @@ impl Writer<'_> {
         number.into()
     }
 
-    /// Writes the nearest to a `number` from -1 to 1 that three bytes can say, and returns the size of the error.
-    pub fn fraction(&mut self, number: f64) -> f64 {
-        let steps = (number.clamp(-1.0, 1.0) * FRACTION_STEPS).round() as i32;
-        self.0.extend(&steps.to_le_bytes()[..3]);
-        (f64::from(steps) / FRACTION_STEPS - number).abs()
-    }
-
-    /// The same for the greatest that is no greater than `number`.
-    pub fn fraction_down(&mut self, number: f64) {
-        assert!(number >= -1.0, "there is a fraction below it");
-        self.fraction((number * FRACTION_STEPS).floor() / FRACTION_STEPS);
-    }
-
     /// Writes one byte for a result of [`scale_above`].
     pub fn scale(&mut self, scale: f64) {
         let code = u8::try_from((bits_up(scale) >> SCALE_SHIFT) - SCALE_ORIGIN);
         self.byte(code.expect("the scale is not above the greatest"));
     }
 
-    /// Writes the three highest bytes of an `f32` that is no less than `size`, which must not be negative.
-    pub fn short_up(&mut self, size: f64) {
-        self.0.extend(&bits_up(size).saturating_add(0xff).to_le_bytes()[1..]);
+    /// Writes a scale, and two bytes for a number that is no less than each of the `sizes`. They must not be above [`GREATEST_SCALE`].
+    pub fn scaled_up(&mut self, sizes: &[f64]) {
+        let scale = scale_above(sizes.iter().copied().fold(0.0, f64::max));
+        self.scale(scale);
+        self.0.extend(
+            sizes.iter().flat_map(|size| ((size / scale * f64::from(u16::MAX)).ceil() as u16).to_le_bytes()),
+        );
     }
 
-    /// The same for one that is no greater.
+    /// As [`fraction_in`](Self::fraction_in), with three bytes.
+    pub fn fraction(&mut self, number: f64) -> f64 {
+        self.fraction_in(number, 3)
+    }
+
+    /// The same for the greatest that is no greater than `number`.
+    pub fn fraction_down(&mut self, number: f64) {
+        assert!(number >= -1.0, "there is a fraction below it");
+        self.fraction((number * fraction_steps(3)).floor() / fraction_steps(3));
+    }
+
+    /// Writes the nearest to a `number` from -1 to 1 that up to three `bytes` can say, and returns the size of the error.
+    pub fn fraction_in(&mut self, number: f64, bytes: usize) -> f64 {
+        let steps = (number.clamp(-1.0, 1.0) * fraction_steps(bytes)).round() as i32;
+        self.0.extend(&steps.to_le_bytes()[..bytes]);
+        (f64::from(steps) / fraction_steps(bytes) - number).abs()
+    }
+
+    /// Writes the three highest bytes of an `f32` that is no less than `number`.
+    pub fn short_up(&mut self, number: f64) {
+        // Dropping a byte rounds towards zero.
+        let bits = if number < 0.0 {
+            (-at_most(-number) as f32).to_bits()
+        } else {
+            bits_up(number).saturating_add(0xff)
+        };
+        self.0.extend(&bits.to_le_bytes()[1..]);
+    }
+
+    /// The same for one that is no greater than `size`, which must not be negative.
     pub fn short_down(&mut self, size: f64) {
         self.0.extend(&(at_most(size) as f32).to_le_bytes()[1..]);
     }
@@ -187,18 +209,32 @@ impl Reader<'_> {
         Some(*field)
     }
 
-    pub fn fraction(&mut self) -> Option<f64> {
-        let [low, middle, high] = self.take()?;
-        Some(f64::from(i32::from_le_bytes([0, low, middle, high]) >> 8) / FRACTION_STEPS)
-    }
-
     pub fn scale(&mut self) -> Option<f64> {
         self.byte().map(|code| scale_of(SCALE_ORIGIN + u32::from(code)))
     }
 
-    pub fn short_size(&mut self) -> Option<f64> {
+    pub fn scaled(&mut self, count: usize) -> Option<Vec<f64>> {
+        let step = self.scale()? / f64::from(u16::MAX);
+        (0..count).map(|_| Some(step * f64::from(u16::from_le_bytes(self.take()?)))).collect()
+    }
+
+    pub fn fraction(&mut self) -> Option<f64> {
+        self.fraction_in(3)
+    }
+
+    pub fn fraction_in(&mut self, bytes: usize) -> Option<f64> {
+        let mut padded = [0; 4];
+        padded[4 - bytes..].copy_from_slice(self.0.split_off(..bytes)?);
+        Some(f64::from(i32::from_le_bytes(padded) >> (8 * (4 - bytes))) / fraction_steps(bytes))
+    }
+
+    pub fn short(&mut self) -> Option<f64> {
         let [low, middle, high] = self.take()?;
-        Reader(&[0, low, middle, high]).size()
+        Reader(&[0, low, middle, high]).finite()
+    }
+
+    pub fn short_size(&mut self) -> Option<f64> {
+        self.short().filter(|number| *number >= 0.0)
     }
 
     pub fn rough_size(&mut self) -> Option<f64> {

@@ -258,6 +258,7 @@ impl Iteration {
         let problem = self.problem.insert(self.devices.problem(site, &forecast));
         self.solver.set_forecast(&problem.narrowed_forecast(), now);
         self.time_scaler.set_forecast(now);
+        self.spreads.set_forecast();
         (self.forecast, self.time_scale, self.has_switched) = (Some(forecast), 1, false);
         self.resume(now);
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The injections with a real power `p` between `p_mw`, and a reactive power of `q_per_p * p` plus anything between `q_mvar`.
+/// Any share of the step `to_held` may be added to each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InjectionRange {
     /// The likeliest of them. A session is solved and costed for this one.
@@ -20,6 +21,8 @@ pub struct InjectionRange {
     pub q_per_p: f64,
     /// The least and the greatest reactive power beside that.
     pub q_mvar: [f64; 2],
+    /// The way from there to a setpoint that it may still hold. It keeps or drops the real and the reactive power together.
+    pub to_held: Power,
 }
 
 impl InjectionRange {
@@ -32,12 +35,12 @@ impl InjectionRange {
         let as_seen = Device { fallback_mw: fresh_cap_mw, ..*device };
         let (expected, farthest) = (as_seen.fallback(range), as_seen.farthest_fallback_p(range));
         let p_mw = [farthest.min(0.0), farthest.max(0.0)];
-        Self { expected, p_mw, q_per_p: device.q_per_p.unwrap_or(0.0), q_mvar: [0.0; 2] }
+        Self { expected, p_mw, q_per_p: device.q_per_p.unwrap_or(0.0), ..Self::default() }
     }
 
     /// The range of a device that surely injects `power`.
     pub fn point(power: Power) -> Self {
-        Self { expected: power, p_mw: [power.p; 2], q_per_p: 0.0, q_mvar: [power.q; 2] }
+        Self { expected: power, p_mw: [power.p; 2], q_mvar: [power.q; 2], ..Self::default() }
     }
 
     /// The same range, if `device` may also follow any fallback curve.
@@ -51,7 +54,20 @@ impl InjectionRange {
         Self::point(self.expected).covers(self)
     }
 
-    /// The least range that also holds `power`, such as a setpoint that the device may still keep.
+    /// A range that also holds each of these `setpoints`, and all that lies between them and its own injections.
+    pub fn holding(self, setpoints: &[Power]) -> Self {
+        let beyond = |[least, most]: [f64; 2], value: f64| value - value.min(most).max(least);
+        let shared = |of: &dyn Fn(Power) -> f64| {
+            let ways = setpoints.iter().map(|&held| of(held));
+            ways.reduce(|a, b| a.min(b).max(a.max(b).min(0.0))).unwrap_or(0.0)
+        };
+        let p = shared(&|held| beyond(self.p_mw, held.p));
+        let q = self.q_per_p * p + shared(&|held| beyond(self.q_mvar, self.free_q(held)));
+        let rests = setpoints.iter().map(|held| Power { p: held.p - p, q: held.q - q });
+        rests.fold(Self { to_held: Power { p, q }, ..self }, Self::including)
+    }
+
+    /// A range that also holds `power`, with wider `p_mw` and `q_mvar`.
     pub fn including(self, power: Power) -> Self {
         let widened = |[least, most]: [f64; 2], value: f64| [least.min(value), most.max(value)];
         let (p_mw, q_mvar) = (widened(self.p_mw, power.p), widened(self.q_mvar, self.free_q(power)));
@@ -60,9 +76,16 @@ impl InjectionRange {
 
     /// Whether it holds `power`, within the tolerance.
     pub fn contains(&self, power: Power) -> bool {
-        let holds =
-            |[least, most]: [f64; 2], value: f64| (least - value).max(value - most) <= tolerance::DEVICE_MW;
-        holds(self.p_mw, power.p) && holds(self.q_mvar, self.free_q(power))
+        // The shares of the step that leave a value between its ends.
+        let shares = |[least, most]: [f64; 2], value: f64, step: f64| {
+            let step = if step == 0.0 { f64::MIN_POSITIVE } else { step };
+            let ends =
+                [least - tolerance::DEVICE_MW, most + tolerance::DEVICE_MW].map(|end| (value - end) / step);
+            [ends[0].min(ends[1]), ends[0].max(ends[1])]
+        };
+        let real = shares(self.p_mw, power.p, self.to_held.p);
+        let reactive = shares(self.q_mvar, self.free_q(power), self.free_q(self.to_held));
+        real[0].max(reactive[0]).max(0.0) <= real[1].min(reactive[1]).min(1.0)
     }
 
     /// Whether it holds all of `other`, within the tolerance.
@@ -70,24 +93,38 @@ impl InjectionRange {
         other.corners().into_iter().all(|corner| self.contains(corner))
     }
 
-    /// The injection that lies these shares of the way from the least to the greatest `p_mw` and `q_mvar`.
-    pub fn at(&self, p_share: f64, q_share: f64) -> Power {
+    /// The injection that lies these shares of the way from the least to the greatest `p_mw` and `q_mvar`, and of the step.
+    pub fn at(&self, [p_share, q_share, held_share]: [f64; 3]) -> Power {
         let between = |[least, most]: [f64; 2], share: f64| least + share * (most - least);
         let p = between(self.p_mw, p_share);
-        Power { p, q: self.q_per_p * p + between(self.q_mvar, q_share) }
+        let q = self.q_per_p * p + between(self.q_mvar, q_share);
+        Power { p: p + held_share * self.to_held.p, q: q + held_share * self.to_held.q }
+    }
+
+    /// About what the device injects if it holds its setpoint. Without one that is its expected point.
+    pub fn held(&self) -> Power {
+        let from = if self.to_held.p == 0.0 {
+            self.expected.p
+        } else {
+            self.p_mw[usize::from(self.to_held.p > 0.0)]
+        };
+        Power {
+            p: from + self.to_held.p,
+            q: self.expected.q + self.q_per_p * (from - self.expected.p) + self.to_held.q,
+        }
     }
 
     /// It is the convex hull of these.
-    pub fn corners(&self) -> [Power; 4] {
-        [self.at(0.0, 0.0), self.at(1.0, 0.0), self.at(1.0, 1.0), self.at(0.0, 1.0)]
+    pub fn corners(&self) -> [Power; 8] {
+        std::array::from_fn(|bits| self.at([1, 2, 4].map(|bit| f64::from(bits & bit != 0))))
     }
 
-    /// Up to four steps. Shares of them, each from 0 to 1, lead from `origin` to every injection in the range.
+    /// Up to five steps. Shares of them, each from 0 to 1, lead from `origin` to every injection in the range.
     pub fn steps_from(&self, origin: Power) -> impl Iterator<Item = Power> + use<> {
         let outwards = |[least, most]: [f64; 2], from: f64| [(least - from).min(0.0), (most - from).max(0.0)];
         let real = outwards(self.p_mw, origin.p).map(|p| Power { p, q: self.q_per_p * p });
         let reactive = outwards(self.q_mvar, self.free_q(origin)).map(|q| Power { p: 0.0, q });
-        real.into_iter().chain(reactive).filter(|step| *step != Power::default())
+        real.into_iter().chain(reactive).chain([self.to_held]).filter(|step| *step != Power::default())
     }
 
     fn free_q(&self, Power { p, q }: Power) -> f64 {
@@ -110,6 +147,17 @@ mod tests {
             let range = InjectionRange::without_setpoint(&CAPPED, SUN, cap_mw);
             assert_eq!((range.expected.p, range.p_mw, range.q_mvar), (most, [0.0, most], [0.0; 2]));
         }
+    }
+
+    #[test]
+    fn a_setpoint_is_held_or_dropped_with_its_reactive_power() {
+        let range = InjectionRange::without_setpoint(&CAPPED, SUN, Some(0.008))
+            .holding(&[Power { p: 0.03, q: -0.01 }]);
+        let points = [(0.0, 0.0), (0.008, 0.0), (0.03, -0.01), (0.019, -0.005), (0.03, 0.0), (0.02, -0.004)];
+        assert_eq!(
+            points.map(|(p, q)| range.contains(Power { p, q })),
+            [true, true, true, true, false, false]
+        );
     }
 
     #[test]

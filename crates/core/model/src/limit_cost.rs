@@ -141,6 +141,13 @@ impl Site {
 }
 
 impl LimitCost {
+    /// The same limit, moved inwards by so much `room` for the devices that cannot be commanded. Its margin's edge stays where it is.
+    pub fn with_room(self, room_pu: f64) -> Self {
+        let at = (self.limit.at - self.kind.sign() * room_pu).max(1e-9);
+        let margin = self.margin.filter(|edge| self.kind.sign() * (at - edge.at) > 0.0 || room_pu == 0.0);
+        Self { margin, limit: Kink { at, ..self.limit }, ..self }
+    }
+
     /// The magnitude that no feasible point passes. With best effort, a current has none.
     pub fn farthest(&self) -> f64 {
         match self.kind {

@@ -22,7 +22,6 @@
 //! *run away*, and is as great as [`MOST_STATE`] makes it, the feeder turns to its [nearest miss](crate::nearest_miss).
 //!
 //! A deep tree's [margin](crate::margin) moves each corner inwards, unless its state shows that it is hard to keep as it is.
-//! So does the [room](crate::room) for the ranges.
 
 /// With state 0 the corner lies just outside the limit, which keeps the complementarity gap small.
 const BASE_SHIFT: f64 = -1.5;
@@ -63,8 +62,6 @@ pub struct Shape {
     /// The units of margin that move it inwards, and the size of one.
     pub units: f64,
     pub unit: f64,
-    /// How far the [ranges](crate::spread) move it inwards.
-    pub spread: f64,
 }
 
 /// The penalty term of one kink in the cost of a quantity `x`.
@@ -81,8 +78,6 @@ pub struct Corner {
     top_state: f64,
     /// How far one unit of margin moves it.
     margin_unit: f64,
-    /// Whether it is so hard to keep that it has begun to move back out.
-    pub is_strained: bool,
 }
 
 /// A limit's excess, in the unit that gives its penalty a curvature of 1 beyond the corner.
@@ -104,7 +99,7 @@ pub fn softplus(t: f64) -> f64 {
 }
 
 impl Corner {
-    pub fn new(at: f64, price: f64, Shape { width, gain, units, unit, spread }: Shape, state: f64) -> Self {
+    pub fn new(at: f64, price: f64, Shape { width, gain, units, unit }: Shape, state: f64) -> Self {
         let most_gain = MOST_GAIN_SHARE * price;
         let top_state = match price.is_finite() {
             true => (MOST_SHIFT + STATE_PER_FOLD * (most_gain / gain).ln().max(0.0)).min(MOST_STATE),
@@ -112,31 +107,21 @@ impl Corner {
         };
         let kept = (MARGIN_YIELDS.end.min(top_state) - state)
             / (MARGIN_YIELDS.end - MARGIN_YIELDS.start).min(top_state);
-        let [margin_unit, spread] = [unit, spread].map(|inset| inset * kept.clamp(0.0, 1.0));
+        let margin_unit = unit * kept.clamp(0.0, 1.0);
         Self {
-            at: at - (units * margin_unit + spread).copysign(width),
+            at: at - (units * margin_unit).copysign(width),
             width,
             gain: (gain * growth(state)).min(most_gain),
             shift: BASE_SHIFT + state.min(MOST_SHIFT),
             price,
             top_state,
             margin_unit,
-            is_strained: kept < 1.0,
         }
     }
 
     /// A corner without a price, which begins to push five widths inside `at`.
     pub fn wall(at: f64, width: f64, gain: f64) -> Self {
-        Self {
-            at,
-            width,
-            gain,
-            shift: 3.0,
-            price: f64::INFINITY,
-            top_state: MOST_STATE,
-            margin_unit: 0.0,
-            is_strained: false,
-        }
+        Self { at, width, gain, shift: 3.0, price: f64::INFINITY, top_state: MOST_STATE, margin_unit: 0.0 }
     }
 
     /// A corner without a price or a state, which has been `loosened` by so much. Its [`margin_price`](Self::margin_price) is that of taking this back.

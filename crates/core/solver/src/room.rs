@@ -1,97 +1,153 @@
-//! Whether a bus keeps the room that the [ranges](crate::spread) need, or declares its limits exposed.
+//! The room that one limit keeps for the [ranges](crate::spread), and what it declares if that is not to be had.
 //!
-//! The 1% is measured against an optimum that keeps no such room, so the room must be paid for out of it. It costs each limit's
-//! multiplier times its spread, and the sum of that is among the [totals](crate::scale::Totals) that every bus knows. While the sum is too
-//! high, or the bus's own room is out of reach, the bus gives its room up. Its limits then hold at the expected point, and its vote
-//! says how far the ranges could take it beyond them. The certificate proves both, so nothing here bears on safety.
+//! The room is a further [`Corner`], which lies as far inside the limit as the ranges can move its magnitude. That corner has a
+//! price, which is above what the devices charge. So it gives way if they cannot make the room, and the limit itself is then
+//! still kept at the expected point. Room is not to be had either at prices so low that wasting power pays, since no cost can be
+//! proved there.
+//!
+//! A limit that stays short of its room is *exposed*: its vote says how far the ranges could take it beyond itself. It then keeps
+//! room only for the likeliest other case, in which the silent devices hold the setpoints that they have.
+//!
+//! The optimum keeps the same room, but not the [allowance](Swing::allowance) that the proof needs beyond it. A tree keeps as much
+//! of that as its cost tolerance [pays for](crate::scale::Scales::affordable_allowance), and declares the rest likewise.
+//!
+//! The certificate proves the limit or the declared excess, so nothing here bears on safety.
 
+use crate::corner::{Corner, Shape};
 use crate::scale::Scales;
 use crate::session::Task;
-use feederwide_model::{Declaration, Limit, Reach, Session};
+use feederwide_model::{Power, Reach, Swing};
 
-/// The share of the cost tolerance that the room may take.
-const BUDGET: f64 = 0.6;
-/// It is given up once it has been too dear for so long, and at once if it takes this many budgets.
+/// The most that one limit's room may add to the prices at its bus, in typical prices...
+const PRICE: f64 = 3.0;
+/// ...and the most once even the held setpoints have none.
+const LAST_PRICE: f64 = 0.2;
+/// It is given up once it has been short for so long. Time in which it is not counts this much against that.
 const PATIENCE_S: f64 = 0.7;
-const FAR_TOO_DEAR: f64 = 5.0;
-/// A limit that binds tries again, once in a session, if the room would take less than this share of the budget.
-const CHEAP: f64 = 0.33;
-/// Room also seems free just after it has been given up, until the devices have answered. So it is taken back only so often in a session.
-const MOST_RETURNS: u8 = 2;
+const FADING: f64 = 0.5;
+/// It is tried again if the ranges shrink to this share.
+const SHRUNK: f32 = 0.7;
 
-/// A bus without room allows for this many times its estimated spread, which costs nothing.
-const DOUBT: f64 = 1.5;
-/// A deep tree votes before most news has come, so an estimate may be off by this many tolerances too, or by the spread if that is less.
-const DEEP_DOUBT: f64 = 4.0;
-/// A limit that the ranges take less than this many tolerances beyond itself is not exposed.
+/// Wasting power pays about where a premium, with this share of that on reactive power, cancels a typical price.
+const REACTIVE_LOSS_SHARE: f64 = 0.5;
+const NEARLY_WASTEFUL: f64 = 0.9;
+const SURELY_NOT_WASTEFUL: f64 = 0.3;
+/// Room for held setpoints is far likelier to be needed, and a little waste seldom spoils the proof.
+const WASTE_FOR_HELD: f64 = 2.0;
+
+/// The proof may use a limit's tolerance, so it needs no room for this much of one.
+const SPARE: f64 = 0.3;
+/// A limit that lacks room declares so many allowances, which costs nothing...
+const DECLARED_ALLOWANCES: f64 = 2.0;
+/// ...unless one takes it less than this many tolerances beyond itself.
 const HARMLESS: f64 = 0.5;
+/// By how many tolerances an estimate may be off when its bus votes. In a deep tree that is before most news has come.
+const DOUBT: f64 = 1.0;
+const DEEP_DOUBT: f64 = 4.0;
 
-/// What a bus's room would cost.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Quote {
-    pub price: f64,
-    /// Whether a limit that is kept does not get its room at any reasonable price.
-    pub is_out_of_reach: bool,
-}
-
-impl std::iter::Sum for Quote {
-    fn sum<I: Iterator<Item = Self>>(quotes: I) -> Self {
-        quotes.fold(Self::default(), |sum, one| Self {
-            price: sum.price + one.price,
-            is_out_of_reach: sum.is_out_of_reach || one.is_out_of_reach,
-        })
-    }
+/// What a limit keeps room for. It goes down this list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Aim {
+    #[default]
+    Ranges,
+    HeldSetpoints,
+    /// The same, as far as that is cheap.
+    Part,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
-    pub is_given_up: bool,
-    /// How long the other choice has seemed better.
-    doubted_s: f64,
-    /// The last session in which it was taken back, and how often.
-    returns: (Session, u8),
-    /// How far beyond its limits the ranges may take the bus.
-    pub exposure: Declaration,
+    aim: Aim,
+    /// Its corner's multiplier state.
+    pub state: f64,
+    /// How long the limit has been short of it.
+    short_s: f64,
+    /// The [linear swing](Swing::linear) that it last tried to make room for.
+    tried: f32,
+}
+
+/// How far this `premium` on a bus's prices goes towards making losses free. Above 1 it goes too far.
+pub fn wastefulness(task: Task, scales: &Scales, premium: Power) -> f64 {
+    let most = if task.spread.is_hurried { SURELY_NOT_WASTEFUL } else { NEARLY_WASTEFUL };
+    -(premium.p + REACTIVE_LOSS_SHARE * premium.q) / (most * scales.prices.typical)
 }
 
 impl Room {
-    /// After a step that left the bus's `worst` magnitudes as these. Returns whether it needs another.
-    pub fn review(
-        &mut self,
-        task: Task,
-        scales: &Scales,
-        own: Quote,
-        worst: impl Fn(Limit) -> f64,
-        elapsed_s: f64,
-    ) -> bool {
-        let budgets = scales.room_price().max(own.price) / (BUDGET * scales.cost_tolerance());
-        let session = task.forecast.session;
-        let returns = if self.returns.0 == session { self.returns.1 } else { 0 };
-        let is_free = || budgets <= 1.0 && exposure(task, 1.0, &worst) == Declaration::default();
-        let is_doubted = match self.is_given_up {
-            true if returns == 0 && own.price > 0.0 && budgets < CHEAP => true,
-            true => returns < MOST_RETURNS && is_free(),
-            false => budgets > 1.0 || own.is_out_of_reach,
-        };
-        self.doubted_s = if is_doubted { self.doubted_s + elapsed_s } else { 0.0 };
-        if is_doubted && (self.doubted_s > PATIENCE_S || budgets > FAR_TOO_DEAR) {
-            self.returns = (session, returns + u8::from(self.is_given_up));
-            (self.is_given_up, self.doubted_s) = (!self.is_given_up, 0.0);
+    /// How much it is, if the tree can afford this `share` of the allowance. One `tolerance` of the limit is so much.
+    pub fn wanted(&self, swing: Swing, share: f64, tolerance: f64) -> f64 {
+        match self.aim {
+            Aim::Ranges => f64::from(swing.linear) + share * self.allowance(swing, tolerance),
+            Aim::HeldSetpoints | Aim::Part => swing.when_held.min(swing.linear).into(),
         }
-        self.exposure = if self.is_given_up { exposure(task, DOUBT, worst) } else { Declaration::default() };
-        is_doubted
     }
-}
 
-/// With so many `times` the estimated spread.
-fn exposure(task: Task, times: f64, worst: impl Fn(Limit) -> f64) -> Declaration {
-    Declaration(Limit::ALL.map(|kind| {
-        let spread = task.spread.towards(kind);
-        let Some(cost) = task.site.limit_cost(kind).filter(|_| spread > 0.0) else { return Reach::Kept };
-        let beyond = |by: f64| kind.excess(cost.limit.at, worst(kind) + kind.sign() * by) / kind.tolerance();
-        let (expected, spread) = (beyond(0.0), beyond(spread) - beyond(0.0));
-        let unsettled = if task.is_deep { DEEP_DOUBT } else { 0.0 };
-        let excess = expected + times * spread + unsettled.min(spread);
-        if excess > HARMLESS { Reach::Beyond(excess.ceil() as u16) } else { Reach::Kept }
-    }))
+    /// The part of the proof's allowance that it needs room for.
+    pub fn allowance(&self, swing: Swing, tolerance: f64) -> f64 {
+        if self.is_for_ranges() { (f64::from(swing.allowance) - SPARE * tolerance).max(0.0) } else { 0.0 }
+    }
+
+    /// Whether it is worth prices of this [`wastefulness`].
+    pub fn is_worth(&self, wastefulness: f64) -> bool {
+        wastefulness <= if self.is_for_ranges() { 1.0 } else { WASTE_FOR_HELD }
+    }
+
+    /// Whether it is still for all that the devices may do.
+    pub fn is_for_ranges(&self) -> bool {
+        self.aim == Aim::Ranges
+    }
+
+    /// A multiplier of `typical` adds one typical price to those of the bus.
+    pub fn corner(&self, at: f64, shape: Shape, typical: f64) -> Corner {
+        Corner::new(at, typical * if self.aim == Aim::Part { LAST_PRICE } else { PRICE }, shape, self.state)
+    }
+
+    /// As [`Corner::update`].
+    pub fn update(&mut self, corner: &Corner, x: f64, allowance: f64, elapsed_s: f64) -> bool {
+        corner.update(&mut self.state, x, allowance, elapsed_s)
+    }
+
+    /// After a step. Returns whether it needs another.
+    pub fn review(&mut self, swing: Swing, is_short: bool, elapsed_s: f64) -> bool {
+        let is_short = is_short && self.aim != Aim::Part;
+        self.short_s = (self.short_s + elapsed_s * if is_short { 1.0 } else { -FADING }).max(0.0);
+        if self.is_for_ranges() {
+            self.tried = swing.linear;
+        } else if swing.linear < SHRUNK * self.tried {
+            self.reclaim();
+            return true;
+        }
+        if self.short_s > PATIENCE_S {
+            (self.aim, self.short_s) =
+                (if self.is_for_ranges() { Aim::HeldSetpoints } else { Aim::Part }, 0.0);
+        }
+        is_short
+    }
+
+    /// Has it try again for all of its room.
+    pub fn reclaim(&mut self) {
+        if !self.is_for_ranges() {
+            *self = Self::default();
+        }
+    }
+
+    /// What to declare, given whether its tree `lacks_allowance`. A move takes the limit so many tolerances `beyond` itself.
+    pub fn exposure(
+        &self,
+        swing: Swing,
+        lacks_allowance: bool,
+        beyond: impl Fn(f64) -> f64,
+        is_deep: bool,
+    ) -> Reach {
+        let excess = beyond(swing.with_allowance(DECLARED_ALLOWANCES));
+        // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
+        let lacks_room = match self.aim {
+            Aim::Ranges => lacks_allowance && beyond(swing.linear.into()) < HARMLESS,
+            Aim::HeldSetpoints => beyond(self.wanted(swing, 0.0, 0.0)) < HARMLESS,
+            Aim::Part => true,
+        };
+        match lacks_room && swing.allowance > 0.0 && beyond(swing.with_allowance(1.0)) > HARMLESS {
+            true => Reach::Beyond((excess + if is_deep { DEEP_DOUBT } else { DOUBT }).ceil() as u16),
+            false => Reach::Kept,
+        }
+    }
 }

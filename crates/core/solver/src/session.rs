@@ -73,8 +73,6 @@ pub struct Task<'a> {
     pub is_last_call: bool,
     /// See [`Solver::set_spread`].
     pub spread: &'a Spread,
-    /// Whether the limits are moved inwards by that.
-    pub keeps_room: bool,
     /// See [`Solver::edge_share`].
     pub edge_share: f64,
     /// How much wider the limits' corners still are for the [cold start](crate::cold_start).
@@ -116,6 +114,7 @@ impl Solver {
         }
         (self.follows_infeasible, self.is_last_call, self.edge_share) = (was_infeasible, false, None);
         self.missed_for = Duration::ZERO;
+        self.reclaim_room();
         self.fallback = Some(Box::new(self.clone()));
         // No unbalanced message holds the energy price, so there a new one needs no correction.
         if let Iterate::Balanced(iterate) = &mut self.iterate {
@@ -190,14 +189,9 @@ impl Solver {
         self.spread = Spread { exposure: self.spread.exposure, ..spread };
     }
 
-    /// Whether the bus keeps that room.
-    pub fn keeps_room(&self) -> bool {
-        of_any_kind!(&self.iterate, iterate => !iterate.room.is_given_up)
-    }
-
-    /// Has it try again, because it needs other room now.
+    /// Has each limit try again for all of that room.
     pub fn reclaim_room(&mut self) {
-        of_any_kind!(&mut self.iterate, iterate => iterate.room = Default::default());
+        of_any_kind!(&mut self.iterate, iterate => iterate.limits.reclaim_room());
     }
 
     /// A change of price that would move most of the tree's devices.
@@ -272,7 +266,6 @@ impl Solver {
             is_deep: self.is_deep,
             is_last_call: self.is_last_call,
             spread: &self.spread,
-            keeps_room: self.keeps_room(),
             edge_share: self.edge_share(),
             cold_widening: self.cold_start.widening(),
         };
@@ -285,7 +278,7 @@ impl Solver {
         } else {
             Duration::ZERO
         };
-        self.spread.exposure = of_any_kind!(&self.iterate, iterate => iterate.room.exposure);
+        self.spread.exposure = of_any_kind!(&self.iterate, iterate => iterate.exposure);
         (self.last_step, self.is_best_effort) = (now, site.softness.is_best_effort);
         self.next_step = (is_moving || self.residual() > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale);
     }
@@ -339,16 +332,7 @@ impl Solver {
         let (forecast, cold_widening) = (self.forecast.as_ref()?, self.cold_start.widening());
         let (is_deep, is_last_call, edge_share) = (self.is_deep, self.is_last_call, self.edge_share());
         iterate.corrected(
-            Task {
-                site,
-                forecast,
-                is_deep,
-                is_last_call,
-                spread: &self.spread,
-                keeps_room: self.keeps_room(),
-                edge_share,
-                cold_widening,
-            },
+            Task { site, forecast, is_deep, is_last_call, spread: &self.spread, edge_share, cold_widening },
             vote,
         )
     }
@@ -363,7 +347,7 @@ impl Solver {
 
     /// After a step towards the nearest miss: says what more the bus's left-out devices would earn at its prices, if they could be commanded.
     pub fn set_forgone(&mut self, profit: f64) {
-        of_any_kind!(&mut self.iterate, iterate => iterate.outlay.room.price = profit);
+        of_any_kind!(&mut self.iterate, iterate => iterate.outlay.room_price = profit);
     }
 
     /// Whether those of the whole tree could relieve the worst limits of all their excess. The same prices measure both.

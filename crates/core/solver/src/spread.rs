@@ -9,73 +9,30 @@
 //! δV_j = N_j δV_parent - Z_j δI_j             and δV = 0 at the source
 //! ```
 //!
-//! Each is a set, and travels as a box about each phasor, along the voltage at the cut. The boxes are not symmetric. An
-//! inverter that is expected at all its sun can only lower the voltages, so it takes no room from their upper limits.
-//! A balanced feeder counts as one phase. All this only steers the search: no proof rests on it.
+//! Each is a set. The currents travel as they do in the proof: as [boxes](Zonotope::boxed), or on a balanced feeder as
+//! [cones](Zonotope::coned). The voltages travel as a box for each leg. None is symmetric, so an inverter that is expected at all its
+//! sun takes no room from the upper limits of its phase.
+//!
+//! No proof of a limit rests on this. The [room](crate::room) that the optimum keeps does.
 
+mod allowance;
+mod message;
+
+pub use message::SpreadMessage;
+
+use allowance::{farthest, moves};
 use feederwide_model::padded::{self, Matrix};
 use feederwide_model::{
-    Complex, InjectionRange, Leg, Legs, Limit, Phasors, Port, Site, Spread, Tie, Zonotope,
+    Complex, InjectionRange, Leg, Legs, MOST_PHASES, Phasors, Port, Power, Site, Spread, Swing, Tie, Zonotope,
 };
+use message::{Numbers, Staleness};
 use nalgebra::DMatrix;
-use serde::{Deserialize, Serialize};
-use std::f64::consts::SQRT_2;
 
-/// A box that has changed by this share of its longest side is worth a message.
-const LEAST_CHANGE: f64 = 0.02;
+/// The same share for the real power that arrives.
+const FLOW_ALLOWANCE_SHARE: f64 = 0.08;
 
-/// The linear circuit leaves out the losses, and how loads answer their voltages, and the proof gives a little away. So for
-/// each unit of caution, a magnitude is taken to move farther by this share of the way that it can go...
-const OUTWARD_SHARE: f64 = 0.08;
-/// ...and by this share of the way that its phasor can go in any direction, on a balanced and on an unbalanced feeder.
-const BALANCED_ASIDE_SHARE: f64 = 0.02;
-const UNBALANCED_ASIDE_SHARE: f64 = 0.06;
-/// There the errors of the tangents grow with the square of that way.
-const ASIDE_SHARE_PER_PU: f64 = 3.0;
-
-/// No honest extent comes near this.
-const LARGEST: f32 = 1e6;
-
-/// A set of changes as it travels: the extents of its box, each in the three highest bytes of an `f32`. Most are empty.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SpreadMessage(Vec<[u8; 3]>);
-
-impl SpreadMessage {
-    fn of(changes: &Zonotope, axes: &[Complex]) -> Self {
-        let shortened = |extent: f64| {
-            let [_, high @ ..] = ((extent as f32).clamp(0.0, LARGEST).to_bits() + 0x80).to_le_bytes();
-            high
-        };
-        Self(if changes.is_zero() {
-            Vec::new()
-        } else {
-            changes.boxed(axes).into_iter().map(shortened).collect()
-        })
-    }
-
-    /// Whether no range lies behind it.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    fn extents(&self) -> impl Iterator<Item = f64> {
-        self.0.iter().map(|&[low, middle, high]| f32::from_le_bytes([0, low, middle, high]).into())
-    }
-
-    /// One that makes no sense for a cut with these voltages counts for nothing.
-    fn changes(&self, axes: &[Complex]) -> Zonotope {
-        let is_sane = self.0.len() == Zonotope::BOX_NUMBERS * axes.len()
-            && self.extents().all(|extent| (0.0..=LARGEST.into()).contains(&extent));
-        if is_sane { Zonotope::from_box(&Vec::from_iter(self.extents()), axes) } else { Zonotope::default() }
-    }
-
-    /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
-    pub fn news(&self, last_sent: &Self) -> f64 {
-        let longest = self.extents().chain(last_sent.extents()).fold(f64::MIN_POSITIVE, f64::max);
-        let changes = self.extents().zip(last_sent.extents()).map(|(new, old)| (new - old).abs() / longest);
-        changes.fold(f64::from(self.0.len() != last_sent.0.len()), f64::max) / LEAST_CHANGE
-    }
-}
+/// No load moves a voltage phasor by this share of itself.
+const PLAUSIBLE_SHARE: f64 = 0.5;
 
 /// Where an iterate has its bus.
 pub struct OperatingPoint {
@@ -91,6 +48,24 @@ impl OperatingPoint {
     /// The real power that arrives.
     pub fn flow_mw(&self) -> f64 {
         self.voltage.dotc(&self.current).re
+    }
+
+    /// A cold iterate can be anywhere. A box that was turned to fit it would grow at every hop, so that has the voltages without load.
+    fn or_unloaded(self, site: &Site) -> Self {
+        let flat = Phasors::repeat(1, Complex::ONE);
+        let own = site.wiring.as_ref().map_or(&flat, |wiring| &wiring.no_load);
+        let branch = site.wiring.as_ref().and_then(|wiring| wiring.branch.as_ref());
+        let at_parent = branch.map_or(&flat, |branch| &branch.parent_no_load);
+        let is_near = |found: &Phasors, unloaded: &Phasors| {
+            found
+                .iter()
+                .zip(unloaded)
+                .all(|(found, unloaded)| (found - unloaded).norm() < PLAUSIBLE_SHARE * unloaded.norm())
+        };
+        match is_near(&self.voltage, own) && is_near(&self.parent_voltage, at_parent) {
+            true => self,
+            false => Self { voltage: own.clone(), parent_voltage: at_parent.clone(), ..self },
+        }
     }
 }
 
@@ -109,6 +84,11 @@ impl Spreads {
         Self { heard: empty.clone(), to_tell: empty, own: Spread::default() }
     }
 
+    /// All that has been heard so far is of an earlier forecast. It still steers the search, but [earns no credit](Spread::up_to_date).
+    pub fn set_forecast(&mut self) {
+        self.heard.iter_mut().for_each(|heard| heard.stale = Staleness::ALL);
+    }
+
     /// Takes a neighbour's newest message.
     pub fn hear(&mut self, port: Port, message: &SpreadMessage) {
         self.heard[port].clone_from(message);
@@ -124,19 +104,7 @@ impl Spreads {
         &self.own
     }
 
-    /// By how much the real power that arrives may rise and fall. The children's boxes lie along the voltages.
-    fn flow_mw(&self, site: &Site, ranges: &[(usize, InjectionRange)], caution: f64) -> [f64; 2] {
-        [0, 1].map(|way| {
-            let own = ranges.iter().map(|(_, range)| (range.p_mw[way] - range.expected.p).abs());
-            let below = self.heard[site.child_ports()]
-                .iter()
-                .flat_map(|message| message.extents().skip(way).step_by(Zonotope::BOX_NUMBERS))
-                .filter(|extent| (0.0..=LARGEST.into()).contains(extent));
-            own.chain(below).sum::<f64>() * (1.0 + caution * OUTWARD_SHARE)
-        })
-    }
-
-    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` keeps farther from the limits.
+    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` allows the proof more.
     pub fn update(
         &mut self,
         site: &Site,
@@ -144,77 +112,180 @@ impl Spreads {
         caution: f64,
         point: impl FnOnce() -> OperatingPoint,
     ) {
-        if site.line.is_none() || (ranges.is_empty() && self.heard.iter().all(SpreadMessage::is_empty)) {
+        if ranges.is_empty() && self.heard.iter().all(SpreadMessage::is_empty) {
             self.to_tell.fill(SpreadMessage::default());
-            // Nothing moves a source's voltage, but its votes must allow for what its feeders may draw.
-            let drawn =
-                self.heard.iter().flat_map(SpreadMessage::extents).filter(|extent| *extent <= LARGEST.into());
-            self.own = Spread { current_pu: SQRT_2 * drawn.fold(0.0, f64::max), ..Spread::default() };
-            self.own.flow_mw = self.flow_mw(site, ranges, caution);
+            self.own = Spread::default();
             return;
         }
-        let (circuit, point) = (Circuit::of(site), point());
-        let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
-        let mut currents = match ranges {
-            [] => Zonotope::default(),
-            _ => Zonotope::of_devices(&legs(site), voltage, ranges, |_, range| range.expected),
-        };
-        let children = || {
-            site.child_ports().zip(&circuit.selections).map(|(port, (selection, phases))| {
-                (port, selection, padded::phasors(&(selection * padded::vector(voltage))), *phases)
-            })
-        };
-        for (port, selection, picked, phases) in children() {
-            currents = currents + self.heard[port].changes(&picked[..phases]).mapped(&selection.transpose());
-        }
-        let voltages = self.heard[0].changes(parent_voltage).mapped(&circuit.ratio)
-            + currents.mapped(&-circuit.impedance);
-        self.to_tell[0] = SpreadMessage::of(&currents.mapped(&circuit.ratio.transpose()), parent_voltage);
-        for (port, selection, picked, phases) in children() {
-            self.to_tell[port] = SpreadMessage::of(&voltages.mapped(selection), &picked[..phases]);
-        }
+        let (circuit, point) = (Circuit::of(site), point().or_unloaded(site));
+        let currents = self.currents(site, ranges, &circuit, point.voltage.as_slice());
+        let along = padded::vector(point.voltage.as_slice());
+        let (middle_mw, half_mw) = (currents.any.middle().dot(&along), currents.any.half_width(&along));
         self.own = Spread {
-            voltage_pu: voltages.reach().max(),
-            current_pu: currents.reach().max(),
-            flow_mw: self.flow_mw(site, ranges, caution),
+            current_pu: currents.any.reach().max(),
+            flow_mw: [middle_mw, -middle_mw].map(|mw| half_mw + mw).map(|mw| Swing {
+                linear: mw as f32,
+                allowance: (caution * FLOW_ALLOWANCE_SHARE * mw) as f32,
+                ..Swing::default()
+            }),
+            up_to_date: [currents.stale.up_to_date(); 3],
             ..Spread::default()
         };
-        let aside_share = match site.wiring {
-            Some(_) => UNBALANCED_ASIDE_SHARE + ASIDE_SHARE_PER_PU * self.own.voltage_pu,
-            None => BALANCED_ASIDE_SHARE,
+        // Nothing moves a source's voltage.
+        if site.line.is_none() {
+            return;
+        }
+        let voltages = self.voltages(&circuit, &point, &currents);
+        self.tell(site, &circuit, &point, &voltages, &currents);
+        self.own.up_to_date[..2].fill(voltages.stale.up_to_date());
+        self.own.voltage_pu = voltages.any[..MOST_PHASES].iter().map(farthest).fold(0.0, f64::max);
+        for Leg { from, to, .. } in all_legs(point.voltage.len()) {
+            let leg = site.wiring.as_ref().map_or(Leg::BALANCED, |wiring| wiring.leg(from, to));
+            let any = moves(&leg, &point, voltages.any[leg.place()], &currents.any);
+            let when_held = voltages.held.extents_across(&leg, leg.voltage(point.voltage.as_slice()));
+            let held = moves(&leg, &point, when_held, &currents.held);
+            self.own.towards_limits[leg.place()] = std::array::from_fn(|kind| Swing {
+                linear: any[kind].outward as f32,
+                when_held: held[kind].outward as f32,
+                allowance: any[kind].allowance(site, self.own.voltage_pu, caution) as f32,
+            });
+        }
+    }
+
+    /// Those that the bus and its subtrees draw at this `voltage`.
+    fn currents(
+        &self,
+        site: &Site,
+        ranges: &[(usize, InjectionRange)],
+        circuit: &Circuit,
+        voltage: &[Complex],
+    ) -> Changes<Zonotope> {
+        let (mut any, mut held) = (Zonotope::default(), Zonotope::default());
+        if !ranges.is_empty() {
+            let legs = legs(site);
+            any = Zonotope::of_devices(&legs, voltage, ranges, |_, range| range.steps_from(range.expected));
+            held = Zonotope::of_devices(&legs, voltage, ranges, |_, range| {
+                [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
+            });
+        }
+        let mut sizes = vec![(any.reach().sum(), Staleness::default())];
+        for (heard, child) in self.heard[site.child_ports()]
+            .iter()
+            .zip(&circuit.children)
+            .filter(|(heard, _)| !heard.is_empty())
+        {
+            let its = match site.wiring {
+                Some(_) => Zonotope::from_box(&heard.any.all(), &child.picked(voltage)),
+                None => heard.any.as_generators(1),
+            };
+            sizes.push((its.reach().sum(), heard.stale));
+            any = any + its.mapped(&child.selection.transpose());
+            held = held + heard.held.as_generators(child.phases).mapped(&child.selection.transpose());
+        }
+        Changes { any, held: held.summed(), stale: Staleness::mean(&sizes) }
+    }
+
+    fn voltages(
+        &self,
+        circuit: &Circuit,
+        point: &OperatingPoint,
+        currents: &Changes<Zonotope>,
+    ) -> Changes<LegBoxes> {
+        let (above, voltage, parent_voltage) =
+            (&self.heard[0], point.voltage.as_slice(), point.parent_voltage.as_slice());
+        let mut at_parent = LegBoxes::default();
+        for (leg, extents) in
+            all_legs(parent_voltage.len()).zip(above.any.all().chunks_exact(Zonotope::BOX_NUMBERS))
+        {
+            at_parent[leg.place()].copy_from_slice(extents);
+        }
+        let (mut any, drops) = (
+            through(&circuit.ratio, &at_parent, parent_voltage, voltage),
+            currents.any.mapped(&-circuit.impedance),
+        );
+        let size = |boxes: &LegBoxes| boxes.as_flattened().iter().sum::<f64>();
+        let inherited = size(&any);
+        for leg in all_legs(voltage.len()) {
+            let own = drops.extents_across(&leg, leg.voltage(voltage));
+            any[leg.place()].iter_mut().zip(own).for_each(|(sum, more)| *sum += more);
+        }
+        let held = above.held.as_generators(parent_voltage.len()).mapped(&circuit.ratio)
+            + currents.held.mapped(&-circuit.impedance);
+        let stale = Staleness::mean(&[(inherited, above.stale), (size(&any) - inherited, currents.stale)]);
+        Changes { any, held: held.summed(), stale }
+    }
+
+    fn tell(
+        &mut self,
+        site: &Site,
+        circuit: &Circuit,
+        point: &OperatingPoint,
+        voltages: &Changes<LegBoxes>,
+        currents: &Changes<Zonotope>,
+    ) {
+        let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
+        let [any, held] = [&currents.any, &currents.held].map(|own| own.mapped(&circuit.ratio.transpose()));
+        self.to_tell[0] = SpreadMessage {
+            any: match site.wiring {
+                Some(_) => Numbers::new(any.boxed(parent_voltage)),
+                None => Numbers::of_phasors(&any.coned()),
+            },
+            held: Numbers::of_sum(&held, parent_voltage.len()),
+            stale: currents.stale,
         };
-        let with_caution = |outward: f64, farthest: f64| {
-            outward + caution * (OUTWARD_SHARE * outward + aside_share * farthest)
-        };
-        for leg in &circuit.limited {
-            self.own.towards_limits[leg.place()] =
-                towards_limits(leg, &point, &voltages, &currents, with_caution);
+        for (port, child) in site.child_ports().zip(&circuit.children) {
+            let boxes = through(&child.selection, &voltages.any, voltage, &child.picked(voltage));
+            self.to_tell[port] = SpreadMessage {
+                any: Numbers::new(all_legs(child.phases).flat_map(|leg| boxes[leg.place()])),
+                held: Numbers::of_sum(&voltages.held.mapped(&child.selection), child.phases),
+                stale: voltages.stale,
+            };
         }
     }
 }
 
-/// How far the magnitudes of one limited `leg` may move towards each of [`Limit::ALL`].
-fn towards_limits(
-    leg: &Leg,
-    point: &OperatingPoint,
-    voltages: &Zonotope,
-    currents: &Zonotope,
-    with_caution: impl Fn(f64, f64) -> f64,
-) -> [f64; 3] {
-    let across = voltages.mapped(&(padded::incidence(leg) / leg.nominal));
-    let [up, down, left, right] = across.extents(0, leg.voltage(point.voltage.as_slice()));
-    let current = point.current[leg.from];
-    let [more, less, one_side, other_side] = currents.extents(leg.from, current);
-    let (magnitude, aside) = (current.norm(), one_side.max(other_side));
-    let greatest = (magnitude + more).max(less - magnitude).hypot(aside);
-    let farthest = up.max(down).hypot(left.max(right));
-    Limit::ALL.map(|kind| match kind {
-        Limit::VoltageHigh => with_caution(up, farthest),
-        Limit::VoltageLow => with_caution(down, farthest),
-        Limit::Import | Limit::Export => 0.0,
-        // The same power takes more current at a lower voltage.
-        Limit::Current => with_caution(greatest - magnitude + magnitude * down, more.max(less).hypot(aside)),
-    })
+/// What the ranges can do to a bus's currents, or to its voltages.
+struct Changes<Set> {
+    any: Set,
+    /// If all the devices hold their setpoints.
+    held: Zonotope,
+    stale: Staleness,
+}
+
+/// How far the voltage of each leg can move, by its place: its [extents](Zonotope::extents) along itself.
+type LegBoxes = [[f64; Zonotope::BOX_NUMBERS]; Leg::PLACES];
+
+/// Loads between any two of so many `phases` may be forecast.
+fn all_legs(phases: usize) -> impl Iterator<Item = Leg> {
+    let pairs = (0..phases).flat_map(|to| (0..to).map(move |from| (from, Some(to))));
+    (0..phases).map(|from| (from, None)).chain(pairs).map(|(from, to)| Leg { from, to, nominal: 1.0 })
+}
+
+/// The boxes of the voltages `after` a real `ratio`, from the `boxes` of those `before` it.
+///
+/// Each new leg is written as a sum of few old ones. Behind a delta winding it is just one, which lies between two phases.
+fn through(ratio: &Matrix, boxes: &LegBoxes, before: &[Complex], after: &[Complex]) -> LegBoxes {
+    let mut found = LegBoxes::default();
+    for leg in all_legs(after.len()) {
+        let mut weights: [f64; MOST_PHASES] = std::array::from_fn(|old| {
+            ratio[(2 * leg.from, 2 * old)] - leg.to.map_or(0.0, |to| ratio[(2 * to, 2 * old)])
+        });
+        let mut sides = Vec::new();
+        for old in all_legs(before.len()).skip(before.len()).chain(all_legs(before.len()).take(before.len()))
+        {
+            let (own, other) = (weights[old.from], old.to.map_or(weights[old.from], |to| -weights[to]));
+            let weight = own.min(other).max(own.max(other).min(0.0));
+            if weight != 0.0 {
+                weights[old.from] -= weight;
+                old.to.into_iter().for_each(|to| weights[to] += weight);
+                let (axis, [ahead, back, left, right]) = (old.voltage(before), boxes[old.place()]);
+                let own = [ahead.into(), (-back).into(), Complex::I * left, Complex::I * -right];
+                sides.extend(own.map(|side: Complex| side * axis * (weight / axis.norm_sqr().sqrt())));
+            }
+        }
+        found[leg.place()] = Zonotope::of_generators(sides.chunks(1)).extents(0, leg.voltage(after));
+    }
+    found
 }
 
 /// Those of the bus's devices.
@@ -227,38 +298,45 @@ fn legs(site: &Site) -> Legs {
     }
 }
 
-/// A fed bus of either kind of feeder.
+/// A bus of either kind of feeder. A source has no ratio and no impedance.
 struct Circuit {
     ratio: Matrix,
     impedance: Matrix,
-    /// They pick each child's phases, of which it has so many.
-    selections: Vec<(Matrix, usize)>,
-    limited: Vec<Leg>,
+    children: Vec<Child>,
+}
+
+#[derive(Clone)]
+struct Child {
+    /// Picks its phases, of which it has so many.
+    selection: Matrix,
+    phases: usize,
+}
+
+impl Child {
+    fn picked(&self, voltage: &[Complex]) -> Vec<Complex> {
+        padded::phasors(&(self.selection * padded::vector(voltage)))[..self.phases].to_vec()
+    }
 }
 
 impl Circuit {
     fn of(site: &Site) -> Self {
-        let Some((wiring, branch)) =
-            site.wiring.as_ref().and_then(|wiring| Some((wiring, wiring.branch.as_ref()?)))
-        else {
+        let Some(wiring) = &site.wiring else {
             let z = site.line.map_or(Complex::ZERO, |line| Complex::new(line.r_pu, line.x_pu));
             return Self {
                 ratio: padded::identity(1),
                 impedance: padded::matrix(&DMatrix::repeat(1, 1, z)),
-                selections: vec![(padded::identity(1), 1); site.child_ports().len()],
-                limited: vec![Leg::BALANCED],
+                children: vec![Child { selection: padded::identity(1), phases: 1 }; site.child_ports().len()],
             };
         };
-        let selection =
-            |tie: &Tie| (padded::matrix(&wiring.phases.selection(&tie.phases)), tie.phases.count());
-        // Loads between any two phases may be forecast.
-        let pairs = (0..wiring.phases.count()).flat_map(|to| (0..to).map(move |from| (from, Some(to))));
-        let terminals = (0..wiring.phases.count()).map(|phase| (phase, None)).chain(pairs);
-        Self {
-            ratio: padded::matrix(&branch.ratio),
-            impedance: padded::matrix(&branch.impedance),
-            selections: wiring.children.iter().map(selection).collect(),
-            limited: terminals.map(|(from, to)| wiring.leg(from, to)).collect(),
-        }
+        let child = |tie: &Tie| Child {
+            selection: padded::matrix(&wiring.phases.selection(&tie.phases)),
+            phases: tie.phases.count(),
+        };
+        let branch = wiring
+            .branch
+            .as_ref()
+            .map(|branch| [padded::matrix(&branch.ratio), padded::matrix(&branch.impedance)]);
+        let [ratio, impedance] = branch.unwrap_or([Matrix::zeros(); 2]);
+        Self { ratio, impedance, children: wiring.children.iter().map(child).collect() }
     }
 }

@@ -94,7 +94,8 @@ impl TollState {
             let way = usize::from(bound.kind == Limit::Export);
             let for_proof = (SPARE_SHARE * size - bound.tolerance_mw).max(0.0);
             let for_depth = margin.units * margin.unit_share * bound.most_mw.min(size);
-            most_mw[way] = bound.most_mw - for_proof - for_depth - task.spread.flow_mw[way];
+            most_mw[way] =
+                bound.most_mw - for_proof - for_depth - task.spread.flow_mw[way].with_allowance(1.0);
         }
         if let Some(target_mw) = limit.target_mw.map(|mw| mw.min(most_mw[0]).max(-most_mw[1])) {
             most_mw = [target_mw, -target_mw];

@@ -103,7 +103,8 @@ impl Excursion {
     /// What `verify` judges of it, if the setpoints had been reached.
     pub fn applied(&self) -> Option<ExcursionRow> {
         let &Self { start_s, duration_s, source, session, voltage_pu, current_share, .. } = self;
-        let row = ExcursionRow { start_s, duration_s, source, session, voltage_pu, current_share };
+        let buses = [self.voltage_bus, self.current_bus];
+        let row = ExcursionRow { start_s, duration_s, source, session, voltage_pu, current_share, buses };
         matches!(self.stage, Stage::Applied | Stage::PartlyApplied).then_some(row)
     }
 

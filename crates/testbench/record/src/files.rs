@@ -7,7 +7,7 @@ use crate::{
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
-use feederwide_model::{BusId, DeviceId, KW_PER_MW, Offer, Session, Setpoint, Violation};
+use feederwide_model::{BusId, DeviceId, KW_PER_MW, Offer, Power, Session, Setpoint, Violation};
 use std::borrow::Cow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
@@ -47,7 +47,7 @@ const SETPOINTS: Format<11> = (
         "widening_high_pu",
     ],
 );
-const ASSUMED: Format<10> = (
+const ASSUMED: Format<12> = (
     "assumed.csv",
     [
         "session",
@@ -60,6 +60,8 @@ const ASSUMED: Format<10> = (
         "q_min_kvar",
         "q_max_kvar",
         "assumed",
+        "to_held_kw",
+        "to_held_kvar",
     ],
 );
 const EXPOSED: Format<4> = ("exposed.csv", EXCEEDED.1);
@@ -137,15 +139,15 @@ impl Sink for Files {
                 let (device, fallback) = (OrEmpty(device), OrEmpty(fallback_mw.map(Kilo)));
                 let file = self.optional(ASSUMED)?;
                 write!(file, "{session},{bus},{device},{fallback},")?;
-                let Some(RecordedRange { expected_mw, p_mw, q_mvar, is_assumed }) = range else {
-                    return writeln!(file, ",,,,,");
+                let Some(RecordedRange { expected_mw, p_mw, q_mvar, to_held, is_assumed }) = range else {
+                    return writeln!(file, ",,,,,,,");
                 };
                 [expected_mw]
                     .iter()
                     .chain(&p_mw)
                     .chain(&q_mvar)
                     .try_for_each(|&mw| write!(file, "{},", Kilo(mw)))?;
-                writeln!(file, "{}", OrEmpty(is_assumed.then_some(1)))
+                writeln!(file, "{},{},{}", OrEmpty(is_assumed.then_some(1)), Kilo(to_held.p), Kilo(to_held.q))
             }
             Row::Exceeded(ExceededRow { session, violation })
             | Row::Exposed(ExceededRow { session, violation }) => {
@@ -264,22 +266,37 @@ pub(crate) fn read_excursions(
     folder: &Path,
     mut take: impl FnMut(ExcursionRow) -> Result<(), String>,
 ) -> Result<(), InputError> {
-    let columns = ["start_s", "duration_s", "source", "session", "stage", "voltage_pu", "current_share"];
+    let columns = [
+        "start_s",
+        "duration_s",
+        "source",
+        "session",
+        "stage",
+        "voltage_pu",
+        "current_share",
+        "voltage_bus",
+        "current_bus",
+    ];
     let excess = |cell: Cell| if cell.text()? == "inf" { Ok(f64::INFINITY) } else { cell.number() };
-    let read = |[start, duration, source, session, stage, voltage, current]: [Cell; 7]| {
-        if !matches!(stage.text()?, "applied" | "partly_applied") {
-            return Ok(());
-        }
-        let row = ExcursionRow {
-            start_s: start.number()?,
-            duration_s: duration.number()?,
-            source: BusId(source.integer()?),
-            session: Session(session.integer()?),
-            voltage_pu: excess(voltage)?,
-            current_share: excess(current)?,
+    let read =
+        |[start, duration, source, session, stage, voltage, current, voltage_bus, current_bus]: [Cell; 9]| {
+            if !matches!(stage.text()?, "applied" | "partly_applied") {
+                return Ok(());
+            }
+            let row = ExcursionRow {
+                start_s: start.number()?,
+                duration_s: duration.number()?,
+                source: BusId(source.integer()?),
+                session: Session(session.integer()?),
+                voltage_pu: excess(voltage)?,
+                current_share: excess(current)?,
+                buses: [
+                    voltage_bus.optional(Cell::integer)?.map(BusId),
+                    current_bus.optional(Cell::integer)?.map(BusId),
+                ],
+            };
+            take(row).map_err(|problem| InputError::in_row(&folder.join(EXCURSIONS), start.row(), problem))
         };
-        take(row).map_err(|problem| InputError::in_row(&folder.join(EXCURSIONS), start.row(), problem))
-    };
     read_optional(folder, (EXCURSIONS, columns), read).map(drop)
 }
 
@@ -349,15 +366,17 @@ fn setpoint(
     Ok(Row::Setpoint(SetpointRow { time_s, session, device, setpoint }))
 }
 
-fn assumed(cells: [Cell; 10]) -> Result<Row, InputError> {
-    let [session, bus, device, fallback, p, p_min, p_max, q_min, q_max, is_assumed] = cells;
+fn assumed(cells: [Cell; 12]) -> Result<Row, InputError> {
+    let [session, bus, device, fallback, p, p_min, p_max, q_min, q_max, is_assumed, held_p, held_q] = cells;
     let device = device.optional(Cell::integer)?.map(DeviceId);
     let (session, bus) = (Session(session.integer()?), BusId(bus.integer()?));
     let fallback_mw = fallback.optional(Cell::number)?.map(|kw| kw / KW_PER_MW);
     let mega = |cell: Cell| cell.number().map(|kilo| kilo / KW_PER_MW);
     let range = p.optional(|p| {
         let (p_mw, q_mvar) = ([mega(p_min)?, mega(p_max)?], [mega(q_min)?, mega(q_max)?]);
-        Ok(RecordedRange { expected_mw: mega(p)?, p_mw, q_mvar, is_assumed: !is_assumed.is_empty() })
+        let to_held =
+            Power { p: held_p.optional(mega)?.unwrap_or(0.0), q: held_q.optional(mega)?.unwrap_or(0.0) };
+        Ok(RecordedRange { expected_mw: mega(p)?, p_mw, q_mvar, to_held, is_assumed: !is_assumed.is_empty() })
     })?;
     Ok(Row::Assumed(AssumedRow { session, bus, device, fallback_mw, range }))
 }

@@ -217,9 +217,10 @@ impl<S: Sink> Recorder<S> {
 }
 
 fn with_range(row: AssumedRow, device: &Device, left_out: &LeftOut) -> AssumedRow {
-    let LeftOut { forecast, range: InjectionRange { expected, p_mw, q_mvar, .. }, is_assumed, .. } =
-        *left_out;
+    let LeftOut {
+        forecast, range: InjectionRange { expected, p_mw, q_mvar, to_held, .. }, is_assumed, ..
+    } = *left_out;
     let has_other_cap = expected.p >= 0.0 && expected != device.fallback(forecast);
-    let range = Some(RecordedRange { expected_mw: expected.p, p_mw, q_mvar, is_assumed });
+    let range = Some(RecordedRange { expected_mw: expected.p, p_mw, q_mvar, to_held, is_assumed });
     AssumedRow { fallback_mw: has_other_cap.then_some(expected.p), range, ..row }
 }

@@ -138,6 +138,8 @@ pub struct RecordedRange {
     pub p_mw: [f64; 2],
     /// The least and the greatest reactive power, beside that of a fixed power factor.
     pub q_mvar: [f64; 2],
+    /// The way from there to a setpoint that the device may still hold.
+    pub to_held: Power,
     /// Whether the limits were proved only at the expected point.
     pub is_assumed: bool,
 }
@@ -145,8 +147,9 @@ pub struct RecordedRange {
 impl RecordedRange {
     /// The whole range, if this is of `device`.
     pub fn of(self, device: &Device) -> InjectionRange {
-        let (Self { expected_mw: p, p_mw, q_mvar, .. }, q_per_p) = (self, device.q_per_p.unwrap_or(0.0));
-        InjectionRange { expected: Power { p, q: q_per_p * p }, p_mw, q_per_p, q_mvar }
+        let (Self { expected_mw: p, p_mw, q_mvar, to_held, .. }, q_per_p) =
+            (self, device.q_per_p.unwrap_or(0.0));
+        InjectionRange { expected: Power { p, q: q_per_p * p }, p_mw, q_per_p, q_mvar, to_held }
     }
 }
 
@@ -200,6 +203,8 @@ pub struct ExcursionRow {
     pub voltage_pu: f64,
     /// The farthest that a current was above its limit, as a share of the limit.
     pub current_share: f64,
+    /// Where the voltage and the current were worst, unless the voltage collapsed.
+    pub buses: [Option<BusId>; 2],
 }
 
 /// A row of any file.

@@ -12,7 +12,7 @@
 
 use crate::conic::{Affine, Program, Variable};
 use feederwide_grid::Problem;
-use feederwide_model::{Limit, Line, Power, Site};
+use feederwide_model::{Leg, Limit, LimitCost, Line, Power, Site};
 
 /// The scale of a line that feeds nothing, in MVA.
 const LEAST_SIZE: f64 = 1e-4;
@@ -46,7 +46,11 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
     }
     for (at, parent, line) in problem.lines() {
         let [bus, parent] = buses.get_disjoint_mut([at, parent]).expect("no bus is its own parent");
-        let l = add_line(&mut program, line, &problem.sites()[at], bus, parent);
+        let kinds = [Limit::VoltageLow, Limit::VoltageHigh, Limit::Current];
+        let limits = kinds.map(|kind| {
+            Some(problem.keeping_room(at, &Leg::BALANCED, problem.sites()[at].limit_cost(kind)?))
+        });
+        let l = add_line(&mut program, line, limits, bus, parent);
         program.add_cost(l * (problem.loss_price() * line.r_pu));
         // Without impedance it may be anything, and says nothing of the flow.
         currents.extend((line.r_pu.hypot(line.x_pu) > 0.0).then_some((at, l)));
@@ -94,7 +98,13 @@ pub fn greatest_sizes(problem: &Problem) -> Vec<f64> {
 }
 
 /// Adds the line from `parent` to `bus`, and returns its squared current.
-fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, parent: &mut Bus) -> Variable {
+fn add_line(
+    program: &mut Program,
+    line: Line,
+    limits: [Option<LimitCost>; 3],
+    bus: &mut Bus,
+    parent: &mut Bus,
+) -> Variable {
     let (r, x, size) = (line.r_pu, line.x_pu, bus.size);
     let [p, q, l, v] = [size, size, size * size, 1.0].map(|size| program.variable(size));
     (bus.v, bus.delivered) = (v.into(), p * 1.0 - l * r);
@@ -103,8 +113,7 @@ fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, paren
         bus.shortfall[part] += l * impedance - flow;
     }
     program.require_zero(parent.v.clone() - (p * r + q * x) * 2.0 + l * (r * r + x * x) - v);
-    let limits = [Limit::VoltageLow, Limit::VoltageHigh, Limit::Current];
-    for cost in limits.into_iter().filter_map(|kind| site.limit_cost(kind)) {
+    for cost in limits.into_iter().flatten() {
         let (square, unit) =
             if cost.kind == Limit::Current { (l, cost.limit.at.max(size).powi(2)) } else { (v, 1.0) };
         program.add_limit(cost, &(square * unit.recip()), |magnitude| magnitude * magnitude / unit, unit);

@@ -2,7 +2,8 @@
 
 use crate::{Conditions, Network, Tree};
 use feederwide_model::{
-    Device, DeviceKind, DeviceRange, FlowLimit, Line, PhaseLoad, Power, Site, Wiring, tolerance,
+    Device, DeviceKind, DeviceRange, FlowLimit, Leg, Limit, LimitCost, Line, PhaseLoad, Power, Site, Wiring,
+    tolerance,
 };
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -20,6 +21,17 @@ pub struct Problem<'a> {
     devices: &'a [(usize, Device)],
     ranges: &'a [DeviceRange],
     has_targets: bool,
+    /// For each bus, or for none.
+    room: &'a [Room],
+}
+
+/// How far an optimum is to stay inside one bus's limits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    /// For each [place](Leg::place) of a leg, and each of [`Limit::ALL`].
+    pub legs_pu: [[f64; Limit::ALL.len()]; Leg::PLACES],
+    /// For any bounds on its import and its export.
+    pub flow_mw: [f64; 2],
 }
 
 /// A [`Problem`] in which some devices are fixed at their fallbacks.
@@ -42,7 +54,19 @@ impl<'a> Problem<'a> {
     pub fn new(network: &'a Network, tree: &'a Tree, conditions: &'a Conditions) -> Self {
         let (devices, ranges) =
             (&network.devices()[tree.devices.clone()], &conditions.ranges[tree.devices.clone()]);
-        Self { network, tree, conditions, devices, ranges, has_targets: true }
+        Self { network, tree, conditions, devices, ranges, has_targets: true, room: &[] }
+    }
+
+    /// The same problem, in which a solver keeps this `room` at each bus. Setpoints are still assessed by the true limits.
+    pub fn with_room(self, room: &'a [Room]) -> Self {
+        Self { room, ..self }
+    }
+
+    /// One `limit` of one `leg` of a `bus`, as a solver is to keep it.
+    pub fn keeping_room(&self, bus: usize, leg: &Leg, limit: LimitCost) -> LimitCost {
+        self.room
+            .get(bus)
+            .map_or(limit, |room| limit.with_room(room.legs_pu[leg.place()][limit.kind as usize]))
     }
 
     /// The same problem with these devices left out, and so fixed at their fallbacks.
@@ -108,9 +132,16 @@ impl<'a> Problem<'a> {
 
     /// What the session asks of the real power that arrives at each bus, where it asks anything.
     pub fn flow_limits(&self) -> impl Iterator<Item = (usize, FlowLimit)> + use<'a> {
-        let (source, has_targets) = (self.tree.buses.start, self.has_targets);
+        let (source, has_targets, room) = (self.tree.buses.start, self.has_targets, self.room);
         self.conditions.flow_limits.range(self.tree.buses.clone()).map(move |(bus, &limit)| {
-            (bus - source, FlowLimit { target_mw: limit.target_mw.filter(|_| has_targets), ..limit })
+            let [import_mw, export_mw] = room.get(bus - source).map_or([0.0; 2], |room| room.flow_mw);
+            let limit = FlowLimit {
+                import_max_mw: limit.import_max_mw.map(|most| most - import_mw),
+                export_max_mw: limit.export_max_mw.map(|most| most - export_mw),
+                target_mw: limit.target_mw.filter(|_| has_targets),
+                ..limit
+            };
+            (bus - source, limit)
         })
     }
 

@@ -18,13 +18,13 @@ fn first(case: &Case) -> Problem<'_> {
 
 /// The greatest `measure` that is found by moving one device at a time to either end of its range.
 fn worst(ranges: &[InjectionRange], measure: impl Fn(&[Power]) -> f64) -> f64 {
-    let mut at = Vec::from_iter(ranges.iter().map(|range| range.at(0.5, 0.5)));
+    let mut at = Vec::from_iter(ranges.iter().map(|range| range.at([0.5, 0.5, 0.5])));
     for device in (0..ranges.len()).chain(0..ranges.len()) {
         let [low, high] = [0.0, 1.0].map(|share| {
-            at[device] = ranges[device].at(share, 0.5);
+            at[device] = ranges[device].at([share, 0.5, 0.5]);
             measure(&at)
         });
-        at[device] = ranges[device].at(f64::from(high > low), 0.5);
+        at[device] = ranges[device].at([f64::from(high > low), 0.5, 0.5]);
     }
     measure(&at)
 }
@@ -69,7 +69,7 @@ fn the_caps_are_safe_at_the_worst_corner_and_not_needlessly_low() {
                 InjectionRange::without_setpoint(device, range, cap)
             });
             let ranges = Vec::from_iter(ranges);
-            let all_high = Vec::from_iter(ranges.iter().map(|range| range.at(1.0, 0.5)));
+            let all_high = Vec::from_iter(ranges.iter().map(|range| range.at([1.0, 0.5, 0.5])));
             worst(&ranges, |at| problem.assess(at).worst_excess).max(problem.assess(&all_high).worst_excess)
         };
         if found.warnings.is_empty() && excess(1e3) > 5.0 {

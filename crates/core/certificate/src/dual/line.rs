@@ -10,7 +10,7 @@ use crate::tuning::{
     AFFORDABLE_STEP_SHARE, MIN_KAPPA_SHARE_FOR_LIFT, NEARLY_FREE, OVERSHOOT, RESTORATION_MARGIN,
     SWITCH_DROP_PU, USEFUL_LOSS_SHARE, USEFUL_RATING,
 };
-use feederwide_model::{Kink, Limit, LimitCost, Line};
+use feederwide_model::{Kink, Leg, Limit, LimitCost, Line};
 
 /// Which of a line's constraints its inequality rests on.
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +102,7 @@ impl DualLine {
     pub fn new(own: &Frozen, line: &Line, g: Vec2) -> Self {
         let Frozen { forecast, estimate, .. } = own;
         let (z, loss_price) = (impedance(line), forecast.loss_price);
-        let rating = own.site.limit_cost(Limit::Current).map(|cost| cost.limit);
+        let rating = rating(own).map(|cost| cost.limit);
         let Kink { at: tangent_at, slope: nu } = rating_tangent(own);
         let estimated_cost = estimated_cost_of_l(own, z);
         let (kappa, smoothing) = (estimated_cost + nu, smoothing(estimate) * z.norm());
@@ -213,7 +213,12 @@ fn estimated_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
 /// The rating costs at least `slope (l - at²)`, and also any smaller multiple of that. The slope is `nu`.
 fn rating_tangent(own: &Frozen) -> Kink {
     let tangent = |cost: LimitCost| cost.tangent(own.estimate.current_multiplier);
-    own.site.limit_cost(Limit::Current).map_or(Kink { at: 0.0, slope: 0.0 }, tangent)
+    rating(own).map_or(Kink { at: 0.0, slope: 0.0 }, tangent)
+}
+
+fn rating(own: &Frozen) -> Option<LimitCost> {
+    let estimated = own.estimate.inflow.p.hypot(own.estimate.inflow.q) / own.estimate.v.sqrt();
+    own.limit_with_room(&Leg::BALANCED, Limit::Current, estimated)
 }
 
 /// The multiplier of the cone of the bus's `line`, at the solver's prices.

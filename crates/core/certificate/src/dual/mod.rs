@@ -52,7 +52,7 @@ fn estimated_price(estimate: &Estimate) -> Vec2 {
 }
 
 fn toll(own: &Frozen) -> Toll {
-    Toll::new(own.forecast, own.estimate.toll)
+    Toll::new(own, own.estimate.toll)
 }
 
 /// What its feeders pay a source.

@@ -27,8 +27,10 @@ impl Silent {
                 [value - reach(), value + reach()]
             };
             let (p_mw, q_mvar) = (about(expected.p, 0.6), about(expected.q - q_per_p * expected.p, 0.2));
+            let [p, q] = [about(0.0, 0.1), about(0.0, 0.1)].map(|[back, ahead]| back + ahead);
+            let to_held = Power { p: p + q, q };
             if dice.random_bool(share) {
-                ranges.push((index, InjectionRange { expected, p_mw, q_per_p, q_mvar }));
+                ranges.push((index, InjectionRange { expected, p_mw, q_per_p, q_mvar, to_held }));
             }
         }
         Self(ranges)
@@ -63,11 +65,10 @@ impl Silent {
     }
 
     /// The `setpoints`, with each of these devices at the shares of its range that `shares` picks.
-    pub fn outcome(&self, setpoints: &[Power], mut shares: impl FnMut(usize) -> [f64; 2]) -> Vec<Power> {
+    pub fn outcome(&self, setpoints: &[Power], mut shares: impl FnMut(usize) -> [f64; 3]) -> Vec<Power> {
         let mut injections = setpoints.to_vec();
         for (at, (index, range)) in self.0.iter().enumerate() {
-            let [p_share, q_share] = shares(at);
-            injections[*index] = range.at(p_share, q_share);
+            injections[*index] = range.at(shares(at));
         }
         injections
     }
@@ -76,7 +77,7 @@ impl Silent {
     pub fn random_outcome(&self, dice: &mut impl Rng, setpoints: &[Power]) -> Vec<Power> {
         let is_inner = dice.random_bool(0.25);
         self.outcome(setpoints, |_| {
-            [(); 2].map(|()| if is_inner { dice.random() } else { dice.random::<bool>().into() })
+            [(); 3].map(|()| if is_inner { dice.random() } else { dice.random::<bool>().into() })
         })
     }
 
@@ -89,7 +90,7 @@ impl Silent {
                 (score(&injections), corner)
             });
             injections[index] =
-                scored.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are four").1;
+                scored.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are eight").1;
         }
         injections
     }

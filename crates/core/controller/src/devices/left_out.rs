@@ -5,18 +5,22 @@
 //! not lately been read back may or may not be there. Nor need a battery or load stop at the end of its forecast range.
 //! Its fallback is then *doubtful*, and the session takes the end of the
 //! range that needs no further room. It begins at the higher, since most limits that bind are on export, and turns to the
-//! lower as soon as its prices call for that. An inverter that kept its cap when it was last heard is still expected to.
+//! lower as soon as its prices call for that. But an inverter is expected at its case's cap, with room for all its sun,
+//! unless it was never seen to keep that cap and its range would fill most of its line.
 //!
 //! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
 
 use super::{Devices, State};
 use feederwide_model::{
-    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Power, Site, tolerance,
+    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Line, Power, Site, tolerance,
 };
 use serde::{Deserialize, Serialize};
 
 /// Where limits bind on both sides, the prices would turn a device to and fro.
 const MOST_TURNS: u8 = 2;
+
+/// Room on a line is a lower rating, so there is none for a step of more than this share of that.
+const WIDEST_SHARE: f64 = 0.7;
 
 /// A device that a vote gives no setpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +59,13 @@ pub(crate) enum Pull {
 }
 
 impl Devices {
-    pub(super) fn leave_out(&self, place: usize, device: &Device, forecast: DeviceRange) -> LeftOut {
+    pub(super) fn leave_out(
+        &self,
+        place: usize,
+        device: &Device,
+        forecast: DeviceRange,
+        line: Option<Line>,
+    ) -> LeftOut {
         let state = &self.states[place];
         let mut range = state.range(device, forecast);
         if !state.has_answered && device.q_per_p.is_none() && (device.has_curve() || self.has_changed) {
@@ -66,9 +76,12 @@ impl Devices {
             .fallback_mw
             .zip(state.former_cap_mw)
             .is_some_and(|(case, read)| (case - read).abs() <= ACCURACY_SHARE * device.s_max_mva);
+        let rating = line.and_then(|line| line.i_max_pu).unwrap_or(f64::INFINITY);
+        let has_room =
+            device.fallback_mw.is_some() && capped_mw.max(unhindered_mw - capped_mw) < WIDEST_SHARE * rating;
         let p = match (state.doubt, self.is_assuming) {
             _ if !state.is_doubtful(device, forecast) => unhindered_mw,
-            _ if had_cap => capped_mw,
+            _ if had_cap || has_room => capped_mw,
             (Doubt::Higher, false) => range.p_mw[1],
             (Doubt::Lower, false) => range.p_mw[0],
             (Doubt::Higher | Doubt::Lower, true) => limited_mw,
@@ -129,11 +142,13 @@ impl State {
             [least, most, Power { p: least.p, q: most.q }, Power { p: most.p, q: least.q }]
         };
         let unmeasured = InjectionRange::without_setpoint(device, forecast, self.cap_mw);
-        self.seen_beyond(device, forecast)
-            .into_iter()
-            .flat_map(corners)
-            .chain(self.held.into_iter().flat_map(|held| held.extremes(device, forecast)))
-            .fold(unmeasured, InjectionRange::including)
+        let seen = self.seen_beyond(device, forecast).into_iter().flat_map(corners);
+        let released = seen.fold(unmeasured, InjectionRange::including);
+        match self.held.map(|held| held.extremes(device, forecast)) {
+            Some(ends) if device.q_per_p.is_some() => released.holding(&ends),
+            Some(ends) => released.holding(&corners(ends)),
+            None => released,
+        }
     }
 
     /// What it was measured to inject, unless its meter's error could explain that.
@@ -170,6 +185,8 @@ mod tests {
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };
     const CHARGING: DeviceRange = DeviceRange { p_ref: -0.025, p_min: -0.04, p_max: 0.04 };
 
+    const WEAK_LINE: Line = Line { r_pu: 0.1, x_pu: 0.1, i_max_pu: Some(0.025) };
+
     struct Bus {
         site: Site,
         devices: Devices,
@@ -181,7 +198,7 @@ mod tests {
         fn with_one(kind: DeviceKind, range: DeviceRange) -> Self {
             let fallback_mw = (kind == DeviceKind::Solar).then_some(0.008);
             let device = Device { fallback_mw, ..Device::new(DeviceId(0), kind, 0.04) };
-            let site = Site { devices: vec![device], ..Site::new(BusId(1)) };
+            let site = Site { devices: vec![device], line: Some(WEAK_LINE), ..Site::new(BusId(1)) };
             Self { devices: Devices::new(&site, false), site, range }
         }
 
@@ -224,6 +241,13 @@ mod tests {
         for (cap_mw, most) in [(Some(0.008), 8.0), (Some(0.02), 20.0), (None, 30.0)] {
             assert_eq!(Bus::with_one(DeviceKind::Solar, SUN).lost(cap_mw).kilowatts(), [0.0, most, most]);
         }
+    }
+
+    #[test]
+    fn an_inverter_that_has_never_answered_is_costed_at_its_cap_and_proved_for_its_sun() {
+        let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
+        bus.site.line = Some(Line { i_max_pu: Some(0.04), ..WEAK_LINE });
+        assert_eq!(bus.kilowatts(), [0.0, 8.0, 30.0]);
     }
 
     /// The cap was read from its predecessor in the last 15 minutes, and it has none. Nobody has named its serial.

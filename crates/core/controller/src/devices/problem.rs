@@ -61,7 +61,7 @@ impl Devices {
             (*device, *range) = match usable {
                 Some((_, able, _)) => able,
                 None => {
-                    let one = self.leave_out(place, device, *range);
+                    let one = self.leave_out(place, device, *range, site.line);
                     left_out.push(one);
                     device.fixed_at(*range, one.range.expected.p)
                 }

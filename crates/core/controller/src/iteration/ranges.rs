@@ -4,19 +4,26 @@ use super::Iteration;
 use crate::devices::{LeftOut, Pull};
 use crate::pace::Urgency;
 use feederwide_certificate::LATE;
-use feederwide_model::{Device, InjectionRange, Instant, Power, Site, Spread};
+use feederwide_model::{Declaration, Device, InjectionRange, Instant, Power, Site, Spread};
 use std::time::Duration;
 
-/// The solver only estimates how far the ranges move the limits, and room that is not needed costs some of the 1%. So a
-/// session that stays open tries each of these cautions from its age on.
-const CAUTIONS: [(Duration, f64); 4] =
-    [(Duration::ZERO, 0.0), (Duration::from_secs(5), 1.0), (Duration::from_secs(10), 3.0), (LATE, 3.0)];
-/// An unbalanced feeder has so much more. A deep tree would not come to rest again, so it has only this.
-const FURTHER_CAUTION: f64 = 1.0;
+/// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. So a session that stays
+/// open tries each of these multiples of the estimate from its age on. At the last it keeps only cheap room.
+const CAUTIONS: [(Duration, f64); 5] = [
+    (Duration::ZERO, 1.0),
+    (Duration::from_secs(5), 1.0),
+    (Duration::from_secs(10), 1.5),
+    (LATE, 2.0),
+    (Duration::from_secs(22), 3.0),
+];
+/// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
+const CROSSINGS_FOR_CAUTION: u32 = 12;
 
 /// The unbalanced proof seldom covers ranges that move a voltage phasor farther than this. A bus that is moved so far assumes its own
-/// devices for the rest of the session, unless its limits leave ample room and there is time to try.
-const WIDEST_PU: f64 = 0.07;
+/// devices for the rest of the session, once it is exposed or has tried for 5 s.
+const WIDEST_PU: f64 = 0.12;
+/// The same for the magnitude of an exposed balanced bus.
+const WIDEST_BALANCED_PU: f32 = 0.22;
 
 /// The premium, in typical prices, that turns a doubtful device to the other end of its range.
 const TURNING_PREMIUM: f64 = 0.25;
@@ -46,16 +53,12 @@ impl Iteration {
     /// Gives the solver its spread. The neighbours are told of the ranges even once those are given up, for the next session.
     pub(super) fn update_spread(&mut self, site: &Site) {
         let Some(problem) = &self.problem else { return };
-        let caution = match (self.is_deep, &problem.site.wiring) {
-            (true, _) => FURTHER_CAUTION,
-            (false, Some(_)) => FURTHER_CAUTION + CAUTIONS[self.range_reviews].1,
-            (false, None) => CAUTIONS[self.range_reviews].1,
-        };
+        let (age, caution) = CAUTIONS[self.range_reviews];
+        let has_had_time = self.crossing.is_some_and(|crossing| crossing * CROSSINGS_FOR_CAUTION <= age);
+        let caution = if has_had_time { caution } else { CAUTIONS[0].1 };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
-        let is_wide =
-            site.wiring.is_some() && !ranges.is_empty() && self.spreads.own().voltage_pu > WIDEST_PU;
-        if is_wide && (self.is_deep || self.range_reviews > 0 || !self.solver.keeps_room()) {
+        if !ranges.is_empty() && self.are_ranges_too_wide(site) {
             self.devices.are_too_wide = true;
             self.pose_again(site);
             return self.update_spread(site);
@@ -63,8 +66,20 @@ impl Iteration {
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {
-            *self.spreads.own()
+            Spread { is_hurried: has_had_time && age > LATE, ..*self.spreads.own() }
         });
+    }
+
+    fn are_ranges_too_wide(&self, site: &Site) -> bool {
+        let (spread, is_exposed) =
+            (self.spreads.own(), self.solver.spread().exposure != Declaration::default());
+        match site.wiring {
+            Some(_) => spread.voltage_pu > WIDEST_PU && (is_exposed || self.range_reviews > 0),
+            None => {
+                is_exposed
+                    && spread.towards_limits[0][..2].iter().any(|swing| swing.linear > WIDEST_BALANCED_PU)
+            }
+        }
     }
 
     /// After a step: moves each device whose fallback is doubtful to the point that needs least room.

@@ -77,7 +77,7 @@ tagged! {
 
     struct LeftOut { 0 device, 1 forecast, 2 range, 3 is_assumed };
 
-    struct InjectionRange { 0 expected, 1 p_mw, 2 q_per_p, 3 q_mvar };
+    struct InjectionRange { 0 expected, 1 p_mw, 2 q_per_p, 3 q_mvar, 4 to_held };
 }
 
 // The iterate.

@@ -19,7 +19,7 @@ use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
 use crate::line_end::{LineMessage, Neighbour, Reply};
 use crate::response::{Vector, closed_loop};
-use crate::room::Room;
+use crate::room::wastefulness;
 use crate::scale::{Outlay, Scales};
 use crate::session::Task;
 use crate::spread::OperatingPoint;
@@ -65,7 +65,7 @@ pub struct Iterate {
     pub damping: Damping,
     pub scales: Scales,
     #[serde(skip)]
-    pub room: Room,
+    pub exposure: Declaration,
     pub outlay: Outlay,
     pub residual: f64,
     declared: Declaration,
@@ -117,7 +117,7 @@ impl Iterate {
             toll: TollState::default(),
             damping: Damping::new(method == Method::Curvature, site),
             scales: Scales::default(),
-            room: Room::default(),
+            exposure: Declaration::default(),
             outlay: Outlay::default(),
             residual: 0.0,
             declared: Declaration::default(),
@@ -151,13 +151,11 @@ impl Iterate {
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
             *setpoint = problem.setpoint(&self.point.supply.xy());
         }
-        let (voltage, current) = self.point.magnitudes();
-        let worst = |kind| if kind == Limit::Current { current } else { voltage };
-        let is_moving = self.update_multipliers(&step, &solved)
+        let is_moving = self.update_multipliers(task, &step, &solved)
             | self.toll.update(task, step.toll, self.point.demand.x, elapsed_s)
             | self.damping.update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
-            | self.scales.update_margin(budget_share, &self.room, elapsed_s)
-            | self.room.review(task, &self.scales, self.outlay.room, worst, elapsed_s);
+            | self.scales.update_margin(budget_share, elapsed_s);
+        self.exposure = self.limits.exposure(task, &self.scales, &Leg::BALANCED, self.point.magnitudes());
         self.declared = self.declaration(task, &self.point);
         is_moving
     }
@@ -268,7 +266,7 @@ impl Iterate {
             / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
             miss: self.outlay.miss,
-            room: penalties.quote(supply.z, current, &self.scales),
+            room_price: penalties.allowance_price(supply.z, current),
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
             margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };
@@ -324,7 +322,7 @@ impl Iterate {
         self.ends[port].set_outgoing(reply, site, infeasible_reports);
     }
 
-    fn update_multipliers(&mut self, step: &Step, solved: &Solved) -> bool {
+    fn update_multipliers(&mut self, task: Task, step: &Step, solved: &Solved) -> bool {
         let Some(penalties) = &solved.penalties else { return false };
         let rate = if self.method == Method::Plain { plain::update_rate(self.residual) } else { 1.0 };
         let Point { demand, supply, current, voltage_multiplier, .. } = self.point;
@@ -332,10 +330,11 @@ impl Iterate {
         // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
         let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
         let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
+        let premium = self.premium(step);
         self.limits.update(
             penalties,
             &self.scales,
-            supply.z,
+            [supply.z, wastefulness(task, &self.scales, Power { p: premium.x, q: premium.y })],
             [current, self.point.magnitudes().1],
             [part * allowance, allowance],
             rate * step.elapsed_s,

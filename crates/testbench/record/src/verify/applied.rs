@@ -37,14 +37,14 @@ fn is_proved_as_it_was(own: &SessionHistory) -> bool {
         && own.exceeded.is_empty()
 }
 
-/// Whether the session declared at least that much exposure to left-out devices.
+/// Whether the session declared at least that much exposure to left-out devices, at the very buses.
 fn is_declared(own: &SessionHistory, row: &ExcursionRow) -> bool {
     let covers = |is_current: bool, tolerances: f64| {
         let of_kind = own.exposed.iter().filter(|one| (one.limit == Limit::Current) == is_current);
-        tolerances <= 1.0 + f64::from(of_kind.map(|one| one.tolerances()).max().unwrap_or(0))
+        let there = of_kind.filter(|one| Some(one.bus) == row.buses[usize::from(is_current)]);
+        tolerances <= 1.0 + f64::from(there.map(|one| one.tolerances()).max().unwrap_or(0))
     };
-    !own.exposed.is_empty()
-        && covers(false, row.voltage_pu / tolerance::VOLTAGE_PU)
+    covers(false, row.voltage_pu / tolerance::VOLTAGE_PU)
         && covers(true, row.current_share / tolerance::CURRENT_SHARE)
 }
 

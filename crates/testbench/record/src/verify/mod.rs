@@ -10,6 +10,7 @@ mod faults;
 mod left_out;
 mod ranges;
 mod recovery;
+mod room;
 mod session;
 mod steps;
 mod switching;

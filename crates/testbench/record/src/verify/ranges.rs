@@ -35,11 +35,10 @@ pub fn outcomes(own: &SessionHistory, problem: Problem, committed: &[Power]) -> 
         }
     }
     let mut outcomes = vec![under_case];
-    let mut add = |shares: &mut dyn FnMut(Option<Connection>) -> [bool; 2]| {
+    let mut add = |shares: &mut dyn FnMut(Option<Connection>, &InjectionRange) -> [bool; 3]| {
         let mut injections = committed.to_vec();
         for (at, connection, range) in &proved {
-            let [p_share, q_share] = shares(*connection).map(f64::from);
-            injections[*at] = range.at(p_share, q_share);
+            injections[*at] = range.at(shares(*connection, range).map(f64::from));
         }
         if !outcomes.contains(&injections) {
             outcomes.push(injections);
@@ -50,15 +49,21 @@ pub fn outcomes(own: &SessionHistory, problem: Problem, committed: &[Power]) -> 
         connections.extend(Some(*connection).filter(|one| !connections.contains(one)));
     }
     for [p_end, q_end] in [[false, false], [false, true], [true, false], [true, true]] {
-        add(&mut |_| [p_end, q_end]);
+        add(&mut |_, range| ends(range, [p_end, q_end]));
+        add(&mut |_, _| [p_end, q_end, true]);
         for &odd in &connections {
-            add(&mut |connection| [p_end, q_end].map(|end| end ^ (connection == odd)));
+            add(&mut |connection, range| ends(range, [p_end, q_end].map(|end| end ^ (connection == odd))));
         }
     }
     let mut sampler = Sampler::new(0, 0);
-    (0..MIXTURES).for_each(|_| add(&mut |_| [(); 2].map(|()| sampler.index(0..2) == 1)));
+    (0..MIXTURES).for_each(|_| add(&mut |_, _| [(); 3].map(|()| sampler.index(0..2) == 1)));
     outcomes.retain(|injections| injections != committed);
     outcomes
+}
+
+/// The corner at these ends, with a held setpoint if that goes the same way as the real power.
+fn ends(range: &InjectionRange, [p_end, q_end]: [bool; 2]) -> [bool; 3] {
+    [p_end, q_end, (range.to_held.p > 0.0) == p_end]
 }
 
 /// Says so if these `injections` take a device's voltage out of the dead band of its curve.

@@ -2,6 +2,7 @@
 
 use super::completion::Completion;
 use super::ranges;
+use super::room::Enclosure;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
@@ -115,7 +116,7 @@ impl SessionCheck<'_> {
             self.check_bound_votes();
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
-            row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
+            self.check_setpoints(optimum, row);
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
@@ -226,8 +227,8 @@ impl SessionCheck<'_> {
         }
     }
 
-    /// The committed setpoints are right. Returns their cost gap, if there is an optimum to compare with.
-    fn check_setpoints(&mut self, optimum: Option<&Optimum>) -> Option<f64> {
+    /// The committed setpoints are right. Notes their cost gap, if there is an optimum to compare with.
+    fn check_setpoints(&mut self, optimum: Option<&Optimum>, row: &mut SessionRow) -> Option<()> {
         let setpoints =
             self.committed_setpoints().map_err(|detail| self.breach(Promise::Converged, detail)).ok()?;
         let problem = self.problem;
@@ -238,16 +239,27 @@ impl SessionCheck<'_> {
             self.breach(Promise::Converged, format!("{violation}, which is more than was declared"));
         }
         self.check_against_fallbacks(assessment.cost);
-        let (cost, least) = (assessment.cost, optimum?.cost);
-        let gap = if self.own.is_unproved {
-            problem.cost_gap(cost, least)
-        } else {
-            problem.relative_gap(cost, least)
+        let gap_to = |least| match self.own.is_unproved {
+            true => problem.cost_gap(assessment.cost, least),
+            false => problem.relative_gap(assessment.cost, least),
         };
+        let mut gap = gap_to(optimum?.cost);
+        row.gap_percent = Some(100.0 * gap);
+        if gap > self.allowed_gap()
+            && let Some(enclosure) = Enclosure::new(self.own, problem, &powers(&setpoints))
+        {
+            let mut least_costs = enclosure.least_costs();
+            while gap > self.allowed_gap()
+                && let Some(least) = least_costs.next()
+            {
+                gap = gap_to(least);
+                row.gap_with_room_percent.get_or_insert(100.0 * gap);
+            }
+        }
         if gap > self.allowed_gap() {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
-        Some(gap)
+        Some(())
     }
 
     /// The least room that the commit leaves for import and for export, if any flow is bounded.
@@ -265,6 +277,16 @@ impl SessionCheck<'_> {
         let Ok(setpoints) = self.committed_setpoints() else { return };
         if self.own.ranges.is_empty() && !self.own.exposed.is_empty() && !self.allowances.faults {
             self.breach(Promise::Converged, "limits are declared to be exposed, although nothing had failed");
+        }
+        let enclosure =
+            self.own.exposed.first().and_then(|_| Enclosure::new(self.own, as_given, &powers(&setpoints)));
+        if let Some(declared) =
+            enclosure.and_then(|enclosure| enclosure.overstated(self.own.exposed.iter().copied()))
+        {
+            self.breach(
+                Promise::Converged,
+                format!("it declares that {declared:#}, which no left-out device comes near"),
+            );
         }
         if let Some(fault) = ranges::fault(self.own, as_given) {
             self.breach(Promise::Converged, fault);

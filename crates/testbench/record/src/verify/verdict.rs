@@ -65,6 +65,9 @@ pub struct SessionRow {
     pub money: Option<f64>,
     /// How far the committed setpoints cost more than the optimum. If it is unproved, that is a share of the cost scale.
     pub gap_percent: Option<f64>,
+    /// If that is over the tolerance and devices were left out: the same for the optimum that keeps room for their ranges too.
+    #[serde(default)]
+    pub gap_with_room_percent: Option<f64>,
     /// Why the cost of a commit was not judged, if there is no optimum to compare it with.
     pub cost_skipped: Option<String>,
     /// Whether that is for want of an answer from the central solver, so that the promise may be broken unseen.

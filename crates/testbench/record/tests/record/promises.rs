@@ -453,6 +453,7 @@ fn an_excursion_is_excused_only_while_some_device_lacks_its_setpoint() {
                 session,
                 voltage_pu: 0.01,
                 current_share: 0.0,
+                buses: [Some(source), None],
             });
             record.fallbacks.extend(fallback_s.map(|time_s| FallbackRow { time_s, device }));
         };

@@ -103,14 +103,13 @@ fn a_dark_region_that_cannot_keep_its_limits_is_blamed_and_with_best_effort_brea
     assert!(!machines.is_empty() && machines.is_subset(&[3, 4, 5, 6].into()), "{machines:?}");
 }
 
-/// The session expects its inverters at their fallbacks, and gives their room to others.
+/// The session expects its inverters at their fallbacks, and must not give their room to others.
 #[test]
-#[should_panic(expected = "the limits are kept")]
-fn known_issue_a_live_site_that_keeps_its_setpoints_breaks_an_exposed_limit() {
+fn a_live_site_that_keeps_its_setpoints_breaks_no_limit() {
     let recipe =
         Recipe { buses: 600, depth: 30, sessions: 2, start_hour: 11.0, seed: 8, ..Recipe::default() };
     let case = generate(&recipe).unwrap().with_solar_fallback(0.0015);
     let fault = script("who = { machines = [3, 9] }; session = 1; after_s = 250", "'site_cut_off'");
     let (summary, _) = with_plant(&case, &Options { layout: LinkLayout::Real, ..on_machines(21, &fault) });
-    assert!(summary.plant.bill.outside_s < 60.0, "the limits are kept");
+    assert!(summary.plant.bill.outside_s < 60.0, "{:?} {:?}", summary.plant.excursions, summary.sessions);
 }

@@ -189,7 +189,7 @@ fn a_lost_inverter_that_may_give_less_breaks_no_limit_unless_it_is_marked() {
     let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
     for case in [former.clone(), former.clone().with_solar_fallback(0.049)] {
         let Trial { record, .. } = passed(&case, &losing_it_and_restarting("empty"));
-        // Under its known cap, room for its death costs over 1%. Once the cap is unknown, the session is solved for that.
+        // Under its known cap, the proof's allowance for its death costs over 1%. Once the cap is unknown, the session is solved for that.
         assert_eq!(marks(&record), [true, false]);
         assert!(record.excursions.iter().all(|row| row.session.0 != 3), "{:?}", record.excursions);
         let battery = record.setpoints.iter().find(|row| row.session.0 == 3).unwrap().setpoint.power();
@@ -232,7 +232,7 @@ fn with_room_for_either_cap(r_and_x: &str) -> Case {
     small_case(Some(&buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20").with_solar_fallback(0.01)
 }
 
-/// The cap would move the other inverter out of its dead band, so that is wider below until the lost one answers.
+/// All the sun would move the other inverter out of its dead band, so that is wider above until the lost one answers.
 #[test]
 fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let case = with_room_for_either_cap("0.2,0.1").with_curves();
@@ -241,7 +241,7 @@ fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let Trial { summary, record, .. } = passed(&case, &with_script(&(lost + &wiped)));
     assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     let of_other = record.setpoints.iter().filter(|row| row.device == DeviceId(1));
-    let curves = of_other.map(|row| (row.setpoint.slope > 0.0, row.setpoint.widening_pu[0] > 0.009));
+    let curves = of_other.map(|row| (row.setpoint.slope > 0.0, row.setpoint.widening_pu[1] > 0.009));
     assert_eq!(Vec::from_iter(curves), [(true, false), (true, true), (true, false)]);
     assert_eq!(marks(&record), [false]);
 }
@@ -258,17 +258,20 @@ fn an_unknown_cap_fails_no_safe_session_on_either_kind_of_feeder() {
 #[test]
 fn verify_does_not_take_the_votes_word_for_a_range() {
     let capped = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
-    let capped = changed(capped, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
+    let charging = DeviceRange { p_ref: -0.04, p_min: -0.04, p_max: -0.035 };
+    let capped = changed(capped, 1..=3, |conditions| conditions.ranges[1] = charging);
     let uncapped =
         capped.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
     let mut record = record_of(&uncapped, &losing(0, 2));
     let is_found =
         |record: &Record, words| breaches(&uncapped, record).iter().any(|one| one.detail.contains(words));
     assert_eq!((marks(&record), is_found(&record, "may do")), (vec![true; 2], false));
-    for ExceededRow { violation, .. } in &mut record.exposed {
-        *violation = Violation::new(violation.bus, violation.limit, violation.excess() / 4.0);
+    for (times, words) in [(10.0, "no left-out device comes near"), (0.025, "a left-out device may do")] {
+        for ExceededRow { violation, .. } in &mut record.exposed {
+            *violation = Violation::new(violation.bus, violation.limit, times * violation.excess());
+        }
+        assert!(is_found(&record, words), "{words}");
     }
-    assert!(is_found(&record, "a left-out device may do"));
     record.exposed.clear();
     assert!(is_found(&record, "a left-out device may do"));
     record.assumed.iter_mut().flat_map(|row| &mut row.range).for_each(|range| range.p_mw[0] = range.p_mw[1]);

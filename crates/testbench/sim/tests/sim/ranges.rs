@@ -3,6 +3,7 @@
 use crate::{changed, checked, passed, script, sunny, verdicts, with_script};
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::Policy;
+use feederwide_record::verify;
 use feederwide_sim::Verdict::{Applied, Failed};
 use feederwide_sim::{Options, Trial};
 
@@ -14,16 +15,13 @@ fn losing(share: f64) -> Options {
     ))
 }
 
-/// `verify` holds the cost against an optimum without room, and each limit against what its bus has declared.
+/// `verify` then holds the cost against an optimum that keeps the room which its own power flows call for.
 #[test]
-fn room_that_is_too_dear_exposes_only_the_limits_that_need_it() {
-    let exposed = [1, 2, 3].map(|seed| {
-        let Trial { summary, record, .. } = passed(&sunny(150, 15, 2).unbalanced(seed), &losing(0.08));
-        assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
-        assert!(record.assumed.iter().all(|row| !row.range.unwrap().is_assumed), "seed {seed}");
-        summary.sessions[1].exposed
-    });
-    assert!((1..100).contains(exposed.iter().max().unwrap()), "{exposed:?}");
+fn room_is_kept_although_it_costs_more_than_the_tolerance() {
+    let (case, options) = (sunny(100, 15, 6).with_solar_fallback(0.0015), losing(0.1));
+    let Trial { summary, record, .. } = passed(&case, &options);
+    let last = verify(&case, &record, &summary.allowances(&options)).unwrap().sessions.pop().unwrap();
+    assert!(last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0, "{last:?}");
 }
 
 #[test]

@@ -91,7 +91,8 @@ impl Bus {
             None => std::array::from_fn(|_| DMatrix::zeros(size, size)),
         };
         let bounds_on = |leg: Leg, kind| {
-            let bounds = site.limit_cost(kind).into_iter().flat_map(move |cost| bounds(cost, leg.nominal));
+            let limit = site.limit_cost(kind).map(|limit| problem.keeping_room(at, &leg, limit));
+            let bounds = limit.into_iter().flat_map(move |cost| bounds(cost, leg.nominal));
             let counted = bounds.filter(move |bound| has_cost || bound.give.is_loosened());
             counted.map(move |bound| (Place::of(&leg), bound))
         };

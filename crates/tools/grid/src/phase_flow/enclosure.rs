@@ -27,12 +27,61 @@ pub struct Extremes {
     pub current_pu: f64,
 }
 
+/// The magnitudes of one leg, for each of [`Limit::ALL`](feederwide_model::Limit::ALL).
+#[derive(Clone, Copy, Debug)]
+pub struct LegExtremes {
+    /// Its current is that of its first phase.
+    pub leg: Leg,
+    /// With each device at its expected point.
+    pub expected: [f64; 3],
+    /// Bounds on how far they can go towards those limits.
+    pub worst: [f64; 3],
+    /// A bound on the distance between any two values of their phasors.
+    pub width: [f64; 3],
+}
+
 impl Problem<'_> {
     /// The extremes of each bus, if each device may do anything in its range. Nothing if no bound is found, as near collapse.
     pub fn enclose(&self, ranges: &[InjectionRange]) -> Option<Vec<Extremes>> {
-        let middles = Vec::from_iter(ranges.iter().map(|range| range.at(0.5, 0.5)));
-        let buses =
-            settle(if self.is_unbalanced() { self.buses(&middles) } else { self.single_phases(&middles) })?;
+        let (buses, voltages, currents) = self.deviations(ranges)?;
+        Some(buses.iter().zip(voltages.iter().zip(&currents)).map(extremes).collect())
+    }
+
+    /// The same for each leg of each bus, beside what it has at the ranges' expected points.
+    pub fn enclose_legs(&self, ranges: &[InjectionRange]) -> Option<Vec<Vec<LegExtremes>>> {
+        let (buses, voltages, currents) = self.deviations(ranges)?;
+        let expected = self.settled(&Vec::from_iter(ranges.iter().map(|range| range.expected)))?;
+        let of_leg = |at: usize, &leg: &Leg| {
+            let (voltage, current) = (across(&leg, &voltages[at]), currents[at][leg.from]);
+            let [low, high] = voltage.lengths_about(leg.voltage(buses[at].voltage.as_slice()));
+            let likely = leg.voltage(expected[at].voltage.as_slice()).norm() / leg.nominal;
+            let width = 2.0 * voltage.radius() / leg.nominal;
+            LegExtremes {
+                leg,
+                expected: [likely, likely, expected[at].current[leg.from].norm()],
+                worst: [
+                    high / leg.nominal,
+                    low / leg.nominal,
+                    current.lengths_about(buses[at].current[leg.from])[1],
+                ],
+                width: [width, width, 2.0 * current.radius()],
+            }
+        };
+        Some(
+            (0..buses.len())
+                .map(|at| buses[at].limited.iter().map(|leg| of_leg(at, leg)).collect())
+                .collect(),
+        )
+    }
+
+    fn settled(&self, setpoints: &[Power]) -> Option<Vec<Bus>> {
+        settle(if self.is_unbalanced() { self.buses(setpoints) } else { self.single_phases(setpoints) })
+    }
+
+    /// The power flow at the middle of the `ranges`, and how far its voltages and its currents can be from that.
+    fn deviations(&self, ranges: &[InjectionRange]) -> Option<(Vec<Bus>, Vec<Deviations>, Vec<Deviations>)> {
+        let middles = Vec::from_iter(ranges.iter().map(|range| range.at([0.5; 3])));
+        let buses = self.settled(&middles)?;
         let powers = self.power_deviations(&buses, ranges);
         let mut tried = vec![NONE; buses.len()];
         for _ in 0..MOST_SWEEPS {
@@ -43,7 +92,7 @@ impl Problem<'_> {
                 .zip(voltages.as_flattened())
                 .all(|(tried, found)| tried.contains(found))
             {
-                return Some(buses.iter().zip(voltages.iter().zip(&currents)).map(extremes).collect());
+                return Some((buses, voltages, currents));
             }
             for (tried, found) in tried.as_flattened_mut().iter_mut().zip(voltages.as_flattened()) {
                 *tried = Polygon::POINT;
@@ -85,8 +134,9 @@ impl Problem<'_> {
             for (range, legs) in
                 ranges.split_off(..site.devices.len()).unwrap_or_default().iter().zip(of_device)
             {
-                for end in [range.at(1.0, 0.5), range.at(0.5, 1.0)] {
-                    let segment = Polygon::segment(Complex::from(end) - Complex::from(range.at(0.5, 0.5)));
+                for end in [[1.0, 0.5, 0.5], [0.5, 1.0, 0.5], [0.5, 0.5, 1.0]].map(|shares| range.at(shares))
+                {
+                    let segment = Polygon::segment(Complex::from(end) - Complex::from(range.at([0.5; 3])));
                     legs.iter()
                         .for_each(|&leg| powers[leg].add((legs.len() as f64).recip().into(), &segment));
                 }

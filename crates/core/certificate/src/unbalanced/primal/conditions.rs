@@ -12,9 +12,15 @@ use crate::wire::{Reader, Writer};
 use feederwide_model::padded::{PerPhasor, Vector, magnitudes};
 use feederwide_model::{FlowBound, Limit, MOST_PHASES};
 
-/// Enough for an upper and a lower limit on each of three phases, and one more. With ranges, each phase has one more.
+/// Enough for an upper and a lower limit on each of three phases, and one more. With ranges a merge gives
+/// away far more, so there is room for those between the phases too, as they are behind a delta winding.
 pub const fn most_conditions(has_ranges: bool) -> usize {
-    if has_ranges { 9 } else { 7 }
+    if has_ranges { 11 } else { 7 }
+}
+
+/// The bytes of each number of a slope, if there are so many conditions.
+pub const fn slope_bytes(conditions: usize) -> usize {
+    if conditions <= 8 { 3 } else { 2 }
 }
 
 /// On the wire, this bit marks a condition that need hold only at the expected point.
@@ -30,7 +36,11 @@ pub struct Condition {
 }
 
 impl Condition {
-    pub const MAX_BYTES: usize = 1 + (2 * 3 + 2) * MOST_PHASES + 4;
+    /// The most that a summary's conditions take together.
+    pub const MAX_BYTES: usize = {
+        let count = most_conditions(true);
+        count * (1 + (2 * slope_bytes(count) + 2) * MOST_PHASES + 3)
+    };
 
     /// Keeps `phasor` within a `limit` of this `kind`.
     ///
@@ -109,21 +119,23 @@ impl Condition {
     }
 
     /// It has been normalised, so no slope exceeds 1.
-    pub fn write(&self, out: &mut Writer, region: &Region) {
+    pub fn write(&self, out: &mut Writer, region: &Region, slope_bytes: usize) {
         out.byte(self.obstacle.code() | (ONLY_EXPECTED * u8::from(self.scope == Scope::Expected)));
-        let (Paraboloid { value, slope, curvature }, radii) = (&self.excess, region.widest());
-        let error: f64 = (0..2 * region.phases).map(|at| out.fraction(slope[at]) * radii[at / 2]).sum();
+        let (Paraboloid { value, slope, curvature }, radii) =
+            (&self.excess, region.radii_for(self.scope).sup(&region.radii));
+        let error: f64 =
+            (0..2 * region.phases).map(|at| out.fraction_in(slope[at], slope_bytes) * radii[at / 2]).sum();
         let too_great = (0..region.phases).filter(|&at| !out.rough_up(curvature[at])).count();
-        out.up(if too_great == 0 { value + error } else { f64::INFINITY });
+        out.short_up(if too_great == 0 { value + error } else { f64::INFINITY });
     }
 
-    pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
+    pub fn read(input: &mut Reader, phases: usize, slope_bytes: usize) -> Option<Self> {
         let first = input.byte()?;
         let scope = if first & ONLY_EXPECTED == 0 { Scope::Ranges } else { Scope::Expected };
         let obstacle = Obstacle::from_code(first & !ONLY_EXPECTED)?;
-        let slope = read_vector(input, 2 * phases, Reader::fraction)?;
+        let slope = read_vector(input, 2 * phases, |input| input.fraction_in(slope_bytes))?;
         let curvature = read_vector(input, phases, Reader::rough_size)?;
-        Some(Self { obstacle, scope, excess: Paraboloid { slope, curvature, value: input.finite()? } })
+        Some(Self { obstacle, scope, excess: Paraboloid { slope, curvature, value: input.short()? } })
     }
 }
 

@@ -119,14 +119,14 @@ impl Paraboloid {
     pub fn write(&self, out: &mut Writer, Region { phases, radii, .. }: &Region) {
         let error: f64 = (0..2 * phases).map(|at| out.near(self.slope[at]) * radii[at / 2]).sum();
         out.up(self.value + error);
-        (0..*phases).for_each(|at| _ = out.up(self.curvature[at]));
+        (0..*phases).for_each(|at| out.short_up(self.curvature[at]));
     }
 
     pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
         Some(Self {
             slope: read_vector(input, 2 * phases, Reader::finite)?,
             value: input.finite()?,
-            curvature: read_vector(input, phases, Reader::size)?,
+            curvature: read_vector(input, phases, Reader::short_size)?,
         })
     }
 }
@@ -134,7 +134,7 @@ impl Paraboloid {
 pub fn read_vector<'a, const SIZE: usize>(
     input: &mut Reader<'a>,
     length: usize,
-    number: fn(&mut Reader<'a>) -> Option<f64>,
+    number: impl Fn(&mut Reader<'a>) -> Option<f64>,
 ) -> Option<SVector<f64, SIZE>> {
     let mut padded = SVector::zeros();
     for at in 0..length {

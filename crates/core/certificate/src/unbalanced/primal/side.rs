@@ -1,6 +1,6 @@
 //! What the primal half says about one side of a cut.
 
-use super::conditions::{Condition, condense, most_conditions};
+use super::conditions::{Condition, condense, most_conditions, slope_bytes};
 use super::enclosure::{Enclosure, Region, Scope};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
@@ -26,15 +26,11 @@ pub struct Side {
 impl Side {
     pub const MAX_BYTES: usize = {
         let (phases, coordinates) = (MOST_PHASES, 2 * MOST_PHASES);
-        let (paraboloid, region) = (4 * (coordinates + 1 + phases), 4 * (coordinates + phases));
-        let ranges = 3 * phases * (1 + Zonotope::BOX_NUMBERS);
-        2 * region
-            + (1 + 3 * coordinates * coordinates)
-            + paraboloid
-            + 4
-            + 1
-            + ranges
-            + most_conditions(true) * Condition::MAX_BYTES
+        // A region and an output each have a phasor and a size for each phase.
+        let (paraboloid, phasors) = (4 * (coordinates + 1) + 3 * phases, 4 * coordinates + 3 * phases);
+        let ranges = 3 * phases + 1 + 2 * Zonotope::BOX_NUMBERS * Zonotope::MOST_BOXES;
+        let slope = 1 + 3 * coordinates * coordinates;
+        2 * phasors + slope + paraboloid + 3 + 1 + ranges + Condition::MAX_BYTES
     };
 
     /// A side that has nothing in it yet.
@@ -57,6 +53,9 @@ impl Side {
 
     /// Leaves few enough conditions for the wire. Where the input has no phases they are numbers, and are all checked.
     pub(super) fn condensed(mut self) -> Result<Self, Obstacle> {
+        if !self.output.spread.reach().iter().all(|reach| *reach < GREATEST_SCALE.sqrt()) {
+            return Err(Obstacle::Residual);
+        }
         let most = most_conditions(self.has_ranges());
         self.conditions = condense(self.conditions, &self.region, most)?;
         Ok(self)
@@ -97,7 +96,7 @@ impl Side {
         let (widest, phases, size) = (region.widest(), region.phases, 2 * region.phases);
         let moved: f64 = (0..size).map(|at| out.near(region.centre[at])).sum();
         assert!(moved == 0.0, "a region's centre is chosen from what the wire can carry");
-        (0..phases).for_each(|at| _ = out.down(region.radii[at]));
+        (0..phases).for_each(|at| out.short_down(region.radii[at]));
         let scale = scale_above(output.slope.amax()).min(GREATEST_SCALE);
         out.scale(scale);
         for row in 0..size {
@@ -105,22 +104,24 @@ impl Side {
             error[row / 2] += (0..size).map(rounding).sum::<f64>();
         }
         (0..size).for_each(|row| error[row / 2] += out.near(output.value[row]));
-        (0..phases).for_each(|at| _ = out.up(error[at]));
+        (0..phases).for_each(|at| out.short_up(error[at]));
         self.cost.write(out, region);
-        out.down(self.fixed_load);
-        out.byte(self.conditions.len() as u8);
-        self.conditions.iter().for_each(|condition| condition.write(out, region));
+        out.short_up(-self.fixed_load);
+        let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree)[..phases]);
+        out.byte(((extents.len() / Zonotope::BOX_NUMBERS) << 4 | self.conditions.len()) as u8);
+        self.conditions
+            .iter()
+            .for_each(|condition| condition.write(out, region, slope_bytes(self.conditions.len())));
         if self.has_ranges() {
             (0..phases).for_each(|at| out.short_down(region.range_radii[at]));
-            let extents = output.spread.boxed(&Self::axes(region, &output.value, is_subtree)[..phases]);
-            extents.into_iter().for_each(|extent| out.short_up(extent));
+            out.scaled_up(&extents);
         }
     }
 
     pub fn read(input: &mut Reader, phases: usize, is_subtree: bool, has_ranges: bool) -> Option<Self> {
         let size = 2 * phases;
         let (centre, radii) =
-            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);
+            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::short_size)?);
         let mut region = Region { phases, centre, radii, range_radii: radii };
         let (mut slope, scale) = (Matrix::zeros(), input.scale()?);
         for row in 0..size {
@@ -128,16 +129,19 @@ impl Side {
             slope.set_row(row, &(scale * entries.transpose()));
         }
         let (value, error) =
-            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::size)?);
+            (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::short_size)?);
         let mut output = Enclosure { slope, value, error, spread: Zonotope::default() };
-        let (cost, fixed_load) = (Paraboloid::read(input, phases)?, input.finite()?);
-        let count = input.byte().filter(|count| usize::from(*count) <= most_conditions(has_ranges))?;
-        let conditions = (0..count).map(|_| Condition::read(input, phases)).collect::<Option<_>>()?;
+        let (cost, fixed_load) = (Paraboloid::read(input, phases)?, -input.short()?);
+        let (boxes, count) = input.byte().map(|both| (usize::from(both >> 4), both & 15))?;
+        let count = Some(count).filter(|count| usize::from(*count) <= most_conditions(has_ranges))?;
+        let conditions = (0..count)
+            .map(|_| Condition::read(input, phases, slope_bytes(count.into())))
+            .collect::<Option<_>>()?;
         if has_ranges {
             region.range_radii = read_vector(input, phases, Reader::short_size)?;
-            let extents: Vec<_> =
-                (0..Zonotope::BOX_NUMBERS * phases).map(|_| input.short_size()).collect::<Option<_>>()?;
-            output.spread = Zonotope::from_box(&extents, &Self::axes(&region, &output.value, is_subtree));
+            let extents = input.scaled(Zonotope::BOX_NUMBERS * boxes)?;
+            output.spread =
+                Zonotope::from_box(&extents, &Self::axes(&region, &output.value, is_subtree)[..phases]);
         }
         Some(Self { region, conditions, output, cost, fixed_load })
     }

@@ -1,0 +1,89 @@
+//! How far one magnitude can move in the linear circuit, and how much more room the proof needs.
+//!
+//! That circuit leaves out the losses and how loads answer their voltages, and the proof gives a little away. `journal/ranges.md`
+//! has the measurements behind these constants.
+
+use super::OperatingPoint;
+use feederwide_model::{Leg, Limit, Site, Zonotope};
+
+/// The errors are about this share of the way that a phasor can go...
+const SHARE: f64 = 0.03;
+/// ...and this much more of it for each pu that the bus's voltages can move, on a balanced and on an unbalanced feeder.
+/// A voltage falls faster than the linear circuit says, and rises slower, so the first has one for each of [`Limit::ALL`].
+const BALANCED_SHARES_PER_PU: [f64; 3] = [0.7, 2.0, 1.0];
+const UNBALANCED_SHARE_PER_PU: f64 = 3.5;
+/// The balanced proof is nearly exact at the expected point. So at first no more of the way counts than this many times its outward part.
+const BALANCED_WAYS: f64 = 2.0;
+/// But a voltage is off by this share of the whole way, times the square of how far the voltages can move.
+const BEND_PER_PU2: f64 = 0.8;
+
+/// Merging conditions gives away a greater share of a short way, up to so many tolerances.
+const MERGING_SHARE: f64 = 0.5;
+const MERGING_TOLERANCES: f64 = 1.5;
+/// An unbalanced feeder allows for this much of that from the start.
+const FIRST_MERGING: f64 = 0.4;
+
+/// How far a phasor may move.
+pub struct Move {
+    /// Its magnitude, towards a limit.
+    pub outward: f64,
+    /// In any direction.
+    farthest: f64,
+    /// How much further a current may rise, since the same power takes more of it at a lower voltage.
+    further: f64,
+    kind: Limit,
+    /// One tolerance of its limit, if that binds.
+    tolerance: f64,
+}
+
+impl Move {
+    /// What the proof needs beyond `outward`, at a bus whose voltages can move by `voltage_pu`. A `caution` above 1 allows it more.
+    pub fn allowance(&self, site: &Site, voltage_pu: f64, caution: f64) -> f64 {
+        let more = (caution - 1.0).max(0.0);
+        let (way, per_pu, merging) = match site.wiring {
+            Some(_) => (self.farthest, UNBALANCED_SHARE_PER_PU, FIRST_MERGING + more),
+            None => (
+                self.farthest.min(BALANCED_WAYS * self.outward + more * self.farthest),
+                BALANCED_SHARES_PER_PU[self.kind as usize],
+                more,
+            ),
+        };
+        let of_bends =
+            if self.kind == Limit::Current { 0.0 } else { BEND_PER_PU2 * voltage_pu.powi(2) * self.farthest };
+        let of_merges = (MERGING_SHARE * self.farthest).min(MERGING_TOLERANCES * self.tolerance);
+        caution * of_bends.max((SHARE + per_pu * voltage_pu) * way) + merging * of_merges + self.further
+    }
+}
+
+/// For one limited `leg`, and each of [`Limit::ALL`].
+pub fn moves(
+    leg: &Leg,
+    point: &OperatingPoint,
+    voltage: [f64; Zonotope::BOX_NUMBERS],
+    currents: &Zonotope,
+) -> [Move; 3] {
+    let voltage @ [up, down, ..] = voltage.map(|extent| extent / leg.nominal);
+    let current = point.current[leg.from];
+    let [more, less, one_side, other_side] = currents.extents(leg.from, current);
+    let (magnitude, aside) = (current.norm(), one_side.max(other_side));
+    let greatest = (magnitude + more).max(less - magnitude).hypot(aside);
+    let farthest = farthest(&voltage);
+    Limit::ALL.map(|kind| match kind {
+        Limit::VoltageHigh => Move { kind, outward: up, farthest, further: 0.0, tolerance: kind.tolerance() },
+        Limit::VoltageLow => {
+            Move { kind, outward: down, farthest, further: 0.0, tolerance: kind.tolerance() }
+        }
+        _ => Move {
+            kind,
+            outward: greatest - magnitude,
+            farthest: more.max(less).hypot(aside) + magnitude * farthest,
+            further: magnitude * down,
+            tolerance: greatest * kind.tolerance(),
+        },
+    })
+}
+
+/// The distance to the farthest corner of a box.
+pub fn farthest(&[ahead, back, left, right]: &[f64; Zonotope::BOX_NUMBERS]) -> f64 {
+    (ahead.max(back).powi(2) + left.max(right).powi(2)).sqrt()
+}

@@ -1,0 +1,100 @@
+//! What neighbours tell each other of the ranges behind them.
+
+use feederwide_model::{Complex, Zonotope, padded};
+use serde::{Deserialize, Serialize};
+
+/// A box that has changed by this share of its longest side is worth a message.
+const LEAST_CHANGE: f64 = 0.02;
+/// So is one whose stale part has halved and fallen by this much, or has gone.
+const LEAST_REFRESHED: f64 = 0.05 * u16::MAX as f64;
+
+/// No honest extent comes near this.
+const LARGEST: f32 = 1e6;
+
+/// What the ranges behind a cut can change there. Most are empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpreadMessage {
+    pub(super) any: Numbers,
+    /// The one change that they make if all hold their setpoints.
+    pub(super) held: Numbers,
+    pub(super) stale: Staleness,
+}
+
+impl SpreadMessage {
+    /// Whether no range lies behind it.
+    pub fn is_empty(&self) -> bool {
+        self.any.0.is_empty()
+    }
+
+    /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
+    pub fn news(&self, last_sent: &Self) -> f64 {
+        let least_refreshed =
+            if self.stale.0 == 0 { 1.0 } else { (f64::from(last_sent.stale.0) / 2.0).max(LEAST_REFRESHED) };
+        let change = self.any.change(&last_sent.any).max(self.held.change(&last_sent.held));
+        (change / LEAST_CHANGE)
+            .max((f64::from(self.stale.0.abs_diff(last_sent.stale.0)) / least_refreshed).min(1.0))
+    }
+}
+
+/// A set of changes as it travels: the extents of a box, or a few generators. Each number has the three highest bytes of an `f32`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Numbers(Vec<[u8; 3]>);
+
+impl Numbers {
+    /// Nothing if all are 0.
+    pub fn new(numbers: impl IntoIterator<Item = f64>) -> Self {
+        let shortened = |number: f64| {
+            let [_, high @ ..] =
+                (number as f32).clamp(-LARGEST, LARGEST).to_bits().saturating_add(0x80).to_le_bytes();
+            high
+        };
+        let all = Vec::from_iter(numbers.into_iter().map(|number| shortened(number + 0.0)));
+        if all.iter().all(|one| *one == [0; 3]) { Self::default() } else { Self(all) }
+    }
+
+    pub fn of_phasors(phasors: &[Complex]) -> Self {
+        Self::new(phasors.iter().flat_map(|phasor| [phasor.re, phasor.im]))
+    }
+
+    pub fn of_sum(changes: &Zonotope, phases: usize) -> Self {
+        Self::of_phasors(&padded::phasors(&(2.0 * changes.middle()))[..phases])
+    }
+
+    /// Numbers that make no sense count for nothing.
+    pub fn all(&self) -> Vec<f64> {
+        let all = self.0.iter().map(|&[low, middle, high]| f32::from_le_bytes([0, low, middle, high]));
+        all.map(|number| if number.abs() <= LARGEST { number.into() } else { 0.0 }).collect()
+    }
+
+    pub fn as_generators(&self, phases: usize) -> Zonotope {
+        let phasors = Vec::from_iter(self.all().chunks_exact(2).map(|pair| Complex::new(pair[0], pair[1])));
+        Zonotope::of_generators(phasors.chunks_exact(phases))
+    }
+
+    /// As a share of the greatest.
+    fn change(&self, before: &Self) -> f64 {
+        let (new, old) = (self.all(), before.all());
+        let greatest = new.iter().chain(&old).map(|number| number.abs()).fold(f64::MIN_POSITIVE, f64::max);
+        let changes = new.iter().zip(&old).map(|(new, old)| (new - old).abs() / greatest);
+        changes.fold(f64::from(self.0.len() != before.0.len()), f64::max)
+    }
+}
+
+/// How much of a set of changes is left over from an earlier forecast, as a share of `u16::MAX`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Staleness(u16);
+
+impl Staleness {
+    pub const ALL: Self = Self(u16::MAX);
+
+    /// Of the sum of some sets, each with its size.
+    pub fn mean(parts: &[(f64, Self)]) -> Self {
+        let weighted: f64 = parts.iter().map(|(size, stale)| size * f64::from(stale.0)).sum();
+        Self((weighted / parts.iter().map(|(size, _)| size).sum::<f64>()).round() as u16)
+    }
+
+    /// The share that is not left over.
+    pub fn up_to_date(self) -> f32 {
+        1.0 - f32::from(self.0) / f32::from(u16::MAX)
+    }
+}

@@ -1,0 +1,88 @@
+//! How much room a commit's ranges need, by an enclosure of the power flow that shares nothing with the controllers' estimates.
+//!
+//! That judges the cost of a commit which keeps room, and the excesses that it declares where it keeps none.
+
+use super::timeline::SessionHistory;
+use feederwide_central as central;
+use feederwide_grid::{LegExtremes, Problem, Room};
+use feederwide_model::{InjectionRange, Limit, Power, Reach, Violation, tolerance};
+use std::collections::BTreeMap;
+
+/// A vote's estimate of the room that it leaves may be off by so many tolerances.
+const ESTIMATE_TOLERANCES: f64 = 2.0;
+
+/// A limit that no device can move would leave the central solver no interior without this share of a tolerance.
+const SLACK: f64 = 0.02;
+
+/// A declared excess is far too loose if it is beyond the enclosure by a vote's residual, and this share of its phasor's width...
+const LOOSE_SHARE: f64 = 0.5;
+/// ...and this much more of it for each pu of its voltage's width.
+const LOOSE_SHARE_PER_PU: f64 = 12.0;
+
+pub struct Enclosure<'a> {
+    problem: Problem<'a>,
+    buses: Vec<Vec<LegExtremes>>,
+    /// By how much the devices at and below each bus may inject less, and more.
+    flows_mw: Vec<[f64; 2]>,
+}
+
+impl<'a> Enclosure<'a> {
+    /// Of all the ranges of a session, beside its `committed` setpoints. Nothing without ranges, or near collapse.
+    pub fn new(own: &SessionHistory, problem: Problem<'a>, committed: &[Power]) -> Option<Self> {
+        let range = |(at, (_, device, _))| {
+            own.ranges.get(&at).map_or(InjectionRange::point(committed[at]), |range| range.of(device))
+        };
+        let ranges =
+            (!own.ranges.is_empty()).then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
+        let mut flows_mw = vec![[0.0; 2]; problem.sites().len()];
+        for ((bus, ..), range) in problem.devices().zip(&ranges) {
+            range
+                .steps_from(range.expected)
+                .for_each(|step| flows_mw[bus][usize::from(step.p > 0.0)] += step.p.abs());
+        }
+        for (bus, parent, _) in problem.lines().rev() {
+            flows_mw[parent] = [0, 1].map(|way| flows_mw[parent][way] + flows_mw[bus][way]);
+        }
+        Some(Self { problem, flows_mw, buses: problem.enclose_legs(&ranges)? })
+    }
+
+    /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
+    /// have estimated. Each is solved for only if it is asked for.
+    pub fn least_costs(&self) -> impl Iterator<Item = f64> {
+        [0.0, ESTIMATE_TOLERANCES].into_iter().filter_map(|tolerances| {
+            let room = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances)));
+            Some(central::optimum(&self.problem.with_room(&room)).ok()??.cost)
+        })
+    }
+
+    /// What the ranges need at one `bus`, up to so many `tolerances` more than the commit leaves.
+    fn room(&self, bus: usize, tolerances: f64) -> Room {
+        let (site, mut room) =
+            (self.problem.limited_site(bus), Room { flow_mw: self.flows_mw[bus], ..Room::default() });
+        for cost in Limit::ALL.into_iter().filter_map(|kind| site.limit_cost(kind)) {
+            for LegExtremes { leg, expected, worst, .. } in &self.buses[bus] {
+                let (kind, edge) = (cost.kind as usize, cost.bound(Reach::InMargin, tolerances));
+                let [needed, left] = [worst[kind], edge].map(|end| cost.kind.sign() * (end - expected[kind]));
+                room.legs_pu[leg.place()][kind] =
+                    needed.min(left - SLACK * cost.kind.tolerance() * cost.limit.at).max(0.0);
+            }
+        }
+        room
+    }
+
+    /// One of the `exposed` limits that the ranges cannot take nearly as far as is declared.
+    pub fn overstated(&self, exposed: impl IntoIterator<Item = Violation>) -> Option<Violation> {
+        let places = BTreeMap::from_iter(self.problem.sites().iter().map(|site| site.bus).zip(0..));
+        exposed.into_iter().find(|declared| {
+            let (bus, kind) = (places[&declared.bus], declared.limit);
+            let Some(cost) = self.problem.limited_site(bus).limit_cost(kind) else { return true };
+            let widest_pu = self.buses[bus].iter().map(|leg| leg.width[0]).fold(0.0, f64::max);
+            let residual = tolerance::RESIDUAL_PU / tolerance::VOLTAGE_PU * kind.tolerance();
+            self.buses[bus].iter().all(|LegExtremes { worst, width, .. }| {
+                let loosely = (LOOSE_SHARE + LOOSE_SHARE_PER_PU * widest_pu) * width[kind as usize];
+                declared.excess()
+                    > kind.excess(cost.limit.at, worst[kind as usize] + kind.sign() * loosely) + residual
+            })
+        })
+    }
+}
