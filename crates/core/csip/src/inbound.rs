@@ -3,7 +3,7 @@
 //! The types of `sep2_common` are not used for this, since they refuse codes from the standard's edition of 2023.
 
 use crate::Report;
-use crate::server::Refusal;
+use crate::refusal::Refusal;
 use feederwide_supervisor::Service;
 use quick_xml::events::Event;
 use serde::de::DeserializeOwned;

@@ -13,7 +13,7 @@
 //! | `mirrors` | what it measures |
 //! | `subscriptions` | when it is to be notified, and where |
 //! | `lfdi` | the identifier that follows from its certificate |
-//! | `server` | its requests |
+//! | `server`, `place`, `refusal` | its requests, their paths, and what it is told of a bad one |
 //! | `inbound`, `outbound` | the XML that it sends, and that it gets |
 
 mod attendance;
@@ -23,6 +23,8 @@ mod lfdi;
 mod mirrors;
 mod nameplate;
 mod outbound;
+mod place;
+mod refusal;
 mod schedule;
 mod server;
 mod subscriptions;

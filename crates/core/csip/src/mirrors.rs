@@ -5,8 +5,8 @@
 
 use crate::inbound::{MeterReading, Mrid, ReadingType, Sample, UsagePoint};
 use crate::nameplate::W_PER_MW;
+use crate::refusal::Refusal;
 use crate::schedule::seconds;
-use crate::server::Refusal;
 use feederwide_host::Now;
 use feederwide_model::{Instant, Power, Terminals};
 use feederwide_supervisor::SETTLING;

@@ -4,7 +4,7 @@
 
 use crate::inbound::{Mrid, UsagePoint, namespace};
 use crate::nameplate::Scale;
-use crate::server::Refusal;
+use crate::refusal::Refusal;
 use crate::subscriptions::{self, Topic};
 use crate::{LONGEST_POLL, Lfdi, Offer};
 use feederwide_model::{DeviceKind, Power};

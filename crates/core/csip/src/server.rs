@@ -1,10 +1,12 @@
 //! One client's requests. A server knows of no other device, so it can tell of none.
 
 use crate::inbound::{
-    self, ConnectionPoint, ControlResponse, MeterReadings, Mrid, SubscriptionRequest, UsagePoint, parse,
+    self, ConnectionPoint, ControlResponse, MeterReadings, SubscriptionRequest, UsagePoint, parse,
 };
 use crate::nameplate::{Nameplate, exponent_for};
 use crate::outbound::{Page, Resources, control_id, error_xml, xml};
+use crate::place::{Kept, Place};
+use crate::refusal::{Refusal, plain};
 use crate::schedule::seconds;
 use crate::subscriptions::{Subscription, Topic};
 use crate::{EndDevice, Lfdi, Notification};
@@ -12,9 +14,7 @@ use feederwide_model::Instant;
 use http::header::{ALLOW, CONTENT_TYPE, LOCATION};
 use http::{Method, Request, Response, StatusCode};
 use sep2_common::packages::der::{DERControlList, DefaultDERControl};
-use sep2_common::packages::objects::ErrorReason;
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::net::IpAddr;
 
 /// Of every body.
@@ -26,49 +26,6 @@ pub const BODY_BYTES_MAX: usize = 64 * 1024;
 /// Likewise one that is kept, to be read back.
 const KEPT_BYTES_MAX: usize = 8 * 1024;
 
-/// A refusal may quote the client, and is shown in the status.
-const REFUSAL_CHARS_MAX: usize = 160;
-
-/// Why a request is not carried out.
-#[derive(Debug)]
-pub(crate) struct Refusal {
-    status: StatusCode,
-    reason: ErrorReason,
-    why: String,
-}
-
-impl Refusal {
-    fn new(status: StatusCode, why: impl Display) -> Self {
-        Self { status, reason: ErrorReason::InvalidRequestValues, why: why.to_string() }
-    }
-
-    pub fn invalid(why: impl Display) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, why)
-    }
-
-    pub fn malformed(why: impl Display) -> Self {
-        Self { reason: ErrorReason::InvalidRequestFormat, ..Self::invalid(why) }
-    }
-
-    pub fn full(why: impl Display) -> Self {
-        Self { reason: ErrorReason::ResourceLimitReached, ..Self::invalid(why) }
-    }
-
-    pub fn not_found() -> Self {
-        Self::new(StatusCode::NOT_FOUND, "this client has no such resource")
-    }
-
-    fn too_long(most: usize) -> Self {
-        Self { status: StatusCode::PAYLOAD_TOO_LARGE, ..Self::full(format!("the body is over {most} bytes")) }
-    }
-}
-
-/// What is fit for a log, and for a comment in XML.
-fn plain(text: &str) -> String {
-    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || " .,:/'`_".contains(letter);
-    text.chars().take(REFUSAL_CHARS_MAX).map(|letter| if is_plain(letter) { letter } else { '?' }).collect()
-}
-
 enum Reply {
     Document(String),
     /// The resource at this path is new, or has been changed.
@@ -78,38 +35,6 @@ enum Reply {
     },
     Done(StatusCode),
     Allows(&'static str),
-}
-
-/// What a client can ask for. All but the first three are under its own `/edev/{sfdi}`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
-    Capability,
-    Time,
-    Topic(Topic),
-    EndDevice,
-    Registration,
-    Assignment,
-    Program,
-    ActiveControls,
-    Control(u64),
-    Responses,
-    Ders,
-    Der,
-    Kept(Kept),
-    Mirrors,
-    Mirror(Mrid),
-    Subscriptions,
-    Subscription(Topic),
-}
-
-/// What a client puts, and can read back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Kept {
-    Capabilities,
-    Settings,
-    Status,
-    Availability,
-    ConnectionPoint,
 }
 
 /// The resources of one client.
@@ -140,7 +65,7 @@ impl Server {
     /// Notes that a request has come, and returns when to [`answer`](Self::answer) it.
     pub fn answer_at<B>(&mut self, request: &Request<B>, now: Instant) -> Instant {
         let is_poll = request.method() == Method::GET
-            && self.place_of(request.uri().path()) == Some(Place::Topic(Topic::Controls));
+            && Place::at(request.uri().path(), self.lfdi) == Some(Place::Topic(Topic::Controls));
         if is_poll { self.device.answer_at(now) } else { now }
     }
 
@@ -152,7 +77,7 @@ impl Server {
         now: Instant,
     ) -> Response<String> {
         let (method, uri) = (request.method(), request.uri());
-        let reply = self.place_of(uri.path()).ok_or_else(Refusal::not_found).and_then(|place| {
+        let reply = Place::at(uri.path(), self.lfdi).ok_or_else(Refusal::not_found).and_then(|place| {
             let body = Some(request.body().as_ref()).filter(|body| body.len() <= BODY_BYTES_MAX);
             let body = body.ok_or_else(|| Refusal::too_long(BODY_BYTES_MAX))?;
             match *method {
@@ -170,42 +95,6 @@ impl Server {
                 Some((format!("Its {request} was refused: {}", plain(&refusal.why)), now));
         }
         respond(reply)
-    }
-
-    fn place_of(&self, path: &str) -> Option<Place> {
-        let own = self.lfdi.sfdi().to_string();
-        let steps = Vec::from_iter(path.strip_prefix('/')?.split('/'));
-        let steps = match steps[..] {
-            ["dcap"] => return Some(Place::Capability),
-            ["tm"] => return Some(Place::Time),
-            ["edev"] => return Some(Place::Topic(Topic::EndDevices)),
-            _ => steps.strip_prefix(&["edev", &own])?,
-        };
-        Some(match *steps {
-            [] => Place::EndDevice,
-            ["rg"] => Place::Registration,
-            ["cp"] => Place::Kept(Kept::ConnectionPoint),
-            ["fsa"] => Place::Topic(Topic::Assignments),
-            ["fsa", "1"] => Place::Assignment,
-            ["derp"] => Place::Topic(Topic::Programs),
-            ["derp", "1"] => Place::Program,
-            ["derp", "1", "dderc"] => Place::Topic(Topic::DefaultControl),
-            ["derp", "1", "actderc"] => Place::ActiveControls,
-            ["derp", "1", "derc"] => Place::Topic(Topic::Controls),
-            ["derp", "1", "derc", id] => Place::Control(id.parse().ok()?),
-            ["rsp"] => Place::Responses,
-            ["der"] => Place::Ders,
-            ["der", "1"] => Place::Der,
-            ["der", "1", "dercap"] => Place::Kept(Kept::Capabilities),
-            ["der", "1", "derg"] => Place::Kept(Kept::Settings),
-            ["der", "1", "ders"] => Place::Kept(Kept::Status),
-            ["der", "1", "dera"] => Place::Kept(Kept::Availability),
-            ["mup"] => Place::Mirrors,
-            ["mup", mrid] => Place::Mirror(mrid.to_owned().try_into().ok()?),
-            ["sub"] => Place::Subscriptions,
-            ["sub", number] => Place::Subscription(*Topic::ALL.get(number.parse::<usize>().ok()?)?),
-            _ => return None,
-        })
     }
 
     fn resources(&self, now: Instant) -> Resources {
@@ -374,7 +263,7 @@ impl Server {
         now: Instant,
     ) -> Result<Reply, Refusal> {
         let resource = request.subscribed_resource.trim().parse::<http::Uri>().ok();
-        let Some(Place::Topic(topic)) = resource.and_then(|uri| self.place_of(uri.path())) else {
+        let Some(Place::Topic(topic)) = resource.and_then(|uri| Place::at(uri.path(), self.lfdi)) else {
             return Err(Refusal::invalid("this client cannot subscribe to that"));
         };
         // A client that subscribes again after a takeover does not fetch what it has missed.

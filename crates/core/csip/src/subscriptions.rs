@@ -4,7 +4,7 @@
 //! no client can aim a node at another machine.
 
 use crate::inbound::SubscriptionRequest;
-use crate::server::Refusal;
+use crate::refusal::Refusal;
 use feederwide_model::Instant;
 use http::Uri;
 use std::net::{IpAddr, SocketAddr};

@@ -22,6 +22,7 @@ use feederwide_model::{Device, DeviceTiming};
 use feederwide_supervisor::{Answer, Cause, Change, Failure, Reading, Request, Writes};
 use port::{Port, Ports};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
@@ -36,7 +37,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// The clients that a node serves now. It outlasts a reload, so that they keep their controls and subscriptions.
 #[derive(Clone, Default)]
-pub(crate) struct Clients(Arc<Mutex<BTreeMap<Lfdi, Weak<Serving>>>>);
+pub(crate) struct Clients {
+    served: Arc<Mutex<BTreeMap<Lfdi, Weak<Serving>>>>,
+    /// A former bundle shares them while it releases the devices that are switched out.
+    ports: Arc<Mutex<BTreeMap<SocketAddr, Weak<Port>>>>,
+}
 
 /// A client is served for as long as its device's task holds this.
 struct Serving {
@@ -46,7 +51,7 @@ struct Serving {
 
 impl Clients {
     fn serving(&self, lfdi: Lfdi) -> Option<Arc<Serving>> {
-        lock(&self.0).get(&lfdi)?.upgrade()
+        lock(&self.served).get(&lfdi)?.upgrade()
     }
 
     fn get(&self, lfdi: Lfdi) -> Option<Shared> {
@@ -56,7 +61,7 @@ impl Clients {
     /// Another task that has the client keeps it until it ends.
     fn offer(&self, lfdi: Lfdi, serving: &Arc<Serving>) {
         if self.serving(lfdi).is_none() {
-            lock(&self.0).insert(lfdi, Arc::downgrade(serving));
+            lock(&self.served).insert(lfdi, Arc::downgrade(serving));
         }
     }
 }

@@ -12,20 +12,18 @@ use futures_util::StreamExt;
 use hyper::Response;
 use hyper::header::{CONNECTION, CONTENT_TYPE, HOST};
 use hyper_util::rt::TokioIo;
-use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// The ports of one bundle.
+/// Opens ports and connections with the certificate of one bundle.
 pub(super) struct Ports {
     identity: Identity,
     clients: Clients,
-    open: Mutex<HashMap<SocketAddr, Weak<Port>>>,
 }
 
 /// A port is open for as long as some device's task holds this.
@@ -35,11 +33,11 @@ pub(super) struct Port {
 
 impl Ports {
     pub fn new(identity: Identity, clients: Clients) -> Self {
-        Self { identity, clients, open: Mutex::default() }
+        Self { identity, clients }
     }
 
     pub fn open(&self, address: SocketAddr) -> io::Result<Arc<Port>> {
-        let mut open = lock(&self.open);
+        let mut open = lock(&self.clients.ports);
         if let Some(port) = open.get(&address).and_then(Weak::upgrade) {
             return Ok(port);
         }
