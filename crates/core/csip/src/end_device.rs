@@ -56,11 +56,10 @@ enum Handover {
         change: Change,
         since: Instant,
     },
-    /// The same change fails until then.
+    /// The next request for the same change fails. For a release, all do until it has come about.
     Refused {
         change: Change,
         why: String,
-        until: Instant,
     },
 }
 
@@ -194,10 +193,14 @@ impl EndDevice {
     }
 
     fn write(&mut self, change: Change, dialect: Dialect, fallback_mw: f64, now: Now) -> Result<(), Cause> {
-        if let Handover::Refused { change: refused, why, .. } = &self.handover
+        if let Handover::Refused { change: refused, why } = &self.handover
             && *refused == change
         {
-            return Err(Cause::Faulty(why.clone()));
+            let cause = Cause::Faulty(why.clone());
+            if change != Change::Release {
+                self.handover = Handover::Done;
+            }
+            return Err(cause);
         }
         let (wanted, end_s) = (self.schedule.wanted(now), seconds(now) + i64::from(self.holder.0));
         match change {
@@ -258,7 +261,6 @@ impl EndDevice {
                 let problem = format!("its client has not confirmed a change in {} s", patience.as_secs());
                 self.give_up(self.with_complaint(problem, now.instant), now)
             }
-            Handover::Refused { until, .. } if until <= now.instant => self.handover = Handover::Done,
             _ => {}
         }
     }
@@ -266,9 +268,7 @@ impl EndDevice {
     /// Makes the change fail that the supervisor wants. A release then waits for the timer, and a setpoint is tried again.
     fn give_up(&mut self, why: String, now: Now) {
         if let Handover::Pending { change, .. } = self.handover {
-            let retry_at = now.instant + self.attendance.longest_gap;
-            let until = if change == Change::Release { Instant::NEVER } else { retry_at };
-            self.handover = Handover::Refused { change, why, until };
+            self.handover = Handover::Refused { change, why };
         }
         self.schedule.withdraw(now);
     }

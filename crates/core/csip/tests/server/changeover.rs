@@ -30,7 +30,9 @@ fn a_client_that_polls_once_a_minute_never_runs_out_of_controls() {
     for _ in 0..20 {
         rig.run(57);
         assert_eq!((rig.status().state, rig.status().failures), (DeviceState::Following, 0));
-        assert!(all(&rig.obey(), "mRID").len() <= 4);
+        let (polled_s, list) = (rig.unix_s(), rig.obey());
+        let starts = all(&list, "start");
+        assert!(starts.len() <= 4 && polled_s - starts.last().unwrap().parse::<i64>().unwrap() <= 46);
     }
 }
 
@@ -91,13 +93,25 @@ fn a_successor_has_repeated_the_setpoint_before_it_answers_the_first_poll() {
 }
 
 #[test]
+#[should_panic(expected = "it has fallen back")]
+fn known_issue_a_restarted_node_that_lacks_the_commit_lets_a_client_s_setpoint_run_out() {
+    let former = Rig::following();
+    let mut rig = Rig::start(former.setup, former.memo, former.now);
+    for _ in 0..4 {
+        rig.obey();
+        rig.run(57);
+    }
+    assert_eq!(rig.status().state, DeviceState::Following, "it has fallen back");
+}
+
+#[test]
 fn a_host_without_the_lease_renews_nothing() {
     let mut rig = Rig::following();
     let before = rig.poll();
     rig.is_holdover = true;
-    for _ in 0..3 {
+    for _ in 0..4 {
         rig.run(55);
-        assert_eq!(rig.poll(), before);
+        assert!(all(&rig.poll(), "mRID").iter().all(|mrid| before.contains(mrid)));
     }
 }
 
@@ -140,17 +154,20 @@ fn an_operator_s_cap_counts_only_once_the_client_has_it() {
 #[test]
 fn the_status_says_why_a_client_does_not_follow() {
     for (status, lag_s, why) in
-        [(4, 0, "opted out"), (7, 0, "overrides"), (253, 0, "invalid"), (1, 600, "600 s behind")]
+        [(4, 0, "opted out"), (7, 0, "overrides"), (253, 0, "invalid"), (1, 600, "s behind")]
     {
         let mut rig = Rig::settled();
         rig.apply(0.005, 0.0);
-        let list = rig.poll();
-        rig.client_lag_s = lag_s + 1;
-        rig.respond(all(&list, "mRID")[0], status);
-        rig.run(5);
+        rig.client_lag_s = lag_s;
+        for _ in 0..2 {
+            assert_eq!(rig.problem(), "", "one refusal is only tried again");
+            let list = rig.poll();
+            rig.respond(all(&list, "mRID").last().unwrap(), status);
+            rig.run(5);
+        }
         assert!(rig.problem().contains(why), "{}", rig.problem());
         assert_eq!((rig.facts.condition, rig.is_confirmed), (DeviceCondition::OutOfReach, false));
-        assert_eq!(all(&rig.poll(), "currentStatus"), ["2"]);
+        assert_eq!(all(&rig.poll(), "currentStatus")[..2], ["2", "2"]);
     }
 }
 

@@ -35,3 +35,11 @@ fn clients_that_poll_once_a_minute_never_hold_a_stale_session_or_one_beside_anot
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "not applied everywhere by the deadline")]
+fn known_issue_a_client_that_polls_once_a_minute_makes_its_bus_late() {
+    let (case, options) = polling(1, 60);
+    let findings = trial(&case, &Options { faults: Faults::None, ..options }).unwrap().findings;
+    assert!(findings.is_empty(), "{findings:?}");
+}
