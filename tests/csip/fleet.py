@@ -74,8 +74,8 @@ class Fleet(contextlib.ExitStack):
                    f"0,5,solar,10,,-15,5000,9000,{FALLBACK_W / 1000}", "1,4,battery,5,,60,30000,30000,")
         self.write("case/sessions.csv", "session,energy_price,loss_price", "1,60,120")
         self.write_forecast("case/forecast.csv", 1, 9)
-        rows = (f"{device},{5 - device},csip,{lfdi.lower()},127.0.0.1:{self.port},,2" for device, lfdi in enumerate(self.lfdis))
-        self.write("register.csv", "device,bus,driver,serial,address,unit,write_delay_s", *rows)
+        rows = (f"{device},{5 - device},csip,{lfdi.lower()},127.0.0.1:{self.port},,30,2" for device, lfdi in enumerate(self.lfdis))
+        self.write("register.csv", "device,bus,driver,serial,address,unit,revert_s,write_delay_s", *rows)
         self.run("provision", "case", "--hosts", "hosts.txt", "--register", "register.csv", "--links", "lan", *(["--failover"] if has_standbys else []))
         self.bundles = sorted(file.parent for file in folder.glob("bundles/*/node.toml"))
         for bundle in self.bundles:
