@@ -1,7 +1,7 @@
 # Devices without timers, the probe, and fewer writes
 
 All seven published register maps that have a control model can be driven. Four need the `control` `untimed`, and linger while they are silent.
-A register's fleet gets a tenth of the writes, and a hand-written table does not. No physical device has been driven.
+A `revert_s` of 120 needs a tenth of the writes, but is not the default. No physical device has been driven.
 
 *From outside the repository:* the published maps, and the script that served them.
 
@@ -54,7 +54,7 @@ It is from before `Make the generated region harder`. The writes were counted at
 | timer | renewed every | writes in 240 s | served, of 11,324 | last device told, p99 | `exposed`, summed over the sessions | money |
 | --- | --- | --- | --- | --- | --- | --- |
 | 30 s | 7.5 s | 64 | all | 7.7 s | 2,963 | 39.72 |
-| **120 s** | 80 s | 6 | all | 36.3 s | 3,174 | 39.68 |
+| 120 s | 80 s | 6 | all | 36.3 s | 3,174 | 39.68 |
 | 300 s | 80 s | not counted | 99.95% | 7.7 s | 3,024 | 39.71 |
 | 30 s, and half of the devices untimed | | 0 for those | 99.91% | 8.4 s | 3,064 | 43.86 |
 
@@ -62,7 +62,8 @@ So the cost of 120 s is not the served share. A lost device falls back four time
 
 These runs are from before changeovers were bridged. A device that could linger gets no bridge, so 120 s also costs that, by an amount that was not measured.
 
-**Only the register's default changed.** A hand-written table without `revert_s` was released with 30 s, and scripts wait for that long. The simulator's default is still 30 s too, so that seeds keep their meaning.
+**The default stays 30 s, so by default the tenfold cut is missed.** `Give a register's fleet a timer of 120 s by default` (`9a757d67`) was reverted.
+The sweeps and the results are all for 30 s, and what ships must be what is simulated. Hand-written tables were also released with 30 s, and scripts wait for that long.
 
 ### The holdover
 

@@ -172,7 +172,7 @@ impl Written {
 
     fn timers(&self, remarks: &mut Vec<String>) -> Timers {
         let usual = Timers {
-            revert_s: super::DEFAULT_REVERT_S,
+            revert_s: feederwide_node::default_revert_s(),
             write_delay_s: feederwide_node::default_write_delay_s(),
         };
         let mut longest = self.timers.first().copied().unwrap_or(usual);

@@ -30,9 +30,6 @@ use std::path::{Path, PathBuf};
 /// Beside the bundles of a fleet that has one. No host is given it.
 pub const REGISTER_FILE: &str = "register.csv";
 
-/// The `revert_s` of a register that gives none. It needs a tenth of the writes of a hand-written table's.
-const DEFAULT_REVERT_S: u16 = 120;
-
 const COLUMNS: [&str; 20] = [
     "device",
     "bus",

@@ -5,7 +5,7 @@ use crate::share::{Share, Shares};
 use crate::{Division, Host};
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_model::{BusId, HostId, Site};
-use feederwide_node::{DevicesConfig, SunSpecConfig, Timers, default_write_delay_s};
+use feederwide_node::{DevicesConfig, SunSpecConfig, Timers, default_revert_s, default_write_delay_s};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A shorter timer cannot spare each standby marks of its own, so a paused holder could find its own again.
@@ -91,7 +91,7 @@ fn said_of(site: &Site, table: Option<&DevicesConfig>) -> Option<(Option<Timers>
 impl Register {
     fn timers(&self) -> Timers {
         Timers {
-            revert_s: self.revert_s.unwrap_or(super::DEFAULT_REVERT_S),
+            revert_s: self.revert_s.unwrap_or_else(default_revert_s),
             write_delay_s: self.write_delay_s.unwrap_or_else(default_write_delay_s),
         }
     }
