@@ -84,6 +84,8 @@ It sends nothing while the timer runs, since a make may restart that at any requ
 
 Its first version shortened the timer without renewing first. The tests' devices count from the last renewal, and dropped the setpoint between two writes.
 
+It also lifted an installer's limit or a fallback cap while the timer ran out, though it put the registers back. It now refuses to test such a device.
+
 ## Not done
 
 - Model 802 has no power setpoint, so a battery needs 124 or 704. A hybrid by model 124 is judged by a meter that also sees its sun.

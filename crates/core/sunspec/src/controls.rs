@@ -228,7 +228,7 @@ impl Controls {
         let values =
             controls().flat_map(|control| [control.timer, Some(control.value), control.opposite]).flatten();
         let settings = controls().flat_map(|control| &control.settings).map(|&(register, _)| register);
-        let others = self.leftovers.iter().rev().chain(&self.rivals.switches).map(|&(register, _)| register);
+        let others = self.rivals.switches.iter().map(|&(register, _)| register);
         values.chain(settings).chain(controls().map(|control| control.enable)).chain(others).collect()
     }
 

@@ -3,6 +3,7 @@
 use super::{Dial, Findings, UNRATED_MVA, Verdict, Visit, kilo};
 use crate::Fault;
 use crate::connection::Snapshot;
+use crate::control::DISABLED;
 use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, DeviceTiming, Levels, Power, Session};
 use feederwide_supervisor::{Change, Claim, Reading, Request};
 use std::time::Duration;
@@ -34,6 +35,15 @@ pub(super) async fn run(
     }
     if device.s_max_mva == UNRATED_MVA {
         findings.add("test", Verdict::Stop, "it publishes no rating, so no setpoint is known to be safe");
+        return Ok(());
+    }
+    // A limit that the device is measured to exceed holds nothing back.
+    let limit_mw = before.contents.values.p;
+    let is_limited = visit.opened.connection.read(controls.real.enable).await? != DISABLED
+        && (0.0..controls.real.levels.most - controls.real.levels.step / 2.0).contains(&limit_mw)
+        && before.terminals.is_none_or(|at| at.power.p <= limit_mw + ACCURACY_SHARE * device.s_max_mva);
+    if is_limited || !controls.leftovers.is_empty() {
+        findings.add("test", Verdict::Stop, "it keeps a limit or a fallback curve, which the test would lift. Switch that off first, if that is safe");
         return Ok(());
     }
     let found = visit.opened.connection.snapshot(&controls.written()).await?;

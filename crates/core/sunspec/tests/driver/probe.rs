@@ -91,3 +91,21 @@ fn a_device_that_cannot_be_put_back_is_reported_and_one_under_a_setpoint_is_left
     assert_finds(&tested(&rig, None), Verdict::Stop, "under a setpoint");
     assert!(rig.served().history.is_empty());
 }
+
+#[test]
+fn a_test_lifts_neither_an_installer_s_limit_nor_a_fallback_cap() {
+    let (limited, controls) = Rig::without_timers();
+    limited.put(controls, Model123::W_MAX_LIM_PCT, 70);
+    let capped = [0, -1].map(|w_set_switch| {
+        let rig = Rig::new();
+        rig.put(CONTROLS, Model704::W_SET_ENA, w_set_switch);
+        rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 30);
+        rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }).visit(Change::Fallback);
+        rig.served().history.clear();
+        rig
+    });
+    for rig in capped.into_iter().chain([limited]) {
+        assert_finds(&tested(&rig, None), Verdict::Stop, "the test would lift");
+        assert!(rig.served().history.is_empty());
+    }
+}
