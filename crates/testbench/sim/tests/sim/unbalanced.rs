@@ -1,9 +1,9 @@
 //! Unbalanced feeders, whose regulators and capacitors move between sessions.
 
-use crate::{checked, clean_sweep, problem_of, sunny};
+use crate::{checked, clean_sweep, endings, problem_of, sunny};
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, generate};
+use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_sim::{Options, Verdict, small_scenario};
 use std::time::Duration;
 
@@ -50,6 +50,38 @@ fn known_issue_a_large_feeder_with_transformers_anywhere_misses_its_deadline() {
     let options = Options { seed: 6103, period: Duration::from_secs(62), ..Options::default() };
     let verdicts = crate::verdicts(&crate::unchecked(&case, &options).1.sessions);
     assert_eq!(verdicts[1..], [Verdict::Applied; 2], "a warm session failed");
+}
+
+/// Its farthest buses must vote before any news of the session has come from the source.
+#[test]
+fn the_first_session_of_a_deep_tree_is_applied() {
+    let recipe = Recipe {
+        buses: 700,
+        depth: 270,
+        shape: Shape::Twin,
+        start_hour: 12.0,
+        sessions: 1,
+        seed: 1,
+        ..Recipe::default()
+    };
+    assert_eq!(endings(&generate(&recipe).unwrap().unbalanced(1), &Options::default()), [Verdict::Applied]);
+}
+
+#[test]
+fn a_session_that_needs_soft_legs_is_proved() {
+    let recipe = Recipe {
+        buses: 24,
+        depth: 9,
+        shape: Shape::Star,
+        start_hour: 12.0,
+        sessions: 1,
+        seed: 8144,
+        ..Recipe::default()
+    };
+    assert_eq!(
+        endings(&generate(&recipe).unwrap().unbalanced(8144), &Options::default()),
+        [Verdict::Applied]
+    );
 }
 
 /// Only legs that may turn give its fourth session a lower bound.
