@@ -11,7 +11,7 @@ mod weak_service;
 
 use feederwide_certificate::unbalanced::{bound_cost, summarise};
 use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, Tactics};
-use feederwide_grid::generate::Sampler;
+use feederwide_grid::generate::{Recipe, Sampler, generate_region};
 use feederwide_model::{Complex, Estimate, Forecast, Instant, Phasors, Power, Site, tolerance};
 use feederwide_solver::{Message, Method, Solver};
 use frozen_tree::{FrozenTree, SESSION, case_of, problem, random_case};
@@ -112,6 +112,17 @@ fn a_stale_price_of_real_power_costs_the_bound_little_once_the_legs_are_stiffene
             .proves_cost()
     };
     assert_eq!([false, true].map(proves_cost), [false, true]);
+}
+
+/// Spreading it would cost the bound 0.6%, which a deep tree's margin leaves no room for.
+#[test]
+fn a_rating_that_single_phase_homes_relieve_keeps_its_multiplier() {
+    let recipe =
+        Recipe { buses: 3000, depth: 300, start_hour: 12.3, sessions: 2, seed: 4381, ..Recipe::default() };
+    let (network, conditions) = generate_region(&recipe, 1).unwrap().into_parts();
+    let tree = FrozenTree::settled(feederwide_grid::Case::new(network, conditions[1..].to_vec()));
+    let certificate = tree.certify_at(0).unwrap();
+    assert!(certificate.gap_share < 2e-3, "{certificate:?}");
 }
 
 /// Moves the setpoints away from the estimates until the certificate refuses, and checks it all the way there.

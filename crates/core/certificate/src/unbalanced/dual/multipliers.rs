@@ -18,7 +18,8 @@ use nalgebra::{DMatrix, DVector};
 /// times the subtree's size. There must be a least value with the first curvature, and it is raised with the second.
 const LEAST_STIFFNESS: f64 = 2.0;
 const LIKELY_STIFFNESS: f64 = 100.0;
-/// A [wide search](crate::Tactics::searches_widely) needs a least value only with this one.
+/// A [wide search](crate::Tactics::searches_widely) needs a least value only with this one. So does a rating,
+/// whose multiplier is dear to spread where single-phase devices relieve it.
 const WIDE_LEAST_STIFFNESS: f64 = 20.0;
 
 /// A search takes as long as a hundred votes. So there is none unless the zero-sequence impedance of the bus's branch, times
@@ -80,7 +81,8 @@ pub fn best_form(
         Cut { price: &estimate.parent_voltage * prices.mean(), ..cut }.search()
     } else if estimate.current_multipliers.len() == 3 && estimate.current_multipliers.iter().any(binds) {
         let spread = [0.5, 1.0].into_iter().filter_map(|share| cut.with_spread_rating(share));
-        Some(spread.fold(usual, |best, form| if cut.merit(&form) > cut.merit(&best) { form } else { best }))
+        let merit = |form: &Form| cut.merit_with(form, WIDE_LEAST_STIFFNESS);
+        Some(spread.fold(usual, |best, form| if merit(&form) > merit(&best) { form } else { best }))
     } else {
         Some(usual)
     }
@@ -123,12 +125,17 @@ impl Merit {
 
 impl Cut<'_> {
     fn merit(&self, form: &Form) -> Merit {
+        let is_wide = self.bus.own.tactics.searches_widely;
+        self.merit_with(form, if is_wide { WIDE_LEAST_STIFFNESS } else { LEAST_STIFFNESS })
+    }
+
+    /// If the rest of the tree has at `least` this stiffness.
+    fn merit_with(&self, form: &Form, least: f64) -> Merit {
         let estimate = self.bus.own.estimate;
         let voltage_price = complex(&self.branch.ratio).tr_mul(&estimate.voltage_price);
         let with_the_rest = |stiffness: f64| {
             form.priced(&voltage_price, &self.price, stiffness * estimate.typical_price * estimate.size_mva)
         };
-        let least = if self.bus.own.tactics.searches_widely { WIDE_LEAST_STIFFNESS } else { LEAST_STIFFNESS };
         let least_curvature = with_the_rest(least).least_curvature(estimate.size_mva);
         match with_the_rest(LIKELY_STIFFNESS).minimised(0).filter(|_| least_curvature > 0.0) {
             Some(least) => Merit::Bounded { value: least.constant() },
