@@ -43,7 +43,8 @@ On Modbus, the lowest output of those two inverters after any write is now 8.00 
 - **The order of the protocol is unchanged.** The agreement only tells which setpoints will follow a release, if the bus can apply that commit and has not been rewired.
 - **To all but that one release, a bridge is something in force.** It runs under the revert timer, and neither a successor nor a holdover renews it. Its own host ends it after 60 s, and the release for a later commit waits for its end.
   So a changeover that a cut holds up ends at the fallback.
-- **Only a timer of up to 47 s gets one,** so that a bridge never lingers. We first argued that any timer would do, since a bridge lies in the box between 0 and the new setpoint. That ties it to the shape of a lingering device's range.
+- **Under a timer of over 47 s a bridge can linger.** It lies in the box between 0 and the new setpoint, but not in the slanted range of a lingering setpoint. So the range is that box for as long as a bridge can outlast the neighbours' wait.
+  A successor that cannot reach the device must assume one, for about 90 s with a timer of 120 s. At first such timers got no bridge at all.
 - **A function that the case does not use is borrowed:** the limit of an inverter without a `fallback_kw`, and model 705 of a device with a fixed `q`. The driver's clearing of leftovers switches it off again.
 - **An inverter that absorbs, and has no curve to go on with that, gets its fallback cap** as before. All its sun without its reactive power is an overvoltage.
 - A device that refuses a bridge would have delayed every changeover. It gets only the limit from then on.

@@ -23,6 +23,8 @@ pub struct DeviceFacts {
 pub enum Lingering {
     /// One that some incarnation of its bus has ordered.
     Ordered,
+    /// That, or the [bridge](feederwide_model::Bridge) to it, which lies between it and no power at all.
+    OrderedOrBridged,
     /// It has been found with another, or has come from another bus.
     Unknown,
 }

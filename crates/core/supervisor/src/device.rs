@@ -143,6 +143,8 @@ pub(crate) struct DeviceVisits {
     pub shedding: Shedding,
     restrained: restraint::Restrained,
     bridging: Option<bridging::Bridging>,
+    /// When it may last have been given one, by any incarnation, unless it has been found without since.
+    bridged_at: Option<Instant>,
     /// Whether it has failed to take one. It then gets only the simplest.
     has_refused_bridge: bool,
     /// By the last reading.
@@ -200,6 +202,7 @@ impl DeviceVisits {
             shedding: Shedding::new(device),
             restrained: Default::default(),
             bridging: None,
+            bridged_at: device.has_timer().then_some(now),
             has_refused_bridge: false,
             reading_time: Duration::ZERO,
             shed_read: None,
@@ -354,6 +357,7 @@ impl DeviceVisits {
             self.tell(DeviceCondition::OutOfReach, turn);
         }
         let lingering = self.may_hold.filter(|_| self.is_failing && self.lapse.may_linger(now, terms));
+        let lingering = lingering.map(|may_hold| self.with_any_bridge(may_hold, turn));
         self.reporter.set_lingering(lingering, turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.save(turn.out);
@@ -439,6 +443,7 @@ impl DeviceVisits {
         self.recognise(&reading, turn);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
         self.reading_time = reading.reading_time;
+        self.bridged_at.take_if(|_| contents.is_whole || !contents.is_in_force);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
@@ -686,6 +691,9 @@ impl DeviceVisits {
         if writes == Writes::None || self.is_mark_of_released(change) || matches!(change, Change::Rehearse(_))
         {
             return;
+        }
+        if matches!(change, Change::Bridge(_)) {
+            self.bridged_at = Some(turn.now);
         }
         if writes == Writes::InDoubt {
             self.doubted_at = turn.now;

@@ -78,11 +78,9 @@ impl Lapse {
         self.found_revert
     }
 
-    /// Whether our timer is too short to linger, and it has shown no longer or dead one since it was last released.
-    pub fn has_short_timer(&self) -> bool {
-        self.timing.longest_hold() <= LONGEST_WAIT
-            && self.found_revert <= self.timing.revert
-            && !self.has_outstayed
+    /// Whether it has shown no longer timer than ours, and no dead one, since it was last released.
+    pub fn is_as_configured(&self) -> bool {
+        self.found_revert <= self.timing.revert && !self.has_outstayed
     }
 
     /// It may hold a setpoint under a timer of this length.
@@ -144,6 +142,14 @@ impl Lapse {
     /// Whether it may keep a setpoint for longer than its neighbours can wait, unless it is reached.
     pub fn may_linger(&self, now: Instant, terms: Terms) -> bool {
         terms.former_until.is_some() && !self.lapses_by(now + LONGEST_WAIT, terms)
+    }
+
+    /// The same of what was last written at that time, or by a former holder of the lease, and is not renewed.
+    pub fn may_linger_unrenewed(&self, written_at: Instant, now: Instant, terms: Terms) -> bool {
+        let landed_by = written_at + self.timing.write_delay;
+        let landed_by = terms.formers_settled_at(self.timing).map_or(landed_by, |at| at.max(landed_by));
+        let hold = self.longest(terms).longest_hold();
+        hold > LONGEST_WAIT && landed_by + self.stalled.0 + hold > now + LONGEST_WAIT
     }
 
     /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.

@@ -1,6 +1,6 @@
 //! Incarnations of a supervisor that contend for one simulated device.
 
-use feederwide_controller::{DeviceCondition, Order, Ticket};
+use feederwide_controller::{DeviceCondition, Lingering, Order, Ticket};
 use feederwide_model::{
     Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Overload, Power, Session,
     Setpoint,
@@ -40,6 +40,7 @@ struct Incarnation {
     extended: Option<Instant>,
     cap_mw: Option<f64>,
     limits: Option<Capability>,
+    lingering: Option<Lingering>,
     /// How many have been logged.
     problems: u32,
 }
@@ -91,6 +92,7 @@ impl Incarnation {
             extended: None,
             cap_mw: None,
             limits: None,
+            lingering: None,
             problems: 0,
         }
     }
@@ -243,6 +245,7 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Confirmed(ticket) => own.confirmed = Some(ticket),
             Output::Extend(_, until) => own.extended = Some(until),
             Output::Facts(_, facts) => {
+                own.lingering = facts.lingering;
                 (own.condition, own.cap_mw, own.limits) = (facts.condition, facts.cap_mw, Some(facts.limits))
             }
             Output::Record(..) => {}
@@ -1163,5 +1166,29 @@ fn a_device_that_refuses_a_bridge_is_released_and_delays_no_later_changeover() {
         bench.changing_over(&mut own);
         assert_eq!(bench.seconds_to_confirm(&mut own) > 1.0, is_delayed);
         assert_eq!(bench.modes, [Mode::Local]);
+    }
+}
+
+#[test]
+fn under_a_long_timer_a_bridge_lingers_for_its_holder_and_for_a_successor() {
+    let timing = DeviceTiming { revert: Duration::from_secs(120), ..DeviceTiming::default() };
+    let start = || Incarnation {
+        supervisor: Supervisor::new(&[INVERTER], &[], timing, Instant::default()),
+        ..Incarnation::new()
+    };
+    for (is_bridged, lingering) in [(false, Lingering::Ordered), (true, Lingering::OrderedOrBridged)] {
+        let (mut bench, mut own, mut successor) = (Bench::default(), start(), start());
+        bench.change_over(&mut own, 1);
+        if is_bridged {
+            bench.changing_over(&mut own);
+            bench.seconds_to_confirm(&mut own);
+        }
+        bench.device.cut_off(true);
+        bench.run(&mut own, 20.0);
+        bench.run(&mut successor, 20.0);
+        assert_eq!(
+            (own.lingering, successor.lingering),
+            (Some(lingering), Some(Lingering::OrderedOrBridged))
+        );
     }
 }

@@ -67,8 +67,10 @@ impl Devices {
         let mut is_news = false;
         for (place, state) in self.states.iter_mut().enumerate() {
             let held = state.lingering.and_then(|lingering| match (lingering, orders) {
-                (Lingering::Ordered, Some(orders)) => {
-                    Held::of(orders.iter().filter_map(|one| *one.get(place)?))
+                (Lingering::Ordered | Lingering::OrderedOrBridged, Some(orders)) => {
+                    let idle = (lingering == Lingering::OrderedOrBridged).then(Setpoint::default);
+                    let told = orders.iter().filter_map(|one| *one.get(place)?);
+                    Held::of(told.flat_map(|told| idle.into_iter().chain([told])))
                 }
                 _ => Some(Held::Anything),
             });

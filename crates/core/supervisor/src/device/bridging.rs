@@ -1,11 +1,12 @@
 //! Releasing a device onto a [`Bridge`], and not onto its fallback.
 //!
 //! Its setpoint is switched off as in any release, so the neighbours may go on. To all else a bridge is something in force:
-//! it runs under the revert timer, no successor renews it, and any other release waits for it to end. So it never lingers.
+//! it runs under the revert timer, no successor renews it, and any other release waits for it to end.
 //! At the first trouble the device is released in the plain way.
 
 use super::{DeviceVisits, Goal, Progress};
 use crate::{Change, Reading, Turn};
+use feederwide_controller::Lingering;
 use feederwide_model::timings::DEADLINE;
 use feederwide_model::{Bridge, Instant, Setpoint, tolerance};
 use std::time::Duration;
@@ -30,7 +31,7 @@ impl DeviceVisits {
 
     fn bridge_to(&self, next: Setpoint) -> Option<Bridge> {
         let Goal::Hold(_, held) = self.goal else { return None };
-        if self.progress != Progress::Held || self.lasts.is_none() || !self.lapse.has_short_timer() {
+        if self.progress != Progress::Held || self.lasts.is_none() || !self.lapse.is_as_configured() {
             return None;
         }
         let Bridge { cap_mw, q } = Bridge::between(&self.device, held, next);
@@ -41,6 +42,12 @@ impl DeviceVisits {
         // Absorbing is what makes room for its sun, and only the slow fallback curve would keep that up.
         let keeps_room = q >= 0.0 || held.slope > 0.0;
         Some(Bridge { cap_mw: self.device.fallback_mw.and(cap_mw).filter(|_| keeps_room), q: 0.0 })
+    }
+
+    /// What lingers in it, if it `may_hold` this.
+    pub(super) fn with_any_bridge(&self, may_hold: Lingering, &Turn { now, terms, .. }: &Turn) -> Lingering {
+        let may_have_one = self.bridged_at.is_some_and(|at| self.lapse.may_linger_unrenewed(at, now, terms));
+        if may_hold == Lingering::Ordered && may_have_one { Lingering::OrderedOrBridged } else { may_hold }
     }
 
     /// The bridge that it has been given.

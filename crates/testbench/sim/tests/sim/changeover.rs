@@ -109,3 +109,12 @@ fn a_changeover_that_a_cut_holds_up_ends_at_the_fallback() {
     };
     assert!((0..30).flat_map(cut_at).filter(is_held_up).count() >= 2);
 }
+
+#[test]
+fn a_long_timer_bridges_too() {
+    let case = row_of_inverters();
+    for mut options in both_drivers(Options::default()) {
+        options.devices.timing.revert = Duration::from_secs(120);
+        assert_steady(&outputs(&case, &modes_in_session_2(&case, &options), 1));
+    }
+}
