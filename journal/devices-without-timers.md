@@ -60,7 +60,7 @@ It is from before `Make the generated region harder`. The writes were counted at
 
 So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range exposed 7% more.
 
-These runs are from before changeovers were bridged. A device that could linger gets no bridge, so 120 s also costs that, by an amount that was not measured.
+These runs are from before changeovers were bridged. A bridge's writes were not counted.
 
 **The default stays 30 s, so by default the tenfold cut is missed.** `Give a register's fleet a timer of 120 s by default` (`9a757d67`) was reverted.
 The sweeps and the results are all for 30 s, and what ships must be what is simulated. Hand-written tables were also released with 30 s, and scripts wait for that long.
