@@ -118,12 +118,18 @@ impl Draw<'_> {
         }
     }
 
-    /// Its times are whole tenths of a second.
+    /// Its times are whole tenths of a second. It ends with the run at the latest, since real processes are run until it does.
     fn fault(&self, who: Who, effect: Effect, span_s: Range<f64>) -> Fault {
         let (period_s, tenths) =
             (self.layout.period.as_secs_f64(), |time_s: f64| (10.0 * time_s).floor() / 10.0);
         let session = Session(1 + (span_s.start / period_s) as u32);
-        Fault::once(session, who, effect, tenths(span_s.start % period_s), tenths(span_s.end - span_s.start))
+        Fault::once(
+            session,
+            who,
+            effect,
+            tenths(span_s.start % period_s),
+            tenths(span_s.end.min(self.run_s()) - span_s.start),
+        )
     }
 }
 
