@@ -63,6 +63,8 @@ The simulator's clients poll every host that answers, and keep a control that ha
 | --- | --- | --- | --- |
 | `--poll-s 10 --caps` | 200 | 7 | Four have sessions 2 s apart, and end before a client has polled again. One was the double refusal below. One is a node that lost its disk and the commit, whose device fell back. One is a former copy without standbys |
 | `--poll-s 10 --failover --layout real` | 100 | 1 | A bus applied after the deadline, with no fault |
+| `--poll-s 10 --curves --caps --meters` | 60 | 1 | The last session lacked devices that were still out of reach |
+| `--poll-s 60 --failover --layout real` | 100 | 86 | Mostly the deadline: 131 of 351 commits were applied late somewhere, against 45 of 382 at 10 s |
 
 That former copy (seed 46100133) met a neighbour that had lost its disk, and they reported a committed session as failed. The guarantees list that case. With SunSpec devices
 the same faults pass, most likely because the copy finds its successor's mark.

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -109,3 +110,17 @@ def test_a_certificate_for_another_key_is_refused_before_the_node_starts(program
         (fleet.bundles[0] / "csip.pem").write_bytes((tmp_path / "device-0.pem").read_bytes())
         checked = subprocess.run([program.with_name("feederwided"), "validate", fleet.bundles[0]], capture_output=True, text=True)
         assert checked.returncode != 0 and "csip.pem: it does not begin with a certificate for the key" in checked.stderr
+
+
+def test_a_bad_row_of_the_register_is_named(program, tmp_path):
+    with Fleet(program, tmp_path, has_standbys=False) as fleet:
+        good, (one, other) = (tmp_path / "register.csv").read_text(), (lfdi.lower() for lfdi in fleet.lfdis)
+        for old, new, why in (
+            (one, one[:39], "row 2: serial .* 40 hexadecimal digits"),
+            (other, one.upper(), "row 3: .* is that of device 0 too"),
+            (f":{fleet.port}", "", "row 2: address .* at which the node listens"),
+            (",,30", ",1,30", "row 2: unit .* leave it empty"),
+        ):
+            fleet.write("bundles/register.csv", good.replace(old, new))
+            changed = subprocess.run([program, "change", "case", "--bundles", "bundles"], cwd=tmp_path, capture_output=True, text=True)
+            assert changed.returncode != 0 and re.search(why, changed.stderr), changed.stderr
