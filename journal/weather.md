@@ -1,7 +1,7 @@
 # Weather
 
 A session proves one instant of a forecast, and nothing is proved away from it. Three things keep a feeder near its limits under clouds: a volt-var curve through the proved point, a margin
-that follows one rule for all feeders, and meters that shed an overload by export. Tuned local curves still keep the voltage better under some skies, and nothing answers an overload by import between sessions.
+that follows one rule for all feeders, and meters that shed an overload. The figures here are from before [the curves became steeper, and shedding answered voltage and import too](beating-tuned-curves.md).
 
 *From outside the repository:* the figures that name a *separate* model or plant, and the IEEE feeders' files.
 

@@ -91,3 +91,33 @@ impl Devices {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DeviceCondition, DeviceFacts};
+    use feederwide_model::{BusId, DeviceId, Forecast, Site};
+
+    #[test]
+    fn the_range_holds_a_bridge_only_while_one_may_linger() {
+        let device = Device { fallback_mw: Some(0.008), ..Device::new(DeviceId(0), DeviceKind::Solar, 0.04) };
+        let site = Site { devices: vec![device], ..Site::new(BusId(1)) };
+        let ranges = vec![DeviceRange { p_ref: 0.03, p_min: 0.0, p_max: 0.03 }];
+        let forecast = Forecast { ranges, ..Forecast::default() };
+        let holds_bridge = |lingering| {
+            let (mut devices, lost) = (Devices::new(&site, false), DeviceCondition::OutOfReach);
+            devices.set_bounds(
+                0,
+                DeviceFacts { cap_mw: Some(0.008), lingering: Some(lingering), ..lost.into() },
+            );
+            devices.set_condition(0, lost);
+            devices.note_orders(Some(&[&[Some(Power { p: 0.03, q: -0.01 }.into())]]));
+            let range = devices.problem(&site, &forecast).left_out[0].range;
+            [(0.03, -0.002), (0.01, -0.01)].map(|(p, q)| range.contains(Power { p, q }))
+        };
+        assert_eq!(
+            [Lingering::Ordered, Lingering::OrderedOrBridged].map(holds_bridge),
+            [[false; 2], [true; 2]]
+        );
+    }
+}
