@@ -2,6 +2,7 @@
 
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
+use crate::quiet;
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
@@ -94,6 +95,8 @@ pub struct Failover {
     /// The wall clock then, in milliseconds.
     boot_epoch: Epoch,
     wake: Instant,
+    /// It is not [quiet] before this.
+    busy_until: Instant,
     stores: Vec<Action>,
 }
 
@@ -123,6 +126,7 @@ impl Failover {
             booted_at: now,
             boot_epoch: clock_epoch,
             wake: now,
+            busy_until: now,
             stores: Vec::new(),
         }
     }
@@ -149,6 +153,7 @@ impl Failover {
                 Peer::new(host, other, keys, self.secret.derive(&"peer"), self.speaks, now)
             });
             peer.set_keys(keys);
+            peer.may_be_quiet = self.seats.iter().any(|seat| quiet::is_allowed(seat.member.group()));
             seats.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
             // It may be a candidate only from now on, and have told of its new bundle already.
             if peer.takes_copies(now) {
@@ -338,6 +343,7 @@ impl Failover {
     pub fn copy(&mut self, shard: HostId, key: RecordKey, copied: Copied, by: Instant) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
             running.stream.push(key, copied, by);
+            self.busy_until = by + quiet::AFTER_A_COPY;
         }
     }
 
@@ -439,7 +445,11 @@ impl Failover {
         let copies_due =
             self.seats.iter_mut().filter_map(|seat| seat.send_copies(&mut self.peers, now)).min();
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
-        (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
+        let is_quiet = self.is_quiet(now);
+        if !is_quiet {
+            self.peers.iter_mut().for_each(Peer::end_quiet);
+        }
+        (0..self.peers.len()).for_each(|place| self.send_if_due(place, is_quiet, now, out));
         self.wake = self
             .peers
             .iter()
@@ -449,6 +459,19 @@ impl Failover {
             .min()
             .unwrap_or(Instant::NEVER);
         self.wake
+    }
+
+    /// Whether it holds its own shard's lease with time to spare, claims no other, and hears every host.
+    fn is_quiet(&self, now: Instant) -> bool {
+        let is_at_rest = |seat: &Seat| match seat.lease(now) {
+            Some(lease) if seat.home() == self.own.host => {
+                now + quiet::LEAST_LEFT < lease.expires && quiet::is_allowed(seat.member.group())
+            }
+            _ => seat.home() != self.own.host && seat.member.claim(now).is_none(),
+        };
+        self.busy_until <= now
+            && self.seats.iter().all(is_at_rest)
+            && self.peers.iter().all(|peer| peer.is_up(now))
     }
 
     fn notice_stall(&mut self, now: Instant) {
@@ -510,7 +533,7 @@ impl Failover {
         let seat = &mut self.seats[index];
         let (home, own) =
             (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
-        if self.peers.iter().any(|peer| seat.can_hand_over(peer, own, now)) {
+        if seat.running.is_some() && self.peers.iter().any(|peer| seat.can_hand_over(peer, own, now)) {
             seat.member.release(now);
         }
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
@@ -530,7 +553,7 @@ impl Failover {
         due
     }
 
-    fn send_if_due(&mut self, place: usize, now: Instant, out: &mut Vec<Action>) {
+    fn send_if_due(&mut self, place: usize, is_quiet: bool, now: Instant, out: &mut Vec<Action>) {
         if now < self.peers[place].due() {
             return;
         }
@@ -584,8 +607,11 @@ impl Failover {
                 .map(Seat::home)
                 .collect(),
         };
+        let own = self.seat(self.own.host).filter(|_| is_quiet);
+        let turn = own.map(|seat| quiet::next_turn(seat.member.group(), to, now));
         let peer = &mut self.peers[place];
-        let (datagram, train) = peer.send(Moment { nonce: self.own.nonce, at: now }, news, self.rate_bit_s);
+        let (datagram, train) =
+            peer.send(Moment { nonce: self.own.nonce, at: now }, news, turn, self.rate_bit_s);
         if shared().any(|seat| seat.member.is_claiming(now)) {
             peer.send_by(now + CLAIM_INTERVAL);
         }

@@ -5,7 +5,7 @@
 //! others are *witnesses*, which know nothing of the buses and only vote.
 //!
 //! A host runs a shard's controllers only while it holds the shard's *lease*: a promise, from a majority of the group,
-//! to let nobody else run them for the next few seconds. The holder renews the lease twice a second. If it dies, the
+//! to let nobody else run them for the next few seconds. The holder keeps renewing the lease. If it dies, the
 //! promises run out, a standby collects new ones, and starts the controllers from its copy of their saved records.
 //! To the neighbouring buses that is an ordinary restart.
 //!
@@ -16,6 +16,7 @@
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `seat` | one host's part in one group: its lease, its copies, and when to hand the shard over |
 //! | `peer`, `wire`, `beat` | the datagrams between two hosts, and whether the other host is alive |
+//! | `quiet` | fewer of them between sessions |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
 //!
@@ -26,6 +27,7 @@ mod group;
 mod host;
 pub mod lease;
 mod peer;
+mod quiet;
 mod replication;
 mod seat;
 mod status;

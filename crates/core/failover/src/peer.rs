@@ -2,6 +2,7 @@
 
 use crate::beat::Said;
 use crate::lease::{Claim, Process};
+use crate::quiet;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
 use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode, is_beat};
@@ -56,6 +57,10 @@ pub(crate) struct Peer {
     pub heard_other_copy_at: Option<Instant>,
     /// Whether it has said that it does not know a refill to be in effect, and has had no answer.
     pub asks_of_refills: bool,
+    /// Whether it may be [quiet].
+    pub may_be_quiet: bool,
+    /// When copies last came from it.
+    copied_at: Option<Instant>,
     /// Whether its next message holds up a takeover.
     is_urgent: bool,
     pub envelope: Envelope,
@@ -111,6 +116,8 @@ impl Peer {
             wall: None,
             heard_other_copy_at: None,
             asks_of_refills: false,
+            may_be_quiet: false,
+            copied_at: None,
             is_urgent: false,
             envelope: Envelope::new(own, host, keys, speaks),
             secrecy: Secrecy::new(KeyExchange::new(secret, keys, own.0.into(), host.0.into())),
@@ -146,7 +153,12 @@ impl Peer {
 
     /// Whether messages have been getting through both ways.
     pub fn is_heard(&self, now: Instant) -> bool {
-        self.heard_at.is_some_and(|heard_at| now < heard_at + DOWN_AFTER)
+        let Some(heard_at) = self.heard_at else { return false };
+        // Standbys need the shorter wait to pool their last copies.
+        let was_busy = self.copied_at.is_some_and(|at| heard_at + HOST_HEARTBEAT < at + quiet::AFTER_A_COPY);
+        let rarer_by =
+            if self.may_be_quiet && !was_busy { quiet::HEARTBEAT - HOST_HEARTBEAT } else { Duration::ZERO };
+        now < heard_at + DOWN_AFTER + 2 * rarer_by
     }
 
     /// Whether it is heard, and ready to grant leases.
@@ -270,6 +282,7 @@ impl Peer {
         }
         let fragments = self.secrecy.open(&message.copies, message.version);
         if fragments.is_some() {
+            self.copied_at = Some(now);
             self.owe_ack(message.batch, now);
         } else if self.stamp == Some(message.stamp) {
             // Only the newest message tells which key is in use.
@@ -291,6 +304,11 @@ impl Peer {
         self.due = self.due.min(time);
     }
 
+    /// Has its next heartbeat leave in the usual time.
+    pub fn end_quiet(&mut self) {
+        self.send_by(self.free_at + HOST_HEARTBEAT);
+    }
+
     pub fn hurry(&mut self, now: Instant) {
         self.send_by(now);
         self.is_urgent = true;
@@ -301,8 +319,14 @@ impl Peer {
         self.due.max(self.free_at)
     }
 
-    /// The next datagram, filled up with copies of records.
-    pub fn send(&mut self, stamp: Moment, news: LeaseNews, rate_bit_s: Option<u64>) -> (Vec<u8>, Train) {
+    /// The next datagram, filled up with copies of records. A quiet host gives the time of its next `turn`.
+    pub fn send(
+        &mut self,
+        stamp: Moment,
+        news: LeaseNews,
+        turn: Option<Instant>,
+        rate_bit_s: Option<u64>,
+    ) -> (Vec<u8>, Train) {
         let (mut message, now) = (self.compose(stamp, news), stamp.at);
         let copies = match (std::mem::take(&mut self.is_urgent), message.copies.is_empty()) {
             (true, _) => URGENT_COPIES,
@@ -317,7 +341,7 @@ impl Peer {
         };
         let gap = sending_time(datagram.len(), rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S));
         self.free_at = now + gap * copies.into();
-        self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
+        self.due = if self.outbox.has_unsent() { now } else { self.next_heartbeat(turn, now) };
         let train = Train { payload_bytes: datagram.len(), copies, gap };
         (datagram, train)
     }
@@ -346,11 +370,11 @@ impl Peer {
         Message { batch, copies: self.secrecy.seal(fragments, version), ..message }
     }
 
-    fn heartbeat(&self, now: Instant) -> Duration {
+    fn next_heartbeat(&self, turn: Option<Instant>, now: Instant) -> Instant {
         if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) {
-            SLOW_PATH_HEARTBEAT
+            now + SLOW_PATH_HEARTBEAT
         } else {
-            HOST_HEARTBEAT
+            turn.unwrap_or(now + HOST_HEARTBEAT)
         }
     }
 }

@@ -20,6 +20,7 @@ struct Fleet {
     /// The epoch of each lease that is held, by host and shard.
     held: BTreeMap<(usize, usize), Epoch>,
     stops: usize,
+    datagrams: usize,
     /// The host of each copy that has been stored.
     stores: Vec<usize>,
     rng: ChaCha8Rng,
@@ -51,6 +52,7 @@ impl Fleet {
             in_flight: VecDeque::new(),
             held: BTreeMap::new(),
             stops: 0,
+            datagrams: 0,
             stores: Vec::new(),
             rng,
         }
@@ -78,6 +80,7 @@ impl Fleet {
                 if let Action::Transmit { to, datagram, train } = action
                     && !self.rng.random_bool(self.loss.powi(train.copies.into()))
                 {
+                    self.datagrams += 1;
                     self.in_flight.push_back((self.now + self.delay, to, datagram));
                 }
             }
@@ -168,6 +171,43 @@ fn a_jump_to_the_longest_specified_delay_leaves_every_lease_some_slack() {
             }
         }
         assert!(slack > Duration::from_millis(300), "{slack:?} after a delay of {before_ms} ms");
+    }
+}
+
+#[test]
+fn seven_hosts_at_rest_send_under_half_the_heartbeats() {
+    let mut fleet = Fleet::new(7, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    fleet.datagrams = 0;
+    fleet.run_for(Duration::from_secs(300));
+    assert!(fleet.datagrams < 7 * 6 * 300 && fleet.stops == 0, "{} datagrams", fleet.datagrams);
+}
+
+#[test]
+fn quiet_hosts_keep_their_leases_through_a_jump_to_the_longest_delay_or_the_loss_of_three() {
+    for (before_ms, phase) in [10, 300, 900].into_iter().flat_map(|ms| (0..8).map(move |phase| (ms, phase))) {
+        for is_jump in [true, false] {
+            let mut fleet = Fleet { loss: 0.0, ..Fleet::new(7, Duration::from_millis(before_ms), None) };
+            fleet.run_for(Duration::from_secs(30) + STEP * 15 * phase);
+            if is_jump {
+                fleet.delay = Duration::from_secs(2)
+            } else {
+                fleet.hosts[..3].fill(None)
+            }
+            fleet.run_for(Duration::from_secs(10));
+            assert_eq!(fleet.stops, 0, "{before_ms} ms, phase {phase}, {is_jump}");
+        }
+    }
+}
+
+#[test]
+fn a_quiet_host_is_taken_over_as_soon_as_its_grants_have_run_out() {
+    for phase in 0..8 {
+        let mut fleet = Fleet::new(7, Duration::from_millis(50), None);
+        fleet.run_for(Duration::from_secs(30) + STEP * 15 * phase);
+        fleet.hosts[0] = None;
+        fleet.run_for(Duration::from_millis(6300));
+        assert_eq!(fleet.holders(0), [1], "phase {phase}");
     }
 }
 
