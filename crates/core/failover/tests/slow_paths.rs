@@ -135,7 +135,7 @@ fn a_host_that_takes_a_new_bundle_gets_the_records_again() {
     fleet.hosts[0].as_mut().unwrap().copy(
         HostId(0),
         (BusId(4), 0),
-        Copied { bytes: b"a commit".into(), like: 0 },
+        Copied { bytes: b"a commit".into(), like: 0, is_stored_at_once: true },
         fleet.now,
     );
     fleet.run_for(Duration::from_secs(10));
@@ -289,7 +289,12 @@ fn a_host_that_becomes_a_standby_gets_the_records_although_it_took_its_bundle_fi
     let mut fleet = Fleet::new(5, Duration::from_millis(50), None);
     fleet.run_for(Duration::from_secs(30));
     let now = fleet.now;
-    fleet.host(0).copy(HostId(0), (BusId(4), 0), Copied { bytes: b"a commit".into(), like: 0 }, now);
+    fleet.host(0).copy(
+        HostId(0),
+        (BusId(4), 0),
+        Copied { bytes: b"a commit".into(), like: 0, is_stored_at_once: true },
+        now,
+    );
     let promoted = |host| {
         let mut config = config(HostId(host), 5, 1);
         let Group { standbys, witnesses, .. } = &mut config.groups[0];

@@ -25,6 +25,11 @@ impl CopiedVotes {
     }
 }
 
+/// Nothing else knows what these hold, so they must outlast a standby's restart.
+pub(crate) fn is_stored_at_once(slot: Slot) -> bool {
+    matches!(slot, Slot::Devices | Slot::Orders)
+}
+
 impl<T: Tap> Host<T> {
     /// Has a record copied to the shard's other candidates, if a takeover could need it. A decision, or a record of a bus on
     /// the shard's border, leaves with the next step, and so before any other host hears of it.
@@ -48,11 +53,7 @@ impl<T: Tap> Host<T> {
         if is_vote && copy.vote.as_ref().is_some_and(stays) {
             return;
         }
-        let by = if is_urgent || matches!(slot, Slot::Devices | Slot::Orders) {
-            now
-        } else {
-            now + HOST_HEARTBEAT
-        };
+        let by = if is_urgent || is_stored_at_once(slot) { now } else { now + HOST_HEARTBEAT };
         self.review_due = self.review_due.min(by);
         let mut copies = vec![(place, slot, copy)];
         while let Some((place, slot, copy)) = copies.pop() {
@@ -107,7 +108,12 @@ impl<T: Tap> Host<T> {
             }
             copied.votes.push((vote.id, vote.slot));
         }
-        self.failover.copy(home, (number, slot.number()), Copied { bytes, like }, by);
+        self.failover.copy(
+            home,
+            (number, slot.number()),
+            Copied { bytes, like, is_stored_at_once: is_stored_at_once(slot) },
+            by,
+        );
         for (_, other) in outdated.into_iter().filter(|&(_, other)| other != slot.number()) {
             self.failover.copy(home, (number, other), Copied::default(), by);
         }

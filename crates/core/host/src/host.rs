@@ -4,6 +4,7 @@ use crate::block::Block;
 use crate::bus::{Bus, Running};
 use crate::clocks::ClockWatch;
 use crate::copies::Strays;
+use crate::copying::is_stored_at_once;
 use crate::device_records::{DeviceRecords, SavedDevices};
 use crate::disk::Disk;
 use crate::orders::Orders;
@@ -147,8 +148,7 @@ impl<T: Tap> Host<T> {
     /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
         if sender_of(datagram).is_some() {
-            let is_of_devices =
-                |(_, slot)| matches!(Slot::numbered(slot), Some(Slot::Devices | Slot::Orders));
+            let is_of_devices = |(_, slot)| Slot::numbered(slot).is_some_and(is_stored_at_once);
             let forward = self.failover.on_datagram(datagram, is_of_devices, now);
             self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;

@@ -1,6 +1,7 @@
 //! What a holder that has the right keys, and has gone bad, can do to a standby with its stream of copies.
 
-use super::image::{IMAGE_BYTES_MAX, RECORD_BYTES_MAX, WORK_BYTES_MAX};
+use super::image::{AT_ONCE, IMAGE_BYTES_MAX, RECORD_BYTES_MAX};
+use super::inbox::WORK_BYTES_MAX;
 use super::{Entry, FRAGMENT_BYTES, Fragment, Inbox, RECENT, Run};
 use crate::wire::encode;
 use feederwide_link::FRAMING;
@@ -34,7 +35,7 @@ impl Standby {
 
 fn frame(entries: impl IntoIterator<Item = Entry>) -> Vec<u8> {
     let plain = encode(&Vec::from_iter(entries), FRAMING);
-    [miniz_oxide::deflate::compress_to_vec(&plain, 1), vec![1]].concat()
+    [miniz_oxide::deflate::compress_to_vec(&plain, 1), vec![1 | AT_ONCE]].concat()
 }
 
 /// A record of so many `equal` bytes from slot 0, and then so many zeros.
@@ -80,8 +81,8 @@ fn streams_that_keep_beginning_anew_fill_no_more_memory_than_one() {
         (standby.beginning, standby.now) = (standby.fragments, standby.now + Duration::from_secs(1));
         standby.take(&frame([entry(bus, 0, 0, RECORD_BYTES_MAX)]));
         (1..5).for_each(|slot| standby.take(&frame([entry(bus, slot, RECORD_BYTES_MAX, 0)])));
-        assert!(standby.inbox.bytes() <= IMAGE_BYTES_MAX);
     }
+    assert!(standby.inbox.take_records(Epoch(2)).values().map(Vec::len).sum::<usize>() <= IMAGE_BYTES_MAX);
     assert!(standby.told.iter().sum::<usize>() > IMAGE_BYTES_MAX);
 }
 

@@ -17,11 +17,19 @@ pub(super) const RECORD_BYTES_MAX: usize = 1 << 20;
 /// The holder may be compromised, so this bounds what a standby keeps for it.
 pub(super) const IMAGE_BYTES_MAX: usize = 64 << 20;
 
-/// A few bytes of a frame can stand for a million. This bounds those that a standby handles for one holder in a second.
-pub(super) const WORK_BYTES_MAX: usize = 32 << 20;
+/// The flags in a frame's last byte.
+const DEFLATED: u8 = 1;
+/// Its records are [stored at once](Copied::is_stored_at_once).
+pub(super) const AT_ONCE: u8 = 2;
+/// With it, the stream has brought all that earlier ones had.
+pub(super) const SUPERSEDES: u8 = 4;
+
+pub(super) fn has_flag(frame: &[u8], flag: u8) -> bool {
+    frame.last().is_some_and(|flags| flags & flag != 0)
+}
 
 /// What a record takes in memory beyond its bytes.
-const KEY_BYTES: usize = 64;
+pub(super) const KEY_BYTES: usize = 64;
 
 /// Longer records are iterates. Looking for their numbers elsewhere would take time and find nothing.
 const SEARCHED_BYTES_MAX: usize = 1024;
@@ -36,6 +44,8 @@ pub struct Copied {
     pub bytes: Vec<u8>,
     /// The slot of the same bus whose record is most like it. That may be its own.
     pub like: u32,
+    /// Whether a standby is to read it now, and not only if it takes over. That must be so for all of the slot's records.
+    pub is_stored_at_once: bool,
 }
 
 /// One record in a frame.
@@ -81,7 +91,7 @@ impl Image {
     ) -> Option<Vec<u8>> {
         let (mut entries, mut bytes, mut last) = (Vec::new(), 0, BusId(0));
         while bytes < FRAME_BYTES
-            && let Some((key @ (bus, slot), Copied { bytes: record, like })) =
+            && let Some((key @ (bus, slot), Copied { bytes: record, like, .. })) =
                 changes.find(|(_, copied)| copied.bytes.len() <= RECORD_BYTES_MAX)
         {
             let is_aligned = self.get((bus, like)).len() == record.len() || record.len() > SEARCHED_BYTES_MAX;
@@ -97,29 +107,32 @@ impl Image {
         Some(frame)
     }
 
-    /// Takes a frame, tells of each record in it, and adds the bytes that it has handled to `work`. Returns nothing if no
-    /// honest holder could have sent it.
+    /// Takes a frame, tells of each record in it, and takes the bytes that it handles off the `budget`: a few bytes of a
+    /// frame can stand for a million. Returns nothing if no honest holder could have sent it.
     pub fn read_frame(
         &mut self,
         frame: &[u8],
-        work: &mut usize,
+        budget: &mut usize,
         mut tell: impl FnMut(RecordKey, &[u8]),
     ) -> Option<()> {
+        (*budget > 0).then_some(())?;
         let entries: Vec<Entry> = match frame.split_last()? {
-            (0, plain) => decode(plain, FRAMING)?,
+            (flags, plain) if flags & DEFLATED == 0 => decode(plain, FRAMING)?,
             (_, deflated) => {
                 let inflated = inflate::decompress_to_vec_with_limit(deflated, 2 * RECORD_BYTES_MAX);
-                *work += inflated.as_ref().unwrap_or_else(|error| &error.output).len();
+                *budget =
+                    budget.saturating_sub(inflated.as_ref().unwrap_or_else(|error| &error.output).len());
                 decode(&inflated.ok()?, FRAMING)?
             }
         };
         let (mut bus, mut bytes) = (BusId(0), 0);
         for Entry { bus_step, slot, like, runs } in entries {
-            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX && *work < WORK_BYTES_MAX).then_some(())?;
+            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX && *budget > 0).then_some(())?;
             bus.0 = bus.0.wrapping_add_signed(bus_step);
             let base = self.base((bus, slot), like);
             let record = difference::apply(&base, &runs, RECORD_BYTES_MAX);
-            *work += base.len() + record.as_ref().map_or(RECORD_BYTES_MAX, Vec::len) + KEY_BYTES;
+            *budget = budget
+                .saturating_sub(base.len() + record.as_ref().map_or(RECORD_BYTES_MAX, Vec::len) + KEY_BYTES);
             let record = record?;
             bytes += record.len() + KEY_BYTES;
             tell((bus, slot), &record);

@@ -1,6 +1,7 @@
 //! A standby's end of a shard's stream of copies, which puts the fragments in order.
 
-use super::image::{IMAGE_BYTES_MAX, Image, WORK_BYTES_MAX};
+use super::image::{AT_ONCE, Image, has_flag};
+use super::log::Log;
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, Instant};
 use std::collections::{BTreeMap, VecDeque};
@@ -12,15 +13,18 @@ pub(crate) const RECENT: Duration = Duration::from_secs(10);
 /// The most fragments that wait for an earlier one, and likewise that are kept for the other standbys.
 const FRAGMENTS_MAX: usize = 8192;
 
+/// The most bytes of records that a standby handles for one holder in a second.
+pub(super) const WORK_BYTES_MAX: usize = 32 << 20;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Inbox {
     /// The epoch and the beginning of the stream that it follows.
     stream: (Epoch, u32),
-    image: Image,
-    /// What earlier streams left, of the buses that this one has not come to yet.
-    earlier: Image,
-    /// The end of the present second, and the bytes that have been handled in it.
-    work: (Instant, usize),
+    log: Log,
+    /// The records that are stored at once.
+    at_once: Image,
+    /// The end of the present second, and the bytes that may still be handled in it.
+    budget: (Instant, usize),
     /// The number of the first fragment that is missing.
     next: u32,
     /// The fragments of the frame that is not whole yet, and any later ones, each with when it came.
@@ -30,7 +34,7 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    /// Tells of each record in the frames that this fragment completes.
+    /// Tells of each record to be stored at once, in the frames that this fragment completes.
     pub fn take(&mut self, fragment: Fragment, now: Instant, mut tell: impl FnMut(RecordKey, &[u8])) {
         let stream = (fragment.epoch, fragment.beginning);
         if stream > self.stream {
@@ -44,11 +48,11 @@ impl Inbox {
         self.recent.push_back((now, fragment.clone()));
         self.forget_old(now);
         self.waiting.insert(fragment.number, (now, fragment));
-        if self.work.0 <= now {
-            self.work = (now + Duration::from_secs(1), 0);
+        if self.budget.0 <= now {
+            self.budget = (now + Duration::from_secs(1), WORK_BYTES_MAX);
         }
         // Half is left for the frame that has been begun. Later ones wait for the next fragment, or count as stuck.
-        while self.work.1 < WORK_BYTES_MAX / 2
+        while self.budget.1 > WORK_BYTES_MAX / 2
             && let Some((_, Fragment { ends_frame, .. })) = self.waiting.get(&self.next)
             && let Some(next) = self.next.checked_add(1)
         {
@@ -57,26 +61,18 @@ impl Inbox {
                 let later = self.waiting.split_off(&next);
                 let parts = std::mem::replace(&mut self.waiting, later).into_values();
                 let frame = Vec::from_iter(parts.flat_map(|(_, part)| part.bytes));
-                self.image.read_frame(&frame, &mut self.work.1, |key, record| {
-                    self.earlier.drop_bus(key.0);
-                    tell(key, record);
-                });
+                if has_flag(&frame, AT_ONCE) {
+                    self.at_once.read_frame(&frame, &mut self.budget.1, &mut tell);
+                }
+                self.log.push(frame);
             }
         }
-        if self.bytes() > IMAGE_BYTES_MAX {
-            self.earlier = Image::default();
-        }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.image.bytes() + self.earlier.bytes()
-    }
-
-    /// Keeps the records of one stream more, since the next may end before it has brought them all.
     fn follow(&mut self, stream: (Epoch, u32)) {
-        let Self { image, mut earlier, work, .. } = std::mem::take(self);
-        earlier.extend(image);
-        *self = Self { stream, earlier, work, next: stream.1, ..Self::default() };
+        let Self { mut log, budget, .. } = std::mem::take(self);
+        log.begin_stream();
+        *self = Self { stream, log, budget, next: stream.1, ..Self::default() };
     }
 
     /// Whether a fragment is missing that will not come, as when this host acknowledged it under an older bundle.
@@ -94,7 +90,7 @@ impl Inbox {
     /// Takes out all the records, for this host's own lease with this epoch.
     pub fn take_records(&mut self, epoch: Epoch) -> BTreeMap<RecordKey, Vec<u8>> {
         self.follow((epoch, 0));
-        std::mem::take(&mut self.earlier).into_records().collect()
+        std::mem::take(&mut self.log).read().into_records().collect()
     }
 
     pub fn forget_old(&mut self, now: Instant) {

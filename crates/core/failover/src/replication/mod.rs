@@ -5,7 +5,8 @@
 //!
 //! The holder writes one *stream* for all the standbys. Each *frame* in it holds the records that have changed, as
 //! compressed differences from the earlier ones, and is cut into numbered *fragments*. The stream begins anew, with every
-//! record, whenever a standby has restarted or been out of touch. A standby keeps the records in memory, as bytes.
+//! record, whenever a standby has restarted or been out of touch. A standby keeps the frames in memory, unread, so the
+//! stream also begins anew once it has grown long.
 //!
 //! Waiting for a copy to be acknowledged before a vote is passed on would triple the time of every hop. Instead, the
 //! copy is *sent* before the vote leaves the host. A datagram that has been sent arrives whether or not its sender
@@ -18,6 +19,7 @@ mod difference;
 mod hostile;
 mod image;
 mod inbox;
+mod log;
 mod outbox;
 mod secrecy;
 mod stream;
@@ -68,7 +70,7 @@ mod tests {
     }
 
     fn fragments_of(stream: &mut Stream, key: RecordKey, bytes: Vec<u8>) -> Vec<Fragment> {
-        stream.push(key, Copied { bytes, like: 0 }, NOW);
+        stream.push(key, Copied { bytes, like: key.1, is_stored_at_once: key.1 == 3 }, NOW);
         stream.take_fragments(NOW)
     }
 
@@ -92,7 +94,7 @@ mod tests {
             for bus in 0..200 {
                 let mut bytes = noise(bus, 100);
                 bytes[40] = bytes[40].wrapping_add(slot as u8);
-                stream.push((BusId(bus), slot), Copied { bytes, like: 1 }, NOW);
+                stream.push((BusId(bus), slot), Copied { bytes, like: 1, is_stored_at_once: false }, NOW);
             }
             stream.take_fragments(NOW).iter().map(|fragment| fragment.bytes.len()).sum::<usize>()
         });
@@ -109,6 +111,21 @@ mod tests {
         stream.begin_anew(Duration::ZERO, NOW);
         stream.take_fragments(NOW).into_iter().for_each(|fragment| inbox.take(fragment, NOW, |_, _| {}));
         assert_eq!(inbox.take_records(Epoch(2)).len(), 3);
+    }
+
+    #[test]
+    fn a_long_stream_begins_anew_and_a_standby_that_gets_only_part_of_that_loses_no_bus() {
+        let (mut stream, mut inbox) = (Stream::new(HostId(0), Epoch(1)), Inbox::default());
+        let mut beginnings = std::collections::BTreeSet::new();
+        for round in 0..600 {
+            for fragment in fragments_of(&mut stream, (BusId(round % 4), 0), noise(round, 500)) {
+                beginnings.insert(fragment.beginning);
+                inbox.take(fragment, NOW, |_, _| panic!("it is not to be read yet"));
+                assert_eq!(inbox.clone().take_records(Epoch(2)).len() as u64, round.min(3) + 1);
+            }
+        }
+        assert!((3..8).contains(&beginnings.len()), "{beginnings:?}");
+        assert_eq!(inbox.take_records(Epoch(2))[&(BusId(3), 0)], noise(599, 500));
     }
 
     proptest! {

@@ -1,8 +1,9 @@
 //! The holder's end of a shard's stream of copies.
 
-use super::image::{Copied, Image};
+use super::image::{AT_ONCE, Copied, Image, KEY_BYTES, SUPERSEDES};
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, HostId, Instant};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -16,16 +17,30 @@ pub(crate) struct Stream {
     /// The number of the fragment with which it last began anew, and when; `None` if it is about to.
     beginning: Option<(u32, Instant)>,
     fragments: u32,
+    slots_at_once: BTreeSet<u32>,
+    /// The bytes of the records that a standby would have to read in a takeover.
+    logged_bytes: usize,
 }
 
 impl Stream {
     pub fn new(shard: HostId, epoch: Epoch) -> Self {
-        let (image, pending) = Default::default();
-        Self { shard, epoch, image, pending, due: Instant::NEVER, beginning: None, fragments: 0 }
+        let (image, pending, slots_at_once) = Default::default();
+        Self {
+            shard,
+            epoch,
+            image,
+            pending,
+            due: Instant::NEVER,
+            beginning: None,
+            fragments: 0,
+            slots_at_once,
+            logged_bytes: 0,
+        }
     }
 
     /// Takes a record, which is to leave `by` then.
     pub fn push(&mut self, key: RecordKey, copied: Copied, by: Instant) {
+        self.slots_at_once.extend(copied.is_stored_at_once.then_some(key.1));
         self.pending.push((key, copied));
         self.due = self.due.min(by);
     }
@@ -51,10 +66,28 @@ impl Stream {
         1024 + 2 * self.image.bytes() / FRAGMENT_BYTES
     }
 
+    /// Beginning anew costs about a session's copies, so it is done seldom, unless a takeover would have too much to read.
+    fn is_long(&self) -> bool {
+        let bytes = self.image.bytes();
+        self.logged_bytes > (48 * bytes).min(8 * bytes + (16 << 20))
+    }
+
     pub fn take_fragments(&mut self, now: Instant) -> Vec<Fragment> {
-        let mut changes = Vec::new();
+        let (mut changes, is_long) = (Vec::new(), self.is_long());
+        if is_long {
+            (self.beginning, self.logged_bytes) = (None, 0);
+        }
         if self.is_beginning() {
-            let whole = |(key, bytes): (RecordKey, _)| (key, Copied { bytes, like: 0 });
+            let whole = |(key, bytes): (RecordKey, _)| {
+                (
+                    key,
+                    Copied {
+                        bytes,
+                        like: if self.slots_at_once.contains(&key.1) { key.1 } else { 0 },
+                        ..Copied::default()
+                    },
+                )
+            };
             changes.extend(std::mem::take(&mut self.image).into_records().map(whole));
         }
         changes.extend(std::mem::take(&mut self.pending));
@@ -63,10 +96,23 @@ impl Stream {
         let is_newest = Vec::from_iter(changes.iter().enumerate().map(|(at, (key, _))| {
             changes[at + 1..].iter().take_while(|(later, _)| later.0 == key.0).all(|(later, _)| later != key)
         }));
-        let mut changes = changes.into_iter().zip(is_newest).filter_map(|(change, is)| is.then_some(change));
+        let changes = changes.into_iter().zip(is_newest).filter_map(|(change, is)| is.then_some(change));
+        let (at_once, others): (Vec<_>, Vec<_>) =
+            changes.partition(|((_, slot), _)| self.slots_at_once.contains(slot));
+        let mut frames = Vec::new();
+        for (changes, flags) in [(others, 0), (at_once, AT_ONCE)] {
+            self.logged_bytes +=
+                changes.iter().map(|(_, copied)| copied.bytes.len() + KEY_BYTES).sum::<usize>();
+            let mut changes = changes.into_iter();
+            frames.extend(std::iter::from_fn(|| Some((self.image.write_frame(&mut changes)?, flags))));
+        }
+        if let Some((_, flags)) = frames.last_mut().filter(|_| is_long) {
+            *flags |= SUPERSEDES;
+        }
         let (beginning, _) = *self.beginning.get_or_insert((self.fragments, now));
         let (shard, epoch, mut fragments) = (self.shard, self.epoch, Vec::new());
-        while let Some(frame) = self.image.write_frame(&mut changes) {
+        for (mut frame, flags) in frames {
+            *frame.last_mut().expect("a frame ends with its flags") |= flags;
             let mut parts = frame.chunks(FRAGMENT_BYTES).peekable();
             while let Some(part) = parts.next() {
                 let (number, ends_frame) = (self.fragments, parts.peek().is_none());

@@ -72,7 +72,11 @@ fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
                 liar.copy(
                     home,
                     (BusId(0), slot),
-                    feederwide_failover::Copied { bytes: vec![0xAB; bytes], like: slot },
+                    feederwide_failover::Copied {
+                        bytes: vec![0xAB; bytes],
+                        like: slot,
+                        is_stored_at_once: false,
+                    },
                     fleet.now(),
                 );
             }
