@@ -80,6 +80,14 @@ impl<T: Tap> Host<T> {
             let slot = Slot::Vote(number);
             Some((place, slot, records.for_standby(slot, bus.records.newest(slot)?)?))
         };
+        // Decoding a record takes as long as casting the vote, so the controller is asked first.
+        if let Some(vote) =
+            bus.running.as_ref().and_then(|running| running.controller.inner_vote(session, id))
+        {
+            let slot = Slot::numbered(vote.slot)?;
+            let bytes = records.without_checksum(slot, bus.records.newest(slot)?)?;
+            return Some((place, slot, StandbyCopy { bytes, vote: Some(vote) }));
+        }
         // Numbers and slots rise together, unless the controller has restarted in the session.
         let last = bus.records.last_vote();
         let newest = read(last);

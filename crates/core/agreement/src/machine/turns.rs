@@ -1,9 +1,9 @@
 //! What a host needs to let the buses of a block vote in turn. That only delays votes, so no promise rests on it.
 
 use super::Agreement;
-use crate::Payload;
 use crate::votes::{Change, Turn};
-use feederwide_model::{Instant, Port};
+use crate::{Payload, Vote, VoteId};
+use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
 impl<P: Payload> Agreement<P> {
@@ -51,6 +51,11 @@ impl<P: Payload> Agreement<P> {
     /// Whether its votes go to a bus that stops whenever its process does.
     pub fn votes_within_process(&self) -> bool {
         self.has_instant_links && self.inward().is_some_and(|port| self.peers[port].is_in_shard)
+    }
+
+    /// One of its own votes, which a later vote of the block stands on.
+    pub fn own_vote(&self, session: SessionId, id: VoteId) -> Option<&Vote<P::Summary, P::Setpoints>> {
+        self.votes.find(session, id)
     }
 
     /// The age of the newest session, if that is known.

@@ -6,8 +6,8 @@ use crate::overloads::OVERLOAD_LANE;
 use crate::scenarios::SCENARIO_LANE;
 use crate::tree_wide::TREE_WIDE_LANE;
 use crate::voting::AGREEMENT_LANE;
-use crate::{Action, BlockPace, Slot};
-use feederwide_model::{Instant, Port};
+use crate::{Action, BlockPace, CopiedVote, Slot, VoteId};
+use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
 /// No heartbeat wakes a bus inside a block, so it looks this often at a message whose time has yet to come.
@@ -140,6 +140,12 @@ impl Controller {
     /// Lets it vote once, if it [wants to](Self::wants_turn). Returns whether it does, and so must be polled.
     pub fn give_turn(&mut self) -> bool {
         self.voting.agreement.give_turn()
+    }
+
+    /// How one of its votes stands to the neighbours', if its votes stay in the process, and so are saved without summaries.
+    pub fn inner_vote(&self, session: SessionId, id: VoteId) -> Option<CopiedVote> {
+        let agreement = Some(&self.voting.agreement).filter(|agreement| agreement.votes_within_process())?;
+        agreement.own_vote(session, id).map(CopiedVote::of)
     }
 
     /// The port towards the centre, once that is known.

@@ -3,7 +3,7 @@
 use super::{CHECKSUM_BYTES, ERASED_RECORD, RECORD_VERSION, Records, Slot};
 use crate::controller::SavedIterate;
 use crate::voting::Record;
-use feederwide_agreement::VoteId;
+use feederwide_agreement::{Vote, VoteId};
 use feederwide_model::{BusId, SessionId};
 
 /// A record without its checksum, and without the summary of any vote in it.
@@ -30,15 +30,27 @@ pub struct CopiedVote {
     pub inward: Option<BusId>,
 }
 
+impl CopiedVote {
+    pub(crate) fn of<S, V>(vote: &Vote<S, V>) -> Self {
+        let used = vote.used.iter().map(|(bus, used)| (*bus, used.id)).collect();
+        Self { session: vote.session, id: vote.id, slot: vote.slot.into(), used, inward: vote.inward }
+    }
+}
+
 impl Records {
+    /// A record without its checksum, unless it is damaged.
+    pub fn without_checksum(&self, slot: Slot, record: &[u8]) -> Option<Vec<u8>> {
+        self.content(RECORD_VERSION, slot.number(), record)?;
+        Some(record[..record.len() - CHECKSUM_BYTES].to_vec())
+    }
+
     /// The copy of a record, unless that is damaged.
     pub fn for_standby(&self, slot: Slot, record: &[u8]) -> Option<StandbyCopy> {
         if record == ERASED_RECORD {
             return Some(StandbyCopy { bytes: record.to_vec(), vote: None });
         }
         if !slot.is_of_agreement() {
-            self.content(RECORD_VERSION, slot.number(), record)?;
-            return Some(StandbyCopy { bytes: record[..record.len() - CHECKSUM_BYTES].to_vec(), vote: None });
+            return Some(StandbyCopy { bytes: self.without_checksum(slot, record)?, vote: None });
         }
         let mut agreed = self.open::<Record>(slot, record)?;
         agreed.drop_summary();
@@ -46,13 +58,7 @@ impl Records {
             Record::Commit(record) => record.chosen.as_ref(),
             Record::Vote(vote) => Some(vote),
         };
-        let vote = vote.map(|vote| CopiedVote {
-            session: vote.session,
-            id: vote.id,
-            slot: vote.slot.into(),
-            used: vote.used.iter().map(|(bus, used)| (*bus, used.id)).collect(),
-            inward: vote.inward,
-        });
+        let vote = vote.map(CopiedVote::of);
         Some(StandbyCopy { bytes: Self::unsummed(&agreed), vote })
     }
 
