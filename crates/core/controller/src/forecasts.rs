@@ -156,6 +156,7 @@ impl Forecasts {
             }
         }
         self.records.extend(others);
+        self.records.shrink_to_fit();
         self.records.sort_by_key(|kept| kept.kind == ForecastKind::Provisional);
         if let Some((old, new)) = before.newest_real().zip(self.newest_real()) {
             let has_shrunk = old.devices.iter().any(|device| !new.devices.contains(device));

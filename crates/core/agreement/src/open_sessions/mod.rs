@@ -46,6 +46,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     pub fn open(&mut self, session: SessionId, start: Start) {
         let place = self.entries.partition_point(|entry| entry.session < session);
         if self.entries.get(place).is_none_or(|entry| entry.session != session) {
+            self.entries.reserve_exact(1);
             self.entries.insert(place, Entry::new(session, start));
         }
         if self.entries.len() > CAPACITY {

@@ -89,6 +89,8 @@ impl Engine {
             observer,
             requests,
         };
+        // The host has them now, in far less room.
+        engine.bundle.keys = Keys::default();
         engine.recall_drain();
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
@@ -250,7 +252,6 @@ impl Engine {
         let config = bundle.host_config(self.devices.timing())?;
         self.wire.scheduler.reload()?;
         self.host.reload(config, clock::read(), &mut self.outputs);
-        self.bundle = bundle;
         Ok(())
     }
 
@@ -276,7 +277,7 @@ impl Engine {
         let unanswered = self.devices.load(driver, &bundle);
         unanswered.into_iter().for_each(|(asker, answer)| self.host.on_answer(asker, answer));
         self.broker_problem = first_broker_problem(&bundle);
-        (self.bundle, self.started) = (bundle, clock::now());
+        (self.bundle, self.started) = (Bundle { keys: Keys::default(), ..bundle }, clock::now());
         Ok(())
     }
 }

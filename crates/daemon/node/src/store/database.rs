@@ -32,6 +32,9 @@ const LOG_FILE: &str = "state.db-wal";
 /// syncs faster than a file that grows.
 const LOG_PAGES: u32 = 128;
 
+/// Folding writes each page of the main file at most once. So a log of so many times its size saves most second writes.
+const LOG_PAGES_PER_PAGE: u32 = 4;
+
 /// A table with fewer rows is never worth sweeping.
 const SWEEP_ROWS_MIN: usize = 1024;
 
@@ -173,6 +176,7 @@ impl Database {
              PRAGMA journal_mode = WAL;
              PRAGMA synchronous = FULL;
              PRAGMA temp_store = MEMORY;
+             PRAGMA cache_size = {LOG_PAGES};
              PRAGMA wal_autocheckpoint = {LOG_PAGES};"
         ))?;
         Ok(Self { connection, rows: 0, live_rows: 0 })
@@ -225,6 +229,8 @@ impl Database {
             transaction.commit()?;
             self.rows = left;
             self.live_rows = self.rows;
+            let pages = LOG_PAGES_PER_PAGE * self.ask::<u32>("PRAGMA page_count")?;
+            self.connection.pragma_update(None, "wal_autocheckpoint", pages.max(LOG_PAGES))?;
         }
         Ok(())
     }
