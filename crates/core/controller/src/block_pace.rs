@@ -13,7 +13,7 @@ const HOPS_PER_SWEEP: [f64; 2] = [0.6, 2.0];
 const SOLVER_TIME_PER_HOP: Duration = Duration::from_millis(100);
 const MOST_TIME_SCALE: u32 = 16;
 /// Some sessions can be proved only for a moment, while their multipliers rise. Rarer votes miss that.
-const LONGEST_VOTE_INTERVAL: Duration = Duration::from_millis(1500);
+const LONGEST_VOTE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The pace of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,6 @@ impl BlockPace {
     pub fn vote_interval(self, age: Duration, slack: u16) -> Duration {
         // Votes within the time to spare would only replace each other.
         let spare = (self.slow_hop * slack.into()).saturating_sub(age);
-        (age / 3).clamp(self.slow_hop * 8, LONGEST_VOTE_INTERVAL).max(spare * 2 / 3)
+        (age / 7).clamp(self.slow_hop * 4, LONGEST_VOTE_INTERVAL).max(spare * 2 / 3)
     }
 }
