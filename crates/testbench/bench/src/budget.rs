@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 const PLAN_GB: f64 = 5.0;
 
 /// The balanced buses that one core runs in time.
-const BUSES_A_CORE: f64 = 5000.0;
+const BUSES_A_CORE: f64 = 10_000.0;
 
 /// An unbalanced bus takes this many times the processor.
 const UNBALANCED_WORK: f64 = 4.0;
@@ -27,8 +27,8 @@ struct Rates {
     forecast: f64,
 }
 
-const BALANCED: Rates = Rates { link: 55.0, peer: 66.0, copy: 0.35, forecast: 0.03 };
-const UNBALANCED: Rates = Rates { link: 70.0, peer: 66.0, copy: 0.5, forecast: 0.05 };
+const BALANCED: Rates = Rates { link: 55.0, peer: 35.0, copy: 0.06, forecast: 0.03 };
+const UNBALANCED: Rates = Rates { link: 70.0, peer: 35.0, copy: 0.11, forecast: 0.05 };
 
 /// One live view, and the connection that brings a forecast.
 const OPERATOR_KB: f64 = 25.0;
