@@ -172,7 +172,7 @@ impl Zonotope {
     /// Some boxes that enclose it, for a cut whose voltages lie along these `axes`. That is what travels.
     ///
     /// A box about each phasor would forget that a current through a delta winding returns on another phase. So there is one
-    /// for each [way](patterns) in which phasors move together, and each generator goes to the one that suits it. What that leaves
+    /// for each way in which phasors move together, and each generator goes to the one that suits it. What that leaves
     /// over goes to the single phases. Empty boxes at the end are left out.
     pub fn boxed(&self, axes: &[Complex]) -> Vec<f64> {
         let patterns = if self.is_zero() { Vec::new() } else { patterns(axes) };
