@@ -1,8 +1,8 @@
 # Dark sites
 
 A standby votes at once for a site that has gone dark with its devices. The proof covers the setpoints that those may still hold, and the adjacent buses give no orders.
-In every run here that had a solution, over 99.6% of the reachable devices were served. One cost is open: a site that is cut off but alive can take a small tree
-beyond its limits, which the commit declares.
+In every run here that had a solution, over 99.6% of the reachable devices were served. A site that was cut off but alive could take a small tree
+beyond its limits. [Sessions now keep room for it](ranges.md#room-at-any-price).
 
 ## The problem
 
