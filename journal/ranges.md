@@ -133,7 +133,7 @@ On 600 buses a vote takes 22 µs in place of 65, and with ranges 41 in place of 
 
 ## Room at any price
 
-Giving room up for money broke limits in earnest. With sites cut off but alive on 600 buses, the plant was outside its limits for 2,119 s of 3,900. After `Keep room for silent devices whatever it costs` (`308cf1c3`) it was for M_OUTSIDE s.
+Giving room up for money broke limits in earnest. With sites cut off but alive on 600 buses, the plant was outside its limits for 2,119 s of 3,900. After `Keep room for silent devices whatever it costs` (`308cf1c3`) and the mend below, it was for 61 s.
 
 Unless they say otherwise, the figures below are from the real solver and certificate in ordered sweeps, without links, around noon. The constants were tuned on those same draws. That harness was scratch, and so was the code of the attempts that lost.
 
@@ -169,6 +169,8 @@ A dark site's limits bound at its held setpoints. So no room can be made for the
 | **keeps room for the one case in which all hold** | outside for 47 s; 1 session took over 10 s. Other changes came with it |
 
 That case is one phasor, so it costs two numbers a phase. Nothing proves it, and a session once committed while it was still 0.002 pu short. So such a limit declares nothing until it has that room.
+Tuning in sweeps then spoilt that hour unseen: as first merged, three of its sessions took 35 s and assumed, and the plant was outside for 989 s. In sweeps, such draws missed the 1% narrowly, since
+exposed limits' prices left the relaxation slightly inexact while the allowance took 0.65 of the tolerance. Those limits are now charged to the same budget, and press less after 22 s. That gave 61 s, with two sessions of 22 s.
 The slanted range came with the first row, and its own gain was not measured.
 
 ### Why large trees were always assumed
@@ -178,6 +180,8 @@ The slanted range came with the first row, and its own gain was not measured.
   The boxes then took the bytes of the twelfth.
 
 A cold session of 40,000 buses with 5% of its devices offline was then decided after 18.5 s in the real layout, with no mark. It had taken 45.6 s, and takes 13 s with none offline.
+
+A new region of 2,000 buses with 5% offline (`--start 11.5 --seed 39417`) committed 8 of 8 sessions unmarked, within 0.01% of the plain optimum.
 
 ### Still open
 

@@ -22,6 +22,8 @@ use feederwide_model::{Power, Reach, Swing};
 const PRICE: f64 = 3.0;
 /// ...and the most once even the held setpoints have none.
 const LAST_PRICE: f64 = 0.2;
+/// Those of many limits add up, so a hurried session pays less.
+const HURRIED_PRICE: f64 = 0.02;
 /// It is given up once it has been short for so long. Time in which it is not counts this much against that.
 const PATIENCE_S: f64 = 0.7;
 const FADING: f64 = 0.5;
@@ -76,14 +78,15 @@ impl Room {
     /// How much it is, if the tree can afford this `share` of the allowance. One `tolerance` of the limit is so much.
     pub fn wanted(&self, swing: Swing, share: f64, tolerance: f64) -> f64 {
         match self.aim {
-            Aim::Ranges => f64::from(swing.linear) + share * self.allowance(swing, tolerance),
+            Aim::Ranges => f64::from(swing.linear) + share * Self::allowance(swing, tolerance),
             Aim::HeldSetpoints | Aim::Part => swing.when_held.min(swing.linear).into(),
         }
     }
 
-    /// The part of the proof's allowance that it needs room for.
-    pub fn allowance(&self, swing: Swing, tolerance: f64) -> f64 {
-        if self.is_for_ranges() { (f64::from(swing.allowance) - SPARE * tolerance).max(0.0) } else { 0.0 }
+    /// The part of the proof's allowance that needs room. An exposed limit keeps none, but is charged for it all the same: its
+    /// prices come near to waste, and the lower bound then needs that part of the cost tolerance.
+    pub fn allowance(swing: Swing, tolerance: f64) -> f64 {
+        (f64::from(swing.allowance) - SPARE * tolerance).max(0.0)
     }
 
     /// Whether it is worth prices of this [`wastefulness`].
@@ -97,8 +100,13 @@ impl Room {
     }
 
     /// A multiplier of `typical` adds one typical price to those of the bus.
-    pub fn corner(&self, at: f64, shape: Shape, typical: f64) -> Corner {
-        Corner::new(at, typical * if self.aim == Aim::Part { LAST_PRICE } else { PRICE }, shape, self.state)
+    pub fn corner(&self, at: f64, shape: Shape, typical: f64, is_hurried: bool) -> Corner {
+        let price = match self.aim {
+            Aim::Ranges | Aim::HeldSetpoints => PRICE,
+            Aim::Part if is_hurried => HURRIED_PRICE,
+            Aim::Part => LAST_PRICE,
+        };
+        Corner::new(at, price * typical, shape, self.state)
     }
 
     /// As [`Corner::update`].
@@ -136,17 +144,18 @@ impl Room {
         swing: Swing,
         lacks_allowance: bool,
         beyond: impl Fn(f64) -> f64,
-        is_deep: bool,
+        task: Task,
     ) -> Reach {
         let excess = beyond(swing.with_allowance(DECLARED_ALLOWANCES));
         // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
+        let has = |room: f64| task.spread.is_hurried || beyond(room) < HARMLESS;
         let lacks_room = match self.aim {
-            Aim::Ranges => lacks_allowance && beyond(swing.linear.into()) < HARMLESS,
-            Aim::HeldSetpoints => beyond(self.wanted(swing, 0.0, 0.0)) < HARMLESS,
+            Aim::Ranges => lacks_allowance && has(swing.linear.into()),
+            Aim::HeldSetpoints => has(self.wanted(swing, 0.0, 0.0)),
             Aim::Part => true,
         };
         match lacks_room && swing.allowance > 0.0 && beyond(swing.with_allowance(1.0)) > HARMLESS {
-            true => Reach::Beyond((excess + if is_deep { DEEP_DOUBT } else { DOUBT }).ceil() as u16),
+            true => Reach::Beyond((excess + if task.is_deep { DEEP_DOUBT } else { DOUBT }).ceil() as u16),
             false => Reach::Kept,
         }
     }

@@ -3,6 +3,7 @@
 //! That judges the cost of a commit which keeps room, and the excesses that it declares where it keeps none.
 
 use super::timeline::SessionHistory;
+use crate::RecordedRange;
 use feederwide_central as central;
 use feederwide_grid::{LegExtremes, Problem, Room};
 use feederwide_model::{InjectionRange, Limit, Power, Reach, Violation, tolerance};
@@ -27,10 +28,18 @@ pub struct Enclosure<'a> {
 }
 
 impl<'a> Enclosure<'a> {
-    /// Of all the ranges of a session, beside its `committed` setpoints. Nothing without ranges, or near collapse.
-    pub fn new(own: &SessionHistory, problem: Problem<'a>, committed: &[Power]) -> Option<Self> {
+    /// Of those ranges of a session that `count`, beside its `committed` setpoints. Nothing without ranges, or near collapse.
+    pub fn new(
+        own: &SessionHistory,
+        problem: Problem<'a>,
+        committed: &[Power],
+        count: fn(&RecordedRange) -> bool,
+    ) -> Option<Self> {
         let range = |(at, (_, device, _))| {
-            own.ranges.get(&at).map_or(InjectionRange::point(committed[at]), |range| range.of(device))
+            own.ranges
+                .get(&at)
+                .filter(|range| count(range))
+                .map_or(InjectionRange::point(committed[at]), |range| range.of(device))
         };
         let ranges =
             (!own.ranges.is_empty()).then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;

@@ -117,7 +117,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             self.check_setpoints(optimum, row);
-            self.check_marks(as_given, start_s..decided_s);
+            self.check_marks(as_given, start_s - DEADLINE_S..decided_s);
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
@@ -247,7 +247,8 @@ impl SessionCheck<'_> {
         let mut gap = gap_to(optimum?.cost);
         row.gap_percent = Some(100.0 * gap);
         if gap > self.allowed_gap()
-            && let Some(enclosure) = Enclosure::new(self.own, problem, &powers(&setpoints))
+            && let Some(enclosure) =
+                Enclosure::new(self.own, problem, &powers(&setpoints), |range| !range.is_assumed)
         {
             let mut least_costs = enclosure.least_costs();
             while gap > self.allowed_gap()
@@ -274,13 +275,14 @@ impl SessionCheck<'_> {
     }
 
     /// No limit is exposed by far more than it need be. But a vote may allow for the wider range of a controller that was
-    /// replaced while the session was open.
-    fn check_marks(&mut self, as_given: Problem, open_s: Range<f64>) -> Option<()> {
+    /// replaced in this `span_s`.
+    fn check_marks(&mut self, as_given: Problem, span_s: Range<f64>) -> Option<()> {
         let mut starts = self.history.changes.iter().filter(|(.., change)| change.is_start());
-        if self.own.exposed.is_empty() || starts.any(|(time_s, ..)| open_s.contains(time_s)) {
+        if self.own.exposed.is_empty() || starts.any(|(time_s, ..)| span_s.contains(time_s)) {
             return None;
         }
-        let enclosure = Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?))?;
+        let enclosure =
+            Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?), |_| true)?;
         let declared = enclosure.overstated(self.own.exposed.iter().copied())?;
         self.breach(
             Promise::Converged,
