@@ -34,6 +34,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The certificate](certificate.md): how votes of fixed size prove the limits and the cost, also behind real substations.
 - [Three-phase inverters](three-phase-inverters.md): why they lost the lower bound, three mends, and what remains unprovable.
 - [Limits and promises that give way](soft-limits.md): best effort, priced margins, and setpoints that are safe but unproved.
+- [Votes that are cast before the news has come](stale-votes.md): a bound that bears stale prices, the empty network, and frozen subtrees.
 - [When wasting power pays](paid-losses.md): attempts at a lower bound for unbalanced feeders whose losses earn money.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
 

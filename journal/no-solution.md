@@ -40,3 +40,7 @@ In lockstep without links, the second sessions of the new seeds 41 to 46 all nam
 - **Settling with hops of 250 ms.** In lockstep, one or two of six sessions named a limit within 50 s. Corners 2.5 times as wide settled four, but overstated by up to 45%. A proximal weight that remembers its peak
   froze one search at 81.5% for 28%, which is worse than no answer. So a slow tree with conflicting limits says "not converged".
 - **Saying that there is no solution after 15 s of any miss.** With 2 s added to each hop, one of six late but feasible sessions said so. That is now kept for a miss of over 150 tolerances, as when the voltage collapses.
+
+## At full size
+
+The first session of `generate --unbalanced --start 18 --seed 510002`, with 12,000 buses and every link slow, leaves no bus in doubt. But it names no limit: it says only that no setpoints were found that keep them all.

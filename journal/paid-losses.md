@@ -1,6 +1,6 @@
 # When wasting power pays
 
-On an unbalanced feeder whose losses earn money, the cost is often not proved. Three attempts at a bound failed, so this is open, and `check` warns of such sessions.
+On an unbalanced feeder whose losses earn money, the cost is often not proved. An inequality that holds at any angle proves a few more. Most of these sessions still fail, and `check` warns of such sessions.
 
 ## The problem
 
@@ -24,7 +24,24 @@ Six more trees of 600 and 1,000 buses at noon, with no loss price, settled and t
 | Legs give up more or less curvature in their voltages, from a quarter to 25 times the least | No bound. |
 | All multipliers are scaled down, and each device lends about its best response to the lower prices | No bound at a negative price, even at a tenth. At a price of 3, scaling by 0.8 turned no bound into a gap of 0.03%. But of the six failures in the table it mended none, and at a price of 50 it costs 1.8 to 4%. Not kept. |
 
-## What might work
+## Where the curvature goes
 
-- A device's real power is usually held by a bound, and so has much more curvature than its reactive power. A Hermitian form can use only the lesser. A real symmetric form could use both, but has 91 numbers for 49, which do not fit a vote.
-- A proved upper bound on each line's current at any point that costs less than the commit would let a secant replace the concave term. That takes a further crossing.
+We gave the bound what it cannot soundly have, to see what a better one could gain. These are sessions at rest, in `feederwide-hops --at-rest`: 58 of 60 buses at noon with no loss price, and 29 of the case above with seeds 77 to 82, half of them at negative prices.
+
+| unproved | of 58 | of 29 |
+| --- | --- | --- |
+| [a real symmetric form](stale-votes.md#the-bound) | 16 | 15 |
+| unsound: half the error in the legs' currents | 12 | 12 |
+| unsound: no such error | 9 | 6 |
+| unsound: binding voltage limits add curvature, as a secant over the band would | 5 | 14 |
+| unsound: both | 0 | 5 |
+| that secant as it could be proved, given a bound on the angles. It loses curvature across the voltage | 25 | 16 |
+| **an inequality that holds at any angle** | **13 to 16** | **13** |
+
+So the problem is nearly always convex near its optimum, and what is lost is the price of proving a *global* bound. We had guessed that the real form would help. It does not, since it is the reactive power that lacks curvature.
+
+The last row is [derived in the manual](../docs/develop/unbalanced.md#curvature-for-the-currents). It costs 0.2 to 1% of the bound, so only late votes try it, at two strengths.
+In `sim` the case above now applies 5 of 6, two of them after 23 s. We tuned on it. At -9 the least gap that we found is 5.5%.
+
+**Narrowing the flows by the cost was not built.** A cheaper point is confined only by a convex bound that is already known. Where we have one, it is several percent too low, which by our estimate allows the reactive power its whole range.
+Bounds on the angles from the devices' ranges would be about as wide as the swing, which loses as much as the present inequality does.

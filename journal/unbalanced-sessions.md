@@ -1,7 +1,7 @@
 # Unbalanced sessions of a region
 
 A region's warm sessions need about 30 hops of solving. Those that failed did so by our own doing: the margin was set by stale totals, the bound was nearly flat, and a cold start outlasted its session.
-Cold evening sessions of the deepest trees are still about as long as the deadline, and the IEEE 8500 is no faster than it was.
+Cold evening sessions of the deepest trees were [mended later](stale-votes.md). The IEEE 8500 is no faster than it was.
 
 *From outside the repository:* the IEEE cases with their devices.
 

@@ -1,6 +1,6 @@
 # A restart kept an iterate that had run away
 
-**Open.** Found by `audit/run --seed 472600 soft`, in a fleet of 20 buses with best effort. Session 11 had loads that collapse the voltage, and failed. Three of five hosts were then dead for 75 s, which stopped every controller.
+**Fixed:** a restarted bus that does not yet know the diameter drops an infeasible iterate. Found by `audit/run --seed 472600 soft`, in a fleet of 20 buses with best effort. Session 11 had loads that collapse the voltage, and failed. Three of five hosts were then dead for 75 s, which stopped every controller.
 Session 13 came 5 s after the controllers had started again. It has a solution, but failed with a voltage of 0.66 pu below its limit in the iteration. Nothing wrong was applied. In an earlier run of that seed it was committed.
 
 **Cause,** as read from the code. An iterate is [dropped](../missed-sessions.md#dropping-an-iterate-that-leads-nowhere) as the next session begins, if it has had ample time for its tree's diameter.
