@@ -170,7 +170,7 @@ A dark site's limits bound at its held setpoints. So no room can be made for the
 
 That case is one phasor, so it costs two numbers a phase. Nothing proves it, and a session once committed while it was still 0.002 pu short. So such a limit declares nothing until it has that room.
 Tuning in sweeps then spoilt that hour unseen: as first merged, three of its sessions took 35 s and assumed, and the plant was outside for 989 s. In sweeps, such draws missed the 1% narrowly, since
-exposed limits' prices left the relaxation slightly inexact while the allowance took 0.65 of the tolerance. Those limits are now charged to the same budget, and press less after 22 s. That gave 61 s, with two sessions of 22 s.
+exposed limits' prices left the relaxation slightly inexact while the allowance took 0.65 of the tolerance. Those limits are now charged to the same budget, and press less after 22 s. That gave 61 s, with two sessions of 22 s. Two new draws of the outages gave 71 and 343 s, of which 236 s were 0.6% over a rating.
 The slanted range came with the first row, and its own gain was not measured.
 
 ### Why large trees were always assumed
@@ -185,5 +185,7 @@ A new region of 2,000 buses with 5% offline (`--start 11.5 --seed 39417`) commit
 
 ### Still open
 
+- **A large dark area is often not proved.** With 15 adjacent sites dead on 12,000 buses and 100 real processes, both sessions assumed after 35 s; that was before the last mend. In sweeps of one of its feeders, with 1,500 of 3,898 buses cut off, none of 4 draws was proved at the first caution, and 2 at the last.
+  They lacked 2 to 8 tolerances. An exposed limit takes two conditions, so merging is the likely cause. Next: declare more from the start wherever a tree is exposed anyway.
 - One draw in eight of the feeder with aged caps was not proved at the first caution, even with 15 conditions. It was not traced.
 - With aged caps, 4 of 5 draws of that feeder had some exposed limit, and 14 of 30 on the balanced one. Those that were looked at on the latter had a large inverter on a weak lateral.
