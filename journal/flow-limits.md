@@ -41,7 +41,14 @@ Only the toll was built, so there are no figures for the others. Its constants w
 | 1,500 balanced buses, 250 deep, the first three sessions | 2 of 3. **The cold one found no proof of its cost** | 20 and 19 s | not taken |
 | 12,000 balanced buses, 100 deep, on 1,000 hosts, real layout: no export, and then a target | 2 of 2 | 23 s cold, and 10 s | 0.13% |
 
-With 5% of the devices silent, 2 of 16 sessions were committed only after 35 s, with their ranges assumed. That was not traced. The room that a bound keeps for silent devices is paid for out of the 1%, which may be the cause.
+With 5% of the devices silent, 2 of 16 sessions were committed only after 35 s, with their ranges assumed. Those two were not traced, but a like case was.
+
+On real nodes, with ten buses and two silent inverters, sessions under a bound of 15 kW took 35 s and assumed both. Under 25 kW the tree then exported 28.4 kW.
+The toll aimed inside the bound by the ranges' linear room, and by 8% of that as the proof's allowance. Only the first is credited in the lower bound, and each later try raised the second.
+The bound's tolerance now counts towards the allowance. The same sessions take 0.6 to 4.2 s, assume nothing, and export 24.4 kW.
+Of 57 simulated sessions with a bound and 5 to 30% of the devices silent, 14 assumed some before, and 6 do now. Those six have 15% silent, and were not traced.
+
+The same run told "room to export 16 kW" while 0.6 kW was left, since the room was that of the expected point. It is now less the linear room, even in a session that assumes its ranges.
 
 ## Where the cost cannot be proved
 

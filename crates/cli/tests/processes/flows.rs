@@ -35,6 +35,50 @@ fn a_published_bound_or_target_is_kept_and_the_room_is_told() {
 }
 
 #[test]
+fn the_room_that_a_silent_inverter_may_take_is_not_told_as_free() {
+    let bench = with_an_inverter();
+    let host = bench.one_host();
+    let silent = std::net::TcpListener::bind((host.ip(), 0)).unwrap();
+    let unit = format!("{{ device = 0, address = '{}', unit = 1 }}", silent.local_addr().unwrap());
+    host.drive(&format!("revert_s = 8\nwrite_delay_s = 2\nunits = [{unit}]"));
+    host.start();
+    host.wait_until_ready();
+    bench.write("table.csv", &format!("{HEADER}\n1,0,30,,0,30,,,\n1,,50,10,,,,,\n0,,,,,,100,400,\n"));
+    let words = "bus 0 imports 20 kW; room to import 50 kW; room to export 420 kW";
+    assert_says(&bench.succeed(&publish(1)), words);
+}
+
+/// The proof's allowance for that range costs over 1% here, unless the bound's tolerance counts towards it.
+#[test]
+fn a_bound_holds_for_the_whole_sun_of_inverters_that_have_never_answered() {
+    let bench = Bench::new(3);
+    let mut buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n".to_owned();
+    let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw\n".to_owned();
+    let mut forecast = format!("session,{HEADER}\n1,0,,,,,,,20,\n");
+    for bus in 1..10 {
+        let (kind, cap, range) =
+            if bus % 4 == 0 { ("battery", "", "0,,-3,3") } else { ("solar", "1.5", "9,,0,9") };
+        buses += &format!("{bus},{},0.25,0.05,2,0.95,1.05\n", bus - 1);
+        devices += &format!("{bus},{bus},{kind},10,,-15,1000,200,{cap}\n");
+        forecast += &format!("1,{bus},,1.5,0.1,,,,,\n1,{bus},{bus},{range},,,\n");
+    }
+    let sessions = "session,energy_price,loss_price\n1,70,400\n".to_owned();
+    for (name, text) in
+        [("buses", buses), ("devices", devices), ("forecast", forecast), ("sessions", sessions)]
+    {
+        bench.write(&format!("case/{name}.csv"), &text);
+    }
+    bench.write(
+        "f.toml",
+        "[[fault]]\nwho = { share = 0.2 }\nsession = 1\nafter_s = 0\ndo = { kind = 'unreachable' }",
+    );
+    bench.succeed("sim case --out record --faults f.toml");
+    let record = feederwide_record::Record::read(&bench.path("record")).unwrap();
+    let ranges = Vec::from_iter(record.assumed.iter().filter_map(|row| row.range));
+    assert!(!ranges.is_empty() && ranges.iter().all(|range| !range.is_assumed), "{ranges:?}");
+}
+
+#[test]
 fn a_bad_bound_is_refused_and_no_column_is_passed_over_in_silence() {
     let bench = with_an_inverter();
     let host = bench.one_host();

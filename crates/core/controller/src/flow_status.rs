@@ -1,6 +1,6 @@
 //! How a bounded flow of real power stands under a commit.
 
-use feederwide_model::{FlowLimit, KW_PER_MW};
+use feederwide_model::{FlowLimit, KW_PER_MW, Spread};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -9,7 +9,7 @@ use std::fmt;
 pub struct FlowStatus {
     /// What arrives. An export is negative.
     pub p_kw: f64,
-    /// How much more could be imported, if that is bounded.
+    /// How much more could be imported whatever left-out devices do, if that is bounded.
     pub import_room_kw: Option<f64>,
     /// Likewise exported.
     pub export_room_kw: Option<f64>,
@@ -17,12 +17,16 @@ pub struct FlowStatus {
     pub target_kw: Option<f64>,
 }
 
+/// What a vote keeps for the status: the bounds less the room that left-out devices may take, and the flow.
+pub(crate) fn as_voted(limit: FlowLimit, estimated_mw: f64, spread: &Spread) -> (FlowLimit, f64) {
+    // A commit proves that it is within them, to their tolerance.
+    let flow_mw =
+        limit.bounds().fold(estimated_mw, |mw, bound| mw - bound.kind.sign() * bound.excess_mw(mw).max(0.0));
+    (limit.narrowed(spread.flow_mw.map(|swing| swing.linear.into())), flow_mw)
+}
+
 impl FlowStatus {
-    pub(crate) fn of(limit: FlowLimit, estimated_mw: f64) -> Self {
-        // The commit has proved that it is within them, to their tolerance.
-        let flow_mw = limit
-            .bounds()
-            .fold(estimated_mw, |mw, bound| mw - bound.kind.sign() * bound.excess_mw(mw).max(0.0));
+    pub(crate) fn of(limit: FlowLimit, flow_mw: f64) -> Self {
         let [import_room_kw, export_room_kw] =
             limit.room_mw(flow_mw).map(|mw| Some(mw?.max(0.0) * KW_PER_MW));
         let target_kw = limit.target_mw.map(|mw| mw * KW_PER_MW);

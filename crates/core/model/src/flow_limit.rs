@@ -104,6 +104,15 @@ impl FlowLimit {
         })
     }
 
+    /// With its bounds on import, and on export, lowered by so much.
+    pub fn narrowed(self, [import_mw, export_mw]: [f64; 2]) -> Self {
+        Self {
+            import_max_mw: self.import_max_mw.map(|most| most - import_mw),
+            export_max_mw: self.export_max_mw.map(|most| most - export_mw),
+            ..self
+        }
+    }
+
     /// How much more could be imported, and exported, than with this flow.
     pub fn room_mw(self, flow_mw: f64) -> [Option<f64>; 2] {
         [self.import_max_mw.map(|most| most - flow_mw), self.export_max_mw.map(|most| most + flow_mw)]

@@ -13,7 +13,7 @@ use crate::corner::softplus;
 use crate::scale::Scales;
 use crate::search::fixed_point;
 use crate::session::Task;
-use feederwide_model::{BusId, FlowBound, Limit, Violation};
+use feederwide_model::{BusId, FlowBound, Limit, Swing, Violation};
 
 /// An excess of this share of the subtree's size doubles the prices in it.
 const SPAN_SHARE: f64 = 0.02;
@@ -28,7 +28,7 @@ const MOST_TOLL: f64 = 100.0;
 const MOST_RISE_PER_S: f64 = 0.7;
 /// It rests once it is within this share of the typical price from the toll.
 const AT_REST: f64 = 1e-3;
-/// A proof needs about this share of the subtree's size to spare. The bound's tolerance counts towards that.
+/// A proof needs about this share of the subtree's size to spare, and the ranges' allowance. The bound's tolerance counts towards both.
 const SPARE_SHARE: f64 = 5e-4;
 /// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
 const PATIENCE_S: f64 = 6.0;
@@ -92,10 +92,10 @@ impl TollState {
         let mut most_mw = [f64::INFINITY; 2];
         for bound in limit.bounds().filter(|bound| !bound.is_target) {
             let way = usize::from(bound.kind == Limit::Export);
-            let for_proof = (SPARE_SHARE * size - bound.tolerance_mw).max(0.0);
+            let Swing { linear, allowance, .. } = task.spread.flow_mw[way];
+            let for_proof = (SPARE_SHARE * size + f64::from(allowance) - bound.tolerance_mw).max(0.0);
             let for_depth = margin.units * margin.unit_share * bound.most_mw.min(size);
-            most_mw[way] =
-                bound.most_mw - for_proof - for_depth - task.spread.flow_mw[way].with_allowance(1.0);
+            most_mw[way] = bound.most_mw - for_proof - for_depth - f64::from(linear);
         }
         if let Some(target_mw) = limit.target_mw.map(|mw| mw.min(most_mw[0]).max(-most_mw[1])) {
             most_mw = [target_mw, -target_mw];

@@ -134,14 +134,8 @@ impl<'a> Problem<'a> {
     pub fn flow_limits(&self) -> impl Iterator<Item = (usize, FlowLimit)> + use<'a> {
         let (source, has_targets, room) = (self.tree.buses.start, self.has_targets, self.room);
         self.conditions.flow_limits.range(self.tree.buses.clone()).map(move |(bus, &limit)| {
-            let [import_mw, export_mw] = room.get(bus - source).map_or([0.0; 2], |room| room.flow_mw);
-            let limit = FlowLimit {
-                import_max_mw: limit.import_max_mw.map(|most| most - import_mw),
-                export_max_mw: limit.export_max_mw.map(|most| most - export_mw),
-                target_mw: limit.target_mw.filter(|_| has_targets),
-                ..limit
-            };
-            (bus - source, limit)
+            let limit = limit.narrowed(room.get(bus - source).map_or([0.0; 2], |room| room.flow_mw));
+            (bus - source, FlowLimit { target_mw: limit.target_mw.filter(|_| has_targets), ..limit })
         })
     }
 

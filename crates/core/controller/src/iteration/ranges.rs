@@ -39,6 +39,11 @@ impl Iteration {
         problem.map(|problem| problem.ranges()).unwrap_or_default()
     }
 
+    /// How far the ranges may move the bus, even if the session is too late to keep room for that.
+    pub fn whole_spread(&self) -> &Spread {
+        self.spreads.own()
+    }
+
     /// Sets whether the session is so late that it proves only the expected points.
     pub fn set_assuming(&mut self, site: &Site, is_assuming: bool) {
         if std::mem::replace(&mut self.devices.is_assuming, is_assuming) == is_assuming {

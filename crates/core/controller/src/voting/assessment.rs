@@ -189,7 +189,9 @@ pub(super) fn assess(
         setpoints: problem.setpoints(&injections, &own.estimate, slopes, widening_pu(own.site, own.spread)),
         left_out: problem.left_out.clone(),
         stance: problem.stance,
-        flow: problem.forecast.flow_limit.map(|limit| (limit, solver.operating_point().flow_mw())),
+        flow: problem.forecast.flow_limit.map(|limit| {
+            crate::flow_status::as_voted(limit, solver.operating_point().flow_mw(), iteration.whole_spread())
+        }),
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),

@@ -54,7 +54,7 @@ pub(crate) struct Plan {
     /// Whether its line has a margin, and stays out of it. After a restart the line sheds only above its rating.
     pub keeps_current_margin: bool,
     pub stance: Stance,
-    /// What its forecast asks of the real power that arrives, and its estimate of that power.
+    /// What its forecast asks of the real power that arrives, less the room for ranges, and its estimate of that power.
     pub flow: Option<(feederwide_model::FlowLimit, f64)>,
 }
 
