@@ -28,7 +28,7 @@ Nothing was added to the agreement or the proof. The timer of such a device just
 - **No mark.** The mark is the timer's length. So all that rested on it is off for such a device: every write without the lease, and "unchanged" as evidence for a setpoint.
 - **A cap comes free.** Only a release ends the setpoint, and that can write the cap. So even model 123 keeps a `fallback_kw`.
 - **A trap.** The driver took a limit with no timer for a lasting cap. A session's own setpoint would then have narrowed the range that is proved after its release.
-- **Removal is left to a procedure.** A device that has left the case keeps its setpoint for good. `change` says so, and does not refuse.
+- **Removal waits for a hand-back.** A device that has left the case keeps its setpoint for good, while its neighbours go on. `change` only warned of that at first. It now asks the hosts, and refuses unless they show the device handed back, or `--released` vouches for it. A release as the node reloads was not built, since a silent device would miss it.
 
 The larger SMA shows its limit and its reactive power as "not implemented", though its mode names them. The driver writes them anyway, and reading back decides. A real one may never read them back.
 

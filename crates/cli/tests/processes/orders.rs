@@ -91,6 +91,25 @@ fn a_hand_back_leaves_no_setpoint_cap_or_curve() {
 }
 
 #[test]
+fn a_device_without_a_timer_leaves_the_case_only_once_it_is_handed_back() {
+    let (bench, _host, inverters) = with_devices(&[("untimed solar", "704-timerless"), ("solar", "704")]);
+    let (removal, refusal) =
+        ("change case --bundles bundles --remove-device 0", "device 0 has no revert timer");
+    bench.succeed("order cap bundles --kw 100");
+    bench.refuses(removal, refusal);
+    let devices = bench.read("case/devices.csv");
+    bench.write("case/devices.csv", &devices.replace("untimed", ""));
+    bench.refuses("change case --bundles bundles", refusal);
+    bench.write("case/devices.csv", &devices);
+    bench.succeed(&format!("{removal} --released 0 --dry-run"));
+
+    bench.succeed("order lift bundles --all");
+    bench.succeed("order hand-back bundles --device 0");
+    bench.succeed(removal);
+    assert!(matches!(inverters.look()[0], Seen { p: None, q: None, .. }));
+}
+
+#[test]
 fn a_subtree_is_capped_although_its_host_is_dead() {
     let chain = Chain::provision("--links lan --failover");
     let Chain { bench, hosts, inverters } = &chain;

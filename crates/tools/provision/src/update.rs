@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
-use feederwide_model::{BusId, Device, HostId, Site};
+use feederwide_model::{BusId, Device, DeviceId, HostId, Site};
 use feederwide_node::{
     Bundle, CONFIG_FILE, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part, Timers, files,
 };
@@ -175,6 +175,21 @@ impl<'a> Update<'a> {
                 && !case.unsupplied_devices().contains_key(&device.id)
         });
         BTreeMap::from_iter(removed.map(|device| (device.id, device))).into_values().collect()
+    }
+
+    /// The devices without a revert timer that this takes out, or takes to have one. Those that were `removed` may have
+    /// successors with their numbers.
+    pub fn untimed_devices_that_leave(&self, removed: &[DeviceId]) -> BTreeSet<DeviceId> {
+        let network = self.division.case.network();
+        let changed = self.former_sites().flat_map(|site| &site.devices).filter(|device| {
+            removed.contains(&device.id)
+                || network.device_index(device.id).is_some_and(|index| network.devices()[index].1.has_timer())
+        });
+        changed
+            .chain(self.removed_devices())
+            .filter(|device| !device.has_timer())
+            .map(|device| device.id)
+            .collect()
     }
 
     /// The longest timers so far and the register's, if they differ.

@@ -1,6 +1,7 @@
 //! `feederwide change`
 
 mod report;
+mod untimed;
 
 use crate::exit::{Exit, bad_input};
 use crate::folders;
@@ -37,6 +38,11 @@ pub struct Args {
     // and it is true. See journal/register.md.
     #[arg(long, value_name = "HOST", num_args = 1.., requires = "bundles")]
     vouch_for: Vec<String>,
+    /// These `untimed` devices hold no setpoint, or are off, so they may be removed although no host shows them handed back.
+    // Gains removing one that is silent or was never driven, so there is no gain to measure. Off since nothing would end
+    // a setpoint that it still holds. Give it only when a refusal names it, and it is true. See journal/devices-without-timers.md.
+    #[arg(long, value_name = "DEVICE", value_delimiter = ',', requires = "bundles")]
+    released: Vec<u64>,
     #[command(flatten)]
     access: Access,
     /// Open these switches.
@@ -143,6 +149,11 @@ fn make(args: &Args) -> Result<Exit> {
         let inquiry = if asks { args.inquire(dir)? } else { Inquiry::default() };
         let request = Request { placed, grouping, zoned, register: register.as_ref(), inquiry };
         let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
+        let mut untimed = planned.untimed_devices_that_leave(&change.remove_devices);
+        untimed.retain(|device| !args.released.contains(&device.0));
+        if !untimed.is_empty() {
+            untimed::check_handed_back(untimed, args.trusted_hosts(dir)?.1).map_err(bad_input)?;
+        }
         // A register has each device's bus, so it has been checked for this.
         let exchanged = if register.is_none() {
             numbering.exchanged(&planned, &names, &change.remove_devices)
@@ -201,16 +212,20 @@ impl Args {
         }
     }
 
-    /// Asks the hosts of the bundles in `dir` which they run. Only those are asked whose answers nobody can forge.
-    fn inquire(&self, dir: &Path) -> Result<Inquiry> {
+    /// Those hosts of the bundles in `dir` whose answers nobody can forge, and a client for each.
+    fn trusted_hosts(&self, dir: &Path) -> Result<(Vec<String>, Vec<Client>)> {
         let hosts = hosts_in(dir).map_err(bad_input)?.into_iter().filter(|host| !host.is_retired());
         let addresses = Vec::from_iter(hosts.map(|host| host.address));
-        let clients = addresses.iter().zip(self.access.clients(Some(dir), &addresses)?);
-        let (asked, clients): (Vec<_>, Vec<_>) = clients.filter(|(_, client)| client.has_token()).unzip();
+        let clients = addresses.iter().cloned().zip(self.access.clients(Some(dir), &addresses)?);
+        Ok(clients.filter(|(_, client)| client.has_token()).unzip())
+    }
+
+    /// Asks them which bundles they run.
+    fn inquire(&self, dir: &Path) -> Result<Inquiry> {
+        let (asked, clients) = self.trusted_hosts(dir)?;
         let answers = ask_all(clients, |client: Client| async move { client.status().await })?;
         let running = asked.into_iter().zip(answers);
-        let running =
-            running.filter_map(|(address, answer)| Some((address.clone(), answer.ok()?.bundle_revision?)));
+        let running = running.filter_map(|(address, answer)| Some((address, answer.ok()?.bundle_revision?)));
         Ok(Inquiry { running: running.collect(), vouched_for: self.vouch_for.iter().cloned().collect() })
     }
 

@@ -25,13 +25,6 @@ pub fn report(case: &Case, change: &Change, update: Option<&Update>, has_registe
             )
         }));
         lines.extend(update.removed_devices().into_iter().filter_map(describe_fallback));
-        lines.extend(update.removed_devices().into_iter().filter(|device| !device.has_timer()).map(|device| {
-            format!(
-                "Device {} has no revert timer, and would keep its last setpoint for good. Unless an order has handed it \
-                 back, release it on site or switch it off before you install these bundles.",
-                device.id
-            )
-        }));
     }
     lines.extend(order_of_switching(case, change, update));
     lines
