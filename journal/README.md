@@ -66,6 +66,8 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Failover](failover.md): how a standby takes over from a dead machine, and forwards round a cut.
 - [Dark sites](dark-sites.md): committing round a site that has fallen silent with its devices, against shortening the holdover.
 - [What standbys cost](copies.md): which copies a takeover needs, short heartbeats, fewer writes, and a host past its capacity.
+- [Quiet leases](quiet-leases.md): asking the members in turn, against a longer term.
+- [Standbys that do not read their copies](unread-copies.md): where a host's time and memory go, rarer votes, and a tenth of a million buses.
 - [Failover groups](failover-groups.md): how many hosts grant a lease, and how hosts join and leave.
 - [Cutting a tree among hosts](cut.md): few slow hops and few links, and the bill of each host.
 - [Switching](switching.md): changing the network while the controllers run, and sections without supply.

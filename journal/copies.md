@@ -1,7 +1,7 @@
 # What standbys cost
 
 A holder sends its standbys one compressed stream, with only the votes that a commit can name. A heartbeat that says nothing new is 18 bytes. The store packs its records, and the
-daemon sees to its socket every 100 ms. The lease itself is unchanged. A host of 120 buses still moves 8.8 GB a month, against a target of 5.
+daemon sees to its socket every 100 ms. The lease itself is unchanged. A host of 120 buses then moved 8.8 GB a month, against a target of 5. [Quiet leases](quiet-leases.md) and [unread copies](unread-copies.md) came later.
 
 ## The problem
 With standbys, copies and leases were 83% to 92% of what a host sent. Every vote and every iterate went twice to three standbys, and each of those synced it. Past 3,000 controllers on a core, hosts lost their leases.
