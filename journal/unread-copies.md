@@ -1,6 +1,6 @@
 # Standbys that do not read their copies
 
-A standby keeps the frames of its holder's stream as they came, and reads them only if it takes over. With three smaller changes, that took a quarter off a warm session's processor time.
+A standby keeps the frames of its holder's stream as they came, and reads them only if it takes over. With three smaller changes, that took a seventh to a quarter off a warm session's processor time.
 Memory and processor time are still well over their goals of 25 kB and 0.9 ms for a controller.
 
 ## The problem
@@ -29,6 +29,9 @@ The first table has what each could gain at most. They were timed only together,
 | and in each 10 s at rest, with [quiet leases](quiet-leases.md) | 0.04 | 0.02 | | |
 | kB for a controller, after two easy sessions | 74 | 60 | 25 | 3 |
 | MB written by a host of 1,000 buses | 4.5, 5.0 | 4.2, 2.5, 2.8 | 3.5, which is 1 GB a day | |
+
+A build from before some changes of the solver took 1.73, 1.39 and 1.33 ms, so the noise is large. On 2,100 buses with the test bench's node and its allocator, a session went from 1.63 ms on that build to 1.41,
+and from 1.8 to 1.2 MB written. Its memory did not fall: 98 kB, and then 100.
 
 A hard session is three times the work, and sets the memory for good: one took the earlier build to 94 kB. The later run met none, so that gain is not measured.
 
