@@ -53,5 +53,5 @@ class Device:
         contents = dict(holder=self.timer_s, lasts=lasts, values=values, is_in_force=is_in_force, is_whole=is_in_force, position=0)
         capability = dict(p_min=-NO_LIMIT, p_max=NO_LIMIT, q_min=-NO_LIMIT, q_max=NO_LIMIT, s_max=NO_LIMIT)
         resolution = dict(p=None, q=None, lacks_curves=True, capability=capability)
-        state = dict(lacks_fallback=False, lacks_q_meter=False, service="Running", is_local=False)
+        state = dict(lacks_fallback=False, lacks_q_meter=False, service="Running", is_local=False, is_polled=False)
         return {"Ok": dict(contents=contents, resolution=resolution, reading_time=dict(secs=0, nanos=0), **state)}

@@ -35,16 +35,29 @@ def uncapped_inverters_deliver_the_plan(record):
 
 
 def released_inverters_are_calm(record):
-    """Without a session's curve one is level at 0 within its bus's limits, and a release slows its ramp first."""
+    """Without a session's curve one is level at 0 within its bus's limits or is a bridge, and a release slows its ramp first."""
     net = record.network
     for device, history in record.history.items():
         at = net.index[record.bus_of[device]]
         for before, change in zip([dict(p=None), *history], history):
-            if change["curve"] and change["q"] is None and np.interp([net.v_min[at], net.v_max[at]], *change["curve"]).any():
+            is_local = change["curve"] and change["q"] is None
+            if is_local and np.interp([net.v_min[at], net.v_max[at]], *change["curve"]).any() and not is_bridge(record, change):
                 yield f"the fallback curve of device {device} is {change['curve']}"
             is_release = change["cause"] == "write" and before["p"] is not None and change["p"] is None
             if is_release and net.has_curve[net.devices.index(device)] and change["ramp"] != 1:
                 yield f"device {device} was released at {change['time']:.3f} with a ramp of {change['ramp']}% a second"
+
+
+def is_bridge(record, change):
+    """Whether this curve's level is between the last setpoint's and a newer commit's, and it ends within 60 s and a timer."""
+    history, level = record.history[change["device"]], change["curve"][1][1]
+    old = next((one for one in reversed(history) if one["time"] <= change["time"] and one["q"] is not None), None)
+    if old is None:
+        return False
+    ended = next((one["time"] for one in history if one["time"] > change["time"] and one["curve"] != change["curve"]), record.notes["end"][0]["time"])
+    newer = (voted.get(change["device"]) for session, voted in record.voted.items() if session > min(record.sessions_of(old), default=0) and record.decided(session) <= change["time"])
+    step = 1e-3 * np.abs(change["curve"][1]).max()
+    return ended <= change["time"] + 95 and any(new and min(old["q"], new["q"]) - step <= level <= max(old["q"], new["q"]) + step for new in newer)
 
 
 CHECKS = {

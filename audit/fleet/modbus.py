@@ -29,8 +29,8 @@ LIMIT_AFTER_TIMER, LIMIT_SCALE, REAL_SCALE, REACTIVE_SCALE = 14, 52, 53, 55
 RAMP, W_MAX, W_MAX_SCALE, VA_MAX, VA_MAX_SCALE = 47, 24, 43, 29, 45
 # Offsets in model 705, and in each of its three curves. The first of those is the active one.
 ADOPT, CURVE_TIMER, CURVE_AFTER_TIMER, CORNERS = 1, 5, 9, 10
-# Its width, in steps of voltage. That of a fallback curve is all of its bus's band.
-DEAD_BAND = 80
+# A session's curve is quicker than this, and a fallback curve or a bridge is not.
+RESPONSE, LOCAL_RESPONSE_S = 8, 60
 # Writing 1 to one of these restarts its timer.
 SWITCHES = {VOLT_VAR, *(CONTROLS + function.enable for function in (LIMIT, REAL, REACTIVE))}
 
@@ -70,7 +70,7 @@ class Device:
         if self.registers.get(VOLT_VAR):
             corners = struct.unpack(">8h", struct.pack(">8H", *self._curve(1)[CORNERS:]))
             curve = [[v / 1e4 for v in corners[::2]], [var * self.var_step for var in corners[1::2]]]
-            q = curve[1][1] if corners[4] - corners[2] in (0, DEAD_BAND) and corners[3] == corners[5] else q
+            q = curve[1][1] if self._curve(1)[RESPONSE] < LOCAL_RESPONSE_S and corners[3] == corners[5] else q
         return dict(p=p, q=q, cap=cap, curve=curve, ramp=self._word(RAMP))
 
     def _curve(self, number):
