@@ -47,6 +47,9 @@ The aim was 90%. The worst day had 77%, and on none were there more infeasible s
 | errors of the price in proportion; steps of half an hour | 87.7%; 87.7% | 1 | no |
 | those that were kept, with errors of the load that last 4 hours | 89.2% | 2 | |
 
+On fifteen further new days (seeds 8401 to 8403), that design won 89.2%, and the schedule 69.5%. It had 9 infeasible sessions against 27, but more than the schedule on three days. No car fleet lacked over 0.5 kWh.
+The first design was not run on those days, so the gain of this pass is shown only on the days that it was tuned on.
+
 **Earlier days.** The planner keeps each line's mean error of demand for each hour. With an outlook that lacks a daily peak, 9, 6 and 1 sessions fail on three days in a row.
 - At first the present hour's error counted at once. That hid it from the correction of the coming hours, and gave 9 infeasible sessions in place of 1.
 - The third day still lost 7 sessions, because every line was given 6% more room for reactive power, also where the loads draw none. Mending that cost 0.1 points.
