@@ -26,6 +26,9 @@ KINDS = [("cut", None), ("kill", "intact"), ("flap", None), ("kill", "old")]
 
 
 class DarkSites(Drills):
+    # With a hub, nearly every bus could be next to the dark site.
+    shapes = ["feeders", "twin", "feeder", "comb"]  # noqa: RUF012
+
     async def sessions(self) -> None:
         centre = self.storm.centre()
         for number in range(self.seed * self.rounds, (self.seed + 1) * self.rounds):
@@ -84,8 +87,12 @@ def dark_sessions(record: FleetRecord) -> Iterator[int]:
 
 
 def the_rest_is_served(record: FleetRecord) -> Iterator[str]:
+    """Unless the limits cannot be kept without the devices at and next to the dark site."""
     for session in dark_sessions(record):
         near, due = near_dark_sites(record, session), record.issues[session]["time"] + DEADLINE_S
+        left_out = [device for device, bus in record.bus_of.items() if bus in near]
+        if session not in record.commits and not record.network_of(session).problem(record.issues[session]["forecast"], left_out, 1).optimum():
+            continue
         for device in (device for device, bus in record.bus_of.items() if bus not in near):
             if not any(change["time"] <= due and session in record.sessions_followed(change) for change in record.history[device]):
                 yield f"device {device} did not get session {session} in time, although no dark site was next to it"
