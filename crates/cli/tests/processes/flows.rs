@@ -50,19 +50,24 @@ fn the_room_that_a_silent_inverter_may_take_is_not_told_as_free() {
 
 /// The proof's allowance for that range costs over 1% here, unless the bound's tolerance counts towards it.
 #[test]
-fn a_bound_holds_for_the_whole_sun_of_inverters_that_have_never_answered() {
+fn a_bound_holds_for_the_whole_sun_of_inverters_that_have_long_been_silent() {
     let bench = Bench::new(3);
     let mut buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n".to_owned();
     let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw\n".to_owned();
-    let mut forecast = format!("session,{HEADER}\n1,0,,,,,,,20,\n");
+    let mut forecast = format!("session,{HEADER}\n");
+    let mut rows = vec!["0,,,,,,,20,".to_owned()];
     for bus in 1..10 {
         let (kind, cap, range) =
             if bus % 4 == 0 { ("battery", "", "0,,-3,3") } else { ("solar", "1.5", "9,,0,9") };
         buses += &format!("{bus},{},0.25,0.05,2,0.95,1.05\n", bus - 1);
         devices += &format!("{bus},{bus},{kind},10,,-15,1000,200,{cap}\n");
-        forecast += &format!("1,{bus},,1.5,0.1,,,,,\n1,{bus},{bus},{range},,,\n");
+        rows.extend([format!("{bus},,1.5,0.1,,,,,"), format!("{bus},{bus},{range},,,")]);
     }
-    let sessions = "session,energy_price,loss_price\n1,70,400\n".to_owned();
+    let mut sessions = "session,energy_price,loss_price\n".to_owned();
+    for session in 1..=3 {
+        sessions += &format!("{session},70,400\n");
+        forecast.extend(rows.iter().map(|row| format!("{session},{row}\n")));
+    }
     for (name, text) in
         [("buses", buses), ("devices", devices), ("forecast", forecast), ("sessions", sessions)]
     {
@@ -72,7 +77,7 @@ fn a_bound_holds_for_the_whole_sun_of_inverters_that_have_never_answered() {
         "f.toml",
         "[[fault]]\nwho = { share = 0.2 }\nsession = 1\nafter_s = 0\ndo = { kind = 'unreachable' }",
     );
-    bench.succeed("sim case --out record --faults f.toml");
+    bench.succeed("sim case --out record --faults f.toml --period-s 1000");
     let record = feederwide_record::Record::read(&bench.path("record")).unwrap();
     let ranges = Vec::from_iter(record.assumed.iter().filter_map(|row| row.range));
     assert!(!ranges.is_empty() && ranges.iter().all(|range| !range.is_assumed), "{ranges:?}");
