@@ -18,7 +18,7 @@ These are from `perf` and `heaptrack` on seven daemons with standbys and advisor
 1. **Frames stay unread.** Those of devices and orders are flagged, and still read at once. So that the log stays short, the holder begins anew once it has sent 48 times the bytes of its live records, or sooner in a large shard.
    The price is those beginnings, and the reading at a takeover, which we did not time on a large shard.
 2. **An inner vote is copied as its bytes.** Its controller says which votes it stands on.
-3. **The write-ahead log is four times as long as the store.** Each page used to be written to the log and then to the file. Now most are replaced before they are folded.
+3. **The write-ahead log grows with the store,** by a page for four live records. Each page used to be written to the log and then to the file. Now most are replaced before they are folded.
 4. **Less is kept:** no second copy of the keys, no spare room in two lists, and a smaller cache.
 
 The first table has what each could gain at most. They were timed only together, in one run each on a machine with two or three runnable threads for each core. The third alone changes the bytes written.

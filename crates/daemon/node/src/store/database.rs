@@ -32,8 +32,9 @@ const LOG_FILE: &str = "state.db-wal";
 /// syncs faster than a file that grows.
 const LOG_PAGES: u32 = 128;
 
-/// Folding writes each page of the main file at most once. So a log of so many times its size saves most second writes.
-const LOG_PAGES_PER_PAGE: u32 = 4;
+/// Folding writes each page of the main file at most once. So a large store saves most second writes with a longer log, of
+/// a page for so many live records. That is a few times its own size.
+const RECORDS_PER_LOG_PAGE: usize = 4;
 
 /// A table with fewer rows is never worth sweeping.
 const SWEEP_ROWS_MIN: usize = 1024;
@@ -229,7 +230,7 @@ impl Database {
             transaction.commit()?;
             self.rows = left;
             self.live_rows = self.rows;
-            let pages = LOG_PAGES_PER_PAGE * self.ask::<u32>("PRAGMA page_count")?;
+            let pages = (self.live_rows / RECORDS_PER_LOG_PAGE) as u32;
             self.connection.pragma_update(None, "wal_autocheckpoint", pages.max(LOG_PAGES))?;
         }
         Ok(())
