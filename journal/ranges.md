@@ -157,7 +157,8 @@ The first version of that credit was wrong, and `verify`'s own enclosure showed 
 and so doubled the spreads of the trunk. With a box for each way in which phases move together, the widest spreads fell from 0.075 to 0.044 pu, and that session cost 0.5% more than the plain optimum in place of 8.6%. It exposed 97 limits in place of 2,636.
 Weighted by the multipliers, the credit was then between 92 and 101% of the enclosure's, wherever it exceeded 0.4% of the cost.
 
-Spreads outlast a session, so an early vote would have been credited for a site that had since returned. Each message now says how much of it is stale. A range that shrinks within a session can still be credited.
+Spreads outlast a session, so an early vote would have been credited for a site that had since returned. Each message now says how much of it is stale. A device that answered its probe just after the forecast was still credited, and the short sweep found that commit 2.6% over the optimum.
+So its range now counts as stale for one second, after which the device stays out. A range that shrinks later, as when a setpoint stops lingering, can still be credited.
 
 ### When there is no room
 

@@ -349,6 +349,7 @@ impl Iteration {
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let softening_at = self.soften_if_due(site, urgency, now);
+        let settling_at = self.settle_ranges_if_due(now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
@@ -396,6 +397,7 @@ impl Iteration {
             .chain(retreat_at)
             .chain(narrowing_at)
             .chain(second_try_at)
+            .chain(settling_at)
             .chain(review_at)
             .chain(softening_at)
             .filter(|due| *due > now);

@@ -75,13 +75,15 @@ pub struct Spreads {
     heard: Vec<SpreadMessage>,
     to_tell: Vec<SpreadMessage>,
     own: Spread,
+    /// Whether the bus's own ranges may yet go, in this session. They then count as left over from the last.
+    pub may_shrink: bool,
 }
 
 impl Spreads {
     /// For a bus that knows of no range.
     pub fn new(site: &Site) -> Self {
         let empty = vec![SpreadMessage::default(); site.neighbours.len()];
-        Self { heard: empty.clone(), to_tell: empty, own: Spread::default() }
+        Self { heard: empty.clone(), to_tell: empty, own: Spread::default(), may_shrink: false }
     }
 
     /// All that has been heard so far is of an earlier forecast. It still steers the search, but [earns no credit](Spread::up_to_date).
@@ -168,7 +170,8 @@ impl Spreads {
                 [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
             });
         }
-        let mut sizes = vec![(any.reach().sum(), Staleness::default())];
+        let mut sizes =
+            vec![(any.reach().sum(), if self.may_shrink { Staleness::ALL } else { Staleness::default() })];
         for (heard, child) in self.heard[site.child_ports()]
             .iter()
             .zip(&circuit.children)

@@ -115,6 +115,16 @@ impl Devices {
         true
     }
 
+    /// Whether a device that is left out would still be taken into this session, if it answered its probe.
+    pub fn may_return(&self, device: usize) -> bool {
+        self.states[device].is_left_out && self.states[device].is_probing
+    }
+
+    /// Ends that chance.
+    pub fn keep_out(&mut self, device: usize) {
+        self.states[device].is_probing &= !self.states[device].is_left_out;
+    }
+
     /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
     pub fn bear_out(&self, site: &Site, proved: &LeftOut) -> bool {
         let present = site.devices.get(proved.device).zip(self.states.get(proved.device));

@@ -25,6 +25,10 @@ const WIDEST_PU: f64 = 0.12;
 /// The same for the magnitude of an exposed balanced bus.
 const WIDEST_BALANCED_PU: f32 = 0.22;
 
+/// A silent device has so long to answer a session's probe. Only then may votes count on its range, since an earlier vote
+/// could be committed after that has gone.
+const RETURNING: Duration = Duration::from_secs(1);
+
 /// The premium, in typical prices, that turns a doubtful device to the other end of its range.
 const TURNING_PREMIUM: f64 = 0.25;
 /// From each of the [`CAUTIONS`] on, the premium below which an inverter is taken to keep the cap that its case gives it.
@@ -62,6 +66,7 @@ impl Iteration {
         let has_had_time = self.crossing.is_some_and(|crossing| crossing * CROSSINGS_FOR_CAUTION <= age);
         let caution = if has_had_time { caution } else { CAUTIONS[0].1 };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
+        self.spreads.may_shrink = ranges.iter().any(|(device, _)| self.devices.may_return(*device));
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
         if !ranges.is_empty() && self.are_ranges_too_wide(site) {
             self.devices.are_too_wide = true;
@@ -85,6 +90,16 @@ impl Iteration {
                     && spread.towards_limits[0][..2].iter().any(|swing| swing.linear > WIDEST_BALANCED_PU)
             }
         }
+    }
+
+    /// Settles which devices have ranges in this session, if that is due. Returns when it is.
+    pub(super) fn settle_ranges_if_due(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.spreads.may_shrink.then(|| self.started_at + RETURNING)?;
+        if due <= now {
+            self.problem.as_ref()?.ranges().iter().for_each(|(device, _)| self.devices.keep_out(*device));
+            self.needs_step = true;
+        }
+        Some(due)
     }
 
     /// After a step: moves each device whose fallback is doubtful to the point that needs least room.
