@@ -158,7 +158,7 @@ and so doubled the spreads of the trunk. With a box for each way in which phases
 Weighted by the multipliers, the credit was then between 92 and 101% of the enclosure's, wherever it exceeded 0.4% of the cost.
 
 Spreads outlast a session, so an early vote would have been credited for a site that had since returned. Each message now says how much of it is stale. A device that answered its probe just after the forecast was still credited, and the short sweep found that commit 2.6% over the optimum.
-So its range now counts as stale for one second, after which the device stays out. A range that shrinks later, as when a setpoint stops lingering, can still be credited.
+So its range now counts as stale for one second, after which the device stays out. That alone failed 3 seeds in 1,000 for want of the device, so a session that is stuck takes it in after all. A range that shrinks later, as when a setpoint stops lingering, can still be credited.
 
 ### When there is no room
 

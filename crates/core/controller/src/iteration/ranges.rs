@@ -63,7 +63,7 @@ impl Iteration {
     pub(super) fn update_spread(&mut self, site: &Site) {
         let Some(problem) = &self.problem else { return };
         let (age, caution) = CAUTIONS[self.range_reviews];
-        let has_had_time = self.crossing.is_some_and(|crossing| crossing * CROSSINGS_FOR_CAUTION <= age);
+        let has_had_time = self.has_had_time(age);
         let caution = if has_had_time { caution } else { CAUTIONS[0].1 };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
         self.spreads.may_shrink = ranges.iter().any(|(device, _)| self.devices.may_return(*device));
@@ -78,6 +78,10 @@ impl Iteration {
         } else {
             Spread { is_hurried: has_had_time && age > LATE, ..*self.spreads.own() }
         });
+    }
+
+    fn has_had_time(&self, age: Duration) -> bool {
+        self.crossing.is_some_and(|crossing| crossing * CROSSINGS_FOR_CAUTION <= age)
     }
 
     fn are_ranges_too_wide(&self, site: &Site) -> bool {
@@ -151,6 +155,10 @@ impl Iteration {
             for device in problem.half_circles() {
                 self.devices.keep_to_part_near(device, self.solver.setpoints()[device]);
             }
+            self.pose_again(site);
+        }
+        // A session that has had time and is still open may need the devices that came back late.
+        if self.has_had_time(age) && self.devices.readmit() {
             self.pose_again(site);
         }
         self.review_ranges_if_due(site, urgency, now)

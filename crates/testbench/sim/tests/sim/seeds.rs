@@ -18,6 +18,11 @@ fn a_short_sweep_finds_nothing() {
     assert!(applied > 750 && failed > 30 && late > 10 && in_doubt > 0, "{totals:?}");
 }
 
+#[test]
+fn a_session_that_is_stuck_takes_in_a_device_that_answered_its_probe_late() {
+    clean_sweep(39600129..39600130, small_scenario);
+}
+
 /// A bus puts two old forecasts on record just before the last session fails, and answers for them seconds later.
 #[test]
 fn a_run_waits_for_the_answers_to_older_sessions() {
