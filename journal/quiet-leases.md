@@ -38,7 +38,7 @@ A host in a set of more than seven also answers the members of its other groups.
 ## What it costs
 - If every path jumps to 2 s each way, and two of four successive renewals are lost just then, a quiet host loses its lease. It took four of six before. Its devices are held over, as in any split.
 - A quiet host that dies is shown as down after 4.4 s, and not 3. Its takeover does not wait for that.
-- A write to a device that needs a fresh renewal waits longer for it between sessions. We did not measure that.
+- Whatever needs a fresh renewal waits longer for it between sessions: a write to a device, or the answer to a neighbour that has restarted. We did not measure that.
 
 ## Links between hosts
 They are 1.1 GB of the region's 3.7, and grow with the length of a session. Sending their votes and iterates as differences was not built. [Rarer votes](unread-copies.md#rarer-waves) lost.

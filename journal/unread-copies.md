@@ -33,7 +33,8 @@ The first table has what each could gain at most. They were timed only together,
 A build from before some changes of the solver took 1.73, 1.39 and 1.33 ms, so the noise is large. On 2,100 buses with the test bench's node and its allocator, a session went from 1.63 ms on that build to 1.41,
 and from 1.8 to 1.2 MB written. Its memory did not fall: 98 kB, and then 100.
 
-A hard session is three times the work, and sets the memory for good: one took the earlier build to 94 kB. The later run met none, so that gain is not measured.
+A hard session is three times the work, and sets the memory for good: it took the earlier build to 101 kB, and the final one to 86. In that run, on a quieter machine, four easy sessions took 0.88 to 1.05 ms and wrote 2.2 to 2.7 MB.
+Two hard ones took 3.4 and 2.6 ms, and wrote 6.2 and 5.6 MB. The table is from a first version of the third change, which went by the size of the file.
 
 ## Rarer waves
 Nearly every cost goes with the number of votes. "Try rarer waves of votes" (b496f0d5) has the last row. The sessions are the five of `generate --buses 3000 --depth 150 --start 11.5 --seed 3` on three hosts and `field`.

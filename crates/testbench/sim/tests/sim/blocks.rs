@@ -53,3 +53,21 @@ fn a_wall_clock_that_is_set_back_delays_no_report_inside_a_block() {
     let own = reports.iter().filter(|row| row.bus.0 == 0).map(|row| row.time_s);
     assert!(own.reduce(f64::min).is_some_and(|time_s| time_s < 361.0), "{reports:?}");
 }
+
+/// Bus 0 is handed back just before the forecast, and the centre dies as soon as bus 2 has voted.
+#[test]
+#[should_panic(expected = "the session is lost")]
+fn known_issue_a_centre_that_dies_before_its_neighbour_has_caught_up_loses_the_session() {
+    for after_s in [52.5, 53.0, 53.5] {
+        let script =
+            at_bus(0, &format!("session = 1; after_s = {after_s}; for_s = 0.3"), "'kill', disk = 'intact'")
+                + &at_bus(1, "session = 2; after_s = 0.003; for_s = 0.3", "'kill', disk = 'intact'");
+        let period = std::time::Duration::from_secs(70);
+        let options = Options { links: Profile::Lan, period, ..crate::on_machines(3, &script) };
+        assert_eq!(
+            crate::unchecked(&sunny(3, 2, 2), &options).1.sessions[1].outcome,
+            Verdict::Applied,
+            "the session is lost"
+        );
+    }
+}
