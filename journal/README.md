@@ -96,6 +96,7 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable, and where the processor's time goes.
+- [Accepting a region](accepting-a-region.md): why the largest tree was slow, the checks of sessions round a dark site, and the full size, which misses its target.
 - [Measuring a region](measuring-a-region.md): the real layout, the synthetic region and its outages, and the served share.
 - [Simulating what ships](simulating-what-ships.md): real bundles in the sweeps, and what they found.
 - [Seeded faults and fuzzing](faults.md): what simulations with random faults first found, and whether their checks can fail.

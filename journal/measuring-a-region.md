@@ -1,6 +1,6 @@
 # Measuring a region
 
-The test bench could not measure a fleet as it stands in the field. This entry says what was added so that it can.
+The test bench could not measure a fleet as it stands in the field. This entry says what was added so that it can. [A later one](accepting-a-region.md) has the harder region, and the full size.
 
 ## The real layout
 Every link was slow, also between two buses of one process. `--layout real` makes a datagram instant and lossless if it stays on its

@@ -1,0 +1,110 @@
+# Accepting a region
+
+**The full region does not meet its target.** Trees of up to 16,000 buses served every reachable device, but the largest failed three of four sessions under ordinary outages. No check found a broken promise.
+This entry has the traces, the harder region and the stricter checks behind those figures.
+
+## Why the largest tree took 42 s
+One tree of 40,000 buses had decided every session after 42 to 46 s in the real layout, with all its silent devices `assumed`, even with no site dark. The first guess was the lower bound. That was wrong:
+a build that printed each refusal to vote showed that the centre was not even asked until the end. Every figure here is one run on a loaded machine, of the region as it was generated before
+[it was made harder](#a-harder-region), with `--start 12 --seed 7108` or `--start 18.25 --seed 7109`.
+
+There were three causes.
+
+1. **The spread of a cold iterate.** In the first half second, buses estimated that the ranges could move them by 0.1 to 7,462 pu, where the settled figure is 0.003. That marked their devices for the whole session.
+   It showed on 3,000 buses too, but only in the cold session, so totals over many sessions had hidden it.
+2. **Merged conditions.** From 9 s on only the source refused, for a high voltage, until the ranges were given up at 35 s. Small trees do not merge so many limits into so few conditions.
+3. **Ratings that creep.** With no device offline, the source refused for a current for 7 to 12 s after the streets had settled. With every link slow that lost the cold session, and one lost session in twelve is 91.7%.
+
+[The ranges](ranges.md) and [the unbalanced sessions](unbalanced-sessions.md) have the changes. Each column has only its own.
+
+| 40,000 buses, decided after | before | with the ranges' change | with the solver's |
+| --- | --- | --- | --- |
+| real layout, noon, cold, no fault | 13.1 s | | |
+| the same, with 5% of the devices offline | 45.6 s, marked | 18.5 s, unmarked | |
+| the same, warm | 47.6 s, marked | | |
+| slow links, no fault, noon, cold | failed | | 27.9 s, applied at 45.7 |
+| the same, warm | 18.8 s, applied at 35.3 | | |
+| slow links, no fault, evening, cold | failed | | 32.9 s, applied at 49.6 |
+| the same, warm | 32.0 s, applied at 50.1 | | |
+
+## A harder region
+- **Devices inside the tree.** 15% of a street's poles and 4% of a feeder's now have a meter, so a buffer can cost a served device.
+- **Steppers.** Each feeder has a capacitor, and a regulator every 80 spans. They begin in the positions that the lines were sized for, so the first session has a solution.
+  They drop out and go dark, but none is among the 5% that are offline throughout: a silent stepper under its own control fails every session, since nobody knows where it stands.
+- **Areas.** Zones and the area outage follow the lines, and no longer the hosts' numbers.
+
+Two kindnesses stay. Only inverters have a `fallback_kw`, since it caps an injection: a battery's fallback is to idle, and a load's to draw what it prefers. And each street can carry its own fallbacks, or a session with a dark site there would have no solution.
+
+## The checks
+| what passed or was misreported | now |
+| --- | --- |
+| A session round a dark site was `late` | Nothing waits for a bus that has no setpoint, at or next to one that has a left-out device and has not released. That needs no new row, so old records are judged alike |
+| Any fault in a tree excused any late bus, and 5% of the devices always have one | A device excuses its bus and the adjacent ones. A site that has been dark for a minute excuses no more than that |
+| A needless buffer | It is a breach if its neighbour released within 40 s with no news, or has had none for longer than any setpoint lasts |
+| The plant's excursions while a device lingered | They have the stage `partly_applied`, and are judged |
+
+Letting buffers log an apply was the other way. It was not built: promise 2 is judged by buses, and the lingering bus has not released.
+
+The new stage went wrong twice. It first counted a device that had been released from the session's own setpoint as obeying, which failed 1 of 800 seeds. The mend for that made the plant sample one moment for ever, and was merged without having been run.
+
+The outside referee finds no broken promise in a record with a cut-off site, if it is told that the buffers' devices were unreachable. It calls the session late. It does not know of buffers, so it must object to those devices otherwise.
+They are not added to `unreachable.txt`, which would be untrue.
+
+## Searches on whole hosts
+The agreement's model has no timers, and the lease's has no devices. Hosts cannot be copied or compared, so these searches run every sequence from the start, on one schedule of datagrams. They are exhaustive only in the faults' order.
+
+| search | runs | result |
+| --- | --- | --- |
+| A site is cut off. Then any two of: it or its standby flaps or restarts, it is paused unseen, or a session is published. Two waits, and four sets of timers | 576 | ended, with no finding |
+| The same with any three | 6,912 | not run |
+| One split of 14 hosts with leases on both sides, at eight moments and of three lengths | 24 | ended, with no finding |
+| Two splits | 216 | stopped after four minutes |
+| Three | 1,944 | not run |
+
+No planted bug was tried on them. The one that was meant to serve, lengthening a holdover while no standby hears, broke nothing.
+
+## Left as it is
+- **A successor withdraws its predecessor's vote** until it has cast its own. Keeping the old one would commit setpoints for devices that are known to be gone. The cost on the largest tree was not measured.
+- **A device that is removed while its home is silent** blocks votes for 500 s. No range covers a device that the bus no longer has, and the sessions fail safely.
+- Seed 5081 of `sweep --sites` no longer fails. Its faults were not kept, so that does not show a mend.
+
+## The acceptance
+These ran at noon on new seeds, with `bursty` links, in the optimised development build of `fdc12d62` with `Keep room for silent devices whatever it costs`. That was before the leases became quiet.
+The machine's load was 50 to 160, and 300 tree-sessions did not fit. The slow run was stopped after its second deadline, and was not verified. `verify` passed all the others.
+
+| buses, trees | seed | layout and faults | sessions | served | the last device was told after |
+| --- | --- | --- | --- | --- | --- |
+| 120,000, ten | 913401 | real, `outages` | 2 | **83.2%** (99 asked); 50.1% on the largest tree (97 asked) | largest tree: **failed**, then 13.9 s. Second largest: 49 and 51 s, as `assumed`. The other eight decided within 10 s |
+| 40,000, one | 913402 | slow, `outages` | 2 | **none** | both failed |
+| 6,000, one | 913403 | real, none | 4 | 100% | 3.1 s in the median, and 7.1 s at most |
+| the same | | real, `area-sites` | 4 | 100%, a quarter of it under a mark | 9.9 and 17.2 s |
+| the same | | real, `area-devices` | 4 | 100% | 6.5 and 11.1 s |
+| 12,000, one, on 100 real processes | 913404 | real, `area-sites` | 3 | 100%, 63% of it under a mark | 16.5, 51.1 and 46.9 s |
+
+In the full region a machine used 10.3 GB a month, none saw a whole tree, and none more than 862 buses. Every device that was not served was in the one failed session, which the central solver shows to have a solution.
+Those two sessions took 4,423 core-seconds with `verify`, and 9.5 GB. That is 18 ms for a bus and session, with half of them cold. The slow run took over 3,890.
+
+| 6,000 buses, 20 minutes from 11:30 | money | kWh curtailed | s outside the limits |
+| --- | --- | --- | --- |
+| without faults | 32 | 40 | 22 |
+| `area-sites` adds | 27 | 275 | 136 |
+| `area-devices` adds | 50 | 469 | 224 |
+
+**What stops it is not proved.** All three failures were "not converged", and each had a site that was dark from before the first forecast. What is known:
+
+- Before a tree's first commit, a standby cannot tell what a dark site's devices hold. So their ranges are their whole ratings, with all their reactive power, and a load may even inject. On 1,500 buses that alone made three cold sessions take 11, 17 and 33 s.
+- The second largest tree had sites cut off, and the real processes had a dead area. Both committed only after giving up the ranges at 35 s. With slow links there is no time for that.
+- Without faults the largest tree commits its cold session with slow links. But that was measured before it had steppers, so those are not ruled out.
+
+Next would be the largest tree without faults, to rule the steppers out, and then with one dark site at a time.
+
+## What a simulation costs
+The 22 ms for a bus and session came from sessions of 45 s, and not from the simulator. With quick sessions, 3,000 buses in the real layout take 3.7 ms. The profile is flat, so nothing was changed.
+
+| share of the processor time | 3,000 buses, real layout | 40,000 buses, slow links, 8 s of one session |
+| --- | --- | --- |
+| votes' summaries | 8% | 21% |
+| iterating | 14% | 8% |
+| leases, and taking in copies | 22% | 7% |
+| making copies | 2% | 8% |
+| the simulator's look at each iterate | 4% | under 2% |
