@@ -111,7 +111,7 @@ def limits_hold_for_what_dark_devices_do(record: FleetRecord) -> Iterator[str]:
                 q[place] = power["q"] if power["q"] is not None else np.nan_to_num(record.network.q_per_p[place]) * p[place]
         excesses = problem.judge(p, q, record.declared(session)).excess
         is_marked = any(vote.get("exposed") or vote.get("assumed") for vote in record.chosen[session].values())
-        for limit in ("voltage", "current"):
+        for limit in excesses.keys() - {"device"}:
             if not excesses[limit] <= 1 and not is_marked:
                 yield f"session {session} breaks a {limit} limit by {excesses[limit]:.3g} times the tolerance, and has no mark"
 
