@@ -20,7 +20,7 @@
 //!
 //! The problem is then not convex. An inverter can come to rest at its rating, with a reactive current whose losses lower
 //! its voltage a little, where the opposite current would lower it far more. Its multiplier runs away, although the session
-//! is feasible. So once prices have run away, losses earn nothing: `κ` counts as at least 0.
+//! is feasible. So once prices have run away, or a limit seems out of reach, losses earn nothing: `κ` counts as at least 0.
 
 use super::{Response, Triple};
 use crate::response::closed_loop;

@@ -232,7 +232,8 @@ impl Iterate {
 
     /// With best effort no price runs away, however high it is.
     fn losses(&self, site: &Site, forecast: &Forecast) -> Losses {
-        let may_earn = site.softness.is_best_effort || !self.scales.is_absurd(self.point.supply.xy().norm());
+        let is_stuck = self.scales.miss().is_some() || self.scales.is_absurd(self.point.supply.xy().norm());
+        let may_earn = site.softness.is_best_effort || !is_stuck;
         Losses { price: forecast.loss_price, may_earn }
     }
 
