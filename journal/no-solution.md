@@ -44,3 +44,6 @@ In lockstep without links, the second sessions of the new seeds 41 to 46 all nam
 ## At full size
 
 The first session of `generate --unbalanced --start 18 --seed 510002`, with 12,000 buses and every link slow, leaves no bus in doubt. But it names no limit: it says only that no setpoints were found that keep them all.
+
+**A false miss at a negative price.** With energy at -200, a feasible tree of 30 buses failed in 2 of 10 draws of its links, and later in 6, each time blaming a voltage 0.011 pu too high.
+An inverter had come to rest on the wrong side of its circle. Runaway prices used to end that, by letting losses earn nothing, but the nearest miss keeps prices bounded. Losses now earn nothing during that search too, and 20 of 20 draws commit.
