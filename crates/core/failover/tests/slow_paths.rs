@@ -118,6 +118,20 @@ fn leases_are_won_kept_and_taken_over_at_every_specified_delay() {
     }
 }
 
+/// The standby must go on watching the devices, since the home may have made a stale write as it woke.
+#[test]
+fn a_woken_home_that_learns_of_its_successor_from_a_neighbour_does_not_end_that_lease() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    let paused = fleet.hosts[0].take();
+    fleet.run_for(Duration::from_secs(20));
+    let (epoch, now) = (fleet.held[&(1, 0)], fleet.now);
+    fleet.hosts[0] = paused;
+    fleet.host(0).outbid(HostId(0), epoch, now);
+    fleet.run_for(Duration::from_secs(4));
+    assert_eq!(fleet.held.get(&(1, 0)), Some(&epoch));
+}
+
 #[test]
 fn a_standby_that_has_missed_a_change_leaves_a_takeover_to_the_next() {
     let mut fleet = Fleet::new(3, Duration::from_millis(50), Some(HostId(1)));
