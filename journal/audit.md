@@ -352,3 +352,50 @@ All in the dev profile. During the round, 136 threads were runnable on 32 cores 
 - `verify` takes an exposure on trust, lets one bus's exposure excuse the plant at another, and accepts a needless buffer.
 - Device meters in the sweeps lie for 12 s in 144, and not in 24. The old workload passed only through a bug.
 - The tests that a diverged iterate blames no limit had been deleted. One is back.
+
+## The outside audit after room, bridges and quiet leases
+
+All in the dev profile, with unchanged scripts unless it says otherwise. A round ran 36 scenarios at a time, and took 9 minutes.
+On 32 cores, 88 threads were runnable on average in the first and 226 in the second. No failure came from load.
+
+| commit | what was run | result |
+| --- | --- | --- |
+| 9eb29e83 | both sets of reproductions | 80 of 84, and 32 of 32. K4 and H6 to H8 fail as before |
+| 9eb29e83 | the round, seed 3184600 | 119 of 123, and 54 of 56 rows. 1,536 sessions, 1,672 checks by power flow. No fixable exception |
+| 7d80467c | the round, seed 5729300 | 120 of 123. Rows 3, 40 and 62 are broken, and 22 is unclear |
+| 7d80467c | both sets of reproductions; adapted `changeover_restart`, both ways | 80 of 84, and 32 of 32; both pass |
+
+### A woken home ended its successor's lease
+`stop_at_write stops` failed in both its forms in the first round: a machine that woke with stopped clocks wrote up to three times to a device, where one write is allowed.
+It was first taken for a whole stale setpoint. That was wrong: the record has one stale value for each device, and the log shows that the home had the lease again 2 s later.
+
+The mend of too low an epoch lets a member report an epoch that keeps it from granting, and the holder then gives up its lease. It did so for an equal epoch too.
+A woken home that learns its successor's epoch from a neighbour reports just that. So the standby left after about a second, in 3 runs of 8 before it had undone the stale write, which then stood for 3 s.
+
+| build | runs of 8 that pass |
+| --- | --- |
+| before the mend of too low an epoch | 8 |
+| 9eb29e83 | 0 |
+| with only a higher epoch ending a lease, as in 7d80467c | 8 |
+
+A test in the failover crate's `slow_paths` fails without that. The kept scenario of too low an epoch still passes, and so do 100 seeds of `sweep --failover --layout real` from 31846000.
+A member that has only heard of an equal epoch does not grant that lease, as before either mend.
+
+### The other findings
+| finding | what its record shows |
+| --- | --- |
+| `gale 5729312 tca` | A switch was moved and moved back within a second. One host skipped the middle bundle, and applied a session on its old one, which was right again. When it loaded the newest, its three rewired buses released until the next commit, 2 s later. A script with just those steps and no fault fails alike on f51b563a and on 7d80467c. It is not mended, and has no test in this repository |
+| `changeover_restart`, twice in each round | The withdrawn promise. In the second round both also count releases without a commit. The hosts were killed about 20 ms after those releases, and their logs have the commit |
+| X19, twice in `gale 5729302 fsv 2` | The check looks at one instant. A handback, and a takeover after a cut, fell on it |
+
+### The second reading of the tests
+It covered changed and deleted tests, and not new files of tests.
+
+- **Promise 5 is weaker.** Its optimum now keeps the room that the commit keeps. `verify` credits an outer enclosure, up to two tolerances more than the commit leaves, for ranges that are the votes' own word. It also credited `assumed` devices, which is mended.
+- **Promise 2 is narrower.** A bridge can keep the old session's very power beside a neighbour's new setpoint. The simulator counts it as released, and sweeps check neither its value nor its age.
+- **Promise 3 gives way at a client that polls,** which can be late with no fault and has no holdover.
+- A lingering range no longer holds the old reactive power together with no real power, and balanced buses can now be `assumed` for their width.
+- `verify` is stricter on exposures, late buses and needless buffers. But it judges no excursion while an assumed device holds a setpoint, and no loose mark within 60 s of a controller's start.
+- A session counts as applied without its buffers, and a bus can count as one although no device lingers. So those figures cannot be compared with earlier ones.
+- The test of costly room lost its unbalanced trees, and the test that the region has solutions went from 1,500 buses to 2,400.
+- The model check, the kept scenarios and the planted bugs became stricter. This audit's allowances for 503 and for buffers are narrow, but its trials with a broker no longer notice a refused newest forecast.
