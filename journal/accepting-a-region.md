@@ -108,3 +108,6 @@ The 22 ms for a bus and session came from sessions of 45 s, and not from the sim
 | leases, and taking in copies | 22% | 7% |
 | making copies | 2% | 8% |
 | the simulator's look at each iterate | 4% | under 2% |
+
+**The regulators alone are not the cause.** At 7d80467c, the same tree of 40,000 buses commits both sessions with every link slow, without faults and with 5% of its devices offline, with no limit exposed.
+That leaves the dark sites, or something that was mended in between: the run with outages was not repeated on that build.

@@ -532,7 +532,9 @@ fn a_silent_device_without_a_timer_holds_its_neighbour_although_the_disk_is_lost
     rig.inverters.set_mood(0, "well");
     wait_until("it has let go", || rig.bus_of(0)["devices"][0]["state"] == "released");
     rig.run_session(3);
-    assert_says(&rig.bench.succeed("change case --remove-device 0 --bundles bundles"), "has no revert timer");
+    let remove = "change case --remove-device 0 --bundles bundles";
+    assert_says(&rig.bench.exits(remove, 2), "has no revert timer");
+    rig.bench.succeed(&format!("{remove} --released 0"));
 }
 
 #[test]
