@@ -205,6 +205,8 @@ impl Page {
     fn datagrams(&mut self, wire: WireCounters, buses: &[BusStatus]) {
         self.counter("datagrams_sent", "Datagrams sent over UDP", wire.sent);
         self.counter("datagrams_received", "Datagrams received over UDP", wire.received);
+        self.counter("sent_bytes", "Bytes sent over UDP, with headers", wire.sent_bytes);
+        self.counter("received_bytes", "Bytes received over UDP, with headers", wire.received_bytes);
         let counters = || links_of(buses).map(|link| link.counters);
         let dropped = [
             ("unsent", wire.unsent),

@@ -419,6 +419,8 @@ components:
             stray: { type: integer, description: For no link of this node. }
             other_version: { type: integer, description: In another version of the wire format. }
             internal: { type: integer, description: Between the node's own buses. }
+            sent_bytes: { type: integer, description: With the UDP and IPv4 headers. }
+            received_bytes: { type: integer, description: With the UDP and IPv4 headers. }
         store:
           type: object
           properties:

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use feederwide_controller::{Address, FRAMING, addressee, version_of};
 use feederwide_failover::sender_of;
 use feederwide_host::Refusal;
-use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train};
+use feederwide_model::{HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES, Train};
 use routes::Destination;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -45,6 +45,12 @@ pub struct WireCounters {
     pub other_version: u64,
     /// Delivered between two of the node's own controllers.
     pub internal: u64,
+    /// The bytes of those that were sent, with their UDP and IPv4 headers.
+    #[serde(default)]
+    pub sent_bytes: u64,
+    /// Likewise of those that were received.
+    #[serde(default)]
+    pub received_bytes: u64,
 }
 
 impl WireCounters {
@@ -162,7 +168,10 @@ impl Wire {
 
     fn send(&mut self, datagram: &[u8], address: SocketAddr) {
         match self.socket.get_ref().send_to(datagram, address) {
-            Ok(_) => self.counters.sent += 1,
+            Ok(length) => {
+                self.counters.sent += 1;
+                self.counters.sent_bytes += (length + HEADER_BYTES) as u64;
+            }
             Err(_) => self.counters.unsent += 1,
         }
     }
@@ -183,6 +192,7 @@ impl Wire {
                 Err(_) => continue,
             };
             self.counters.received += 1;
+            self.counters.received_bytes += (datagram.len() + HEADER_BYTES) as u64;
             let outcome = match sender_of(datagram) {
                 Some(from) => self.take_from_host(from, datagram),
                 None => deliver(datagram),
