@@ -180,3 +180,30 @@ are virtual. The runs on one machine had 32 Xeon cores (EPYC for `lan`). In the 
     feederwide run CASE --out DIR --processes N --period-s 62 [--links lan] [--solver plain]
 
 Each row but the one for `lan` is a single run, and those without standbys are from `e2e055f` or earlier. [The daemon's entry](daemon.md) has the runs on one machine.
+
+## A whole region, with a zone that loses its power
+
+### The question
+
+This was written before any machine was borrowed.
+
+**Do groups that are spread over a whole fleet keep their leases on a real network, with real unsynced writes lost, when a zone loses its power at the busiest moment of a session?**
+We will count the leases that hosts without a fault lost against their will. The answer is yes if there are none, every dark shard is taken over, and `verify` finds no promise broken.
+
+One machine cannot say. There, 12,000 buses on 100 processes served every reachable device through an area outage. But its `power_loss` is a plain kill, which keeps the page cache.
+Its datagrams never leave the kernel, and all its hosts share one clock and one disk. Nor can it carry the target's 120,000 unbalanced buses on 1,000 hosts in real time:
+
+    feederwide generate CASE --region --buses 6000 --trees 1 --start 11.5 --sessions 2 --seed 770002
+    feederwide run CASE --out DIR --processes 50 --failover --links bursty --layout real --period-s 62 --faults CASE/outages.toml
+
+In the development build, a host used 2.8 s of processor time on average, and 4.3 s at most, for a cold session, a warm one and three idle minutes. The cold session took 7 s.
+So 1,000 hosts want about 1,000 core-seconds within 7 s, which is 150 cores. On 32 they would queue for half a minute, against a lease of 5 s, and a lost lease would say nothing of a real fleet.
+
+### The smallest size that answers it
+
+All 1,000 hosts run, ten to a machine, on **100 machines of two cores**. Four more simulate the devices. That is 208 cores, for about half an hour.
+
+- The cores are those 150, and a third more for the tunnels that carry the machines' traffic, the feeders and the takeovers.
+- A zone must be whole machines, since only those can lose their power. The region has twenty zones of 50 hosts, so each gets five.
+- Traffic inside a machine has no delay, so no two neighbours and no two members of a group may share one. Five machines a zone leave room for that.
+- Fewer, larger machines would take as many cores. One machine a host would take five times as many, and put no further link or lease on the real network.
