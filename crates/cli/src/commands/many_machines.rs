@@ -1,11 +1,17 @@
-//! `feederwide feed`, `plant`, `collect` and `merge`: the parts of a run on many machines.
+//! `feederwide feed`, `plant`, `outages`, `collect` and `merge`: the parts of a run on many machines.
 
 use super::run::print_plant;
 use crate::exit::{Exit, bad_input};
-use crate::{output, scenario};
+use crate::scenario::PolicyFlags;
+use crate::{hosts, output, scenario};
 use anyhow::Result;
-use feederwide_fleet::{Logbooks, Timetable};
+use feederwide_channel::LinkLayout;
+use feederwide_faults::Script;
+use feederwide_fleet::{Logbooks, Outage, ScriptedFleet, Timetable};
 use feederwide_grid::Case;
+use feederwide_model::Policy;
+use feederwide_node::files;
+use feederwide_sim::{Faults, Options};
 use feederwide_testnode::BenchConfig;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -38,10 +44,67 @@ pub struct Plant {
     /// The folder for the devices' logbook, which `collect` and `merge` read like a host's.
     #[arg(long, value_name = "DIR")]
     record: PathBuf,
+    /// Put devices out of reach as this file from `feederwide outages` says.
+    #[arg(long, value_name = "FILE", requires = "start")]
+    outages: Option<PathBuf>,
+    /// When session 1 is due, in seconds since 1970.
+    #[arg(long, value_name = "SECONDS", requires = "outages")]
+    start: Option<u32>,
 }
 
 pub fn plant(args: &Plant) -> Result<Exit> {
-    feederwide_fleet::serve_plant(args.listen, &args.record)?;
+    let outages: Vec<Outage> =
+        args.outages.as_deref().map_or(Ok(Vec::new()), files::read_json).map_err(bad_input)?;
+    feederwide_fleet::serve_plant(args.listen, &args.record, outages, args.start.unwrap_or_default().into())?;
+    Ok(Exit::Success)
+}
+
+#[derive(clap::Args)]
+struct FleetFaults {
+    /// The fault script of a fleet with standbys.
+    #[arg(long, value_name = "FILE", requires = "hosts")]
+    faults: Option<PathBuf>,
+    /// The list of hosts that the fleet was provisioned from.
+    #[arg(long, value_name = "FILE", requires = "faults")]
+    hosts: Option<PathBuf>,
+    /// The time from one forecast to the next.
+    #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = scenario::period, requires = "faults")]
+    period_s: Duration,
+}
+
+impl FleetFaults {
+    fn read<'a>(&self, case: &'a Case, policy: Policy) -> Result<Option<ScriptedFleet<'a>>> {
+        let (Some(script), Some(list)) = (&self.faults, &self.hosts) else { return Ok(None) };
+        let options = Options {
+            faults: Faults::Scripted(Script::read(script)?),
+            hosts: hosts::read(list)?,
+            period: self.period_s,
+            layout: LinkLayout::Real,
+            policy,
+            ..Options::default()
+        };
+        ScriptedFleet::new(case, options).map(Some)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("faults", |faults| faults.required(true)))]
+pub struct Outages {
+    /// The folder that holds the case.
+    case: PathBuf,
+    #[command(flatten)]
+    fleet: FleetFaults,
+    /// The file to write, for `plant` and `scripts/machine.py`.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+pub fn outages(args: &Outages) -> Result<Exit> {
+    let case = Case::read(&args.case)?;
+    let fleet = args.fleet.read(&case, Policy::Strict).map_err(bad_input)?.expect("a script is required");
+    let outages = fleet.outages();
+    files::write_json(&args.out, &outages, files::PUBLIC)?;
+    say!("Wrote {} outages into {}.", outages.len(), args.out.display())?;
     Ok(Exit::Success)
 }
 
@@ -65,6 +128,7 @@ pub fn collect(args: &Collect) -> Result<Exit> {
 }
 
 #[derive(clap::Args)]
+#[command(mut_group("PolicyFlags", |policy| policy.requires("faults")))]
 pub struct Merge {
     /// The folder that holds the case.
     case: PathBuf,
@@ -74,14 +138,20 @@ pub struct Merge {
     /// The folder to write the record into.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    #[command(flatten)]
+    fleet: FleetFaults,
+    #[command(flatten)]
+    policy: PolicyFlags,
 }
 
 pub fn merge(args: &Merge) -> Result<Exit> {
     let case = Case::read(&args.case)?;
+    let fleet = args.fleet.read(&case, args.policy.level()).map_err(bad_input)?;
     let logbooks = Logbooks::read(&args.logbooks).map_err(bad_input)?;
     logbooks.check_complete(&case).map_err(bad_input)?;
     let (hosts, plants) = logbooks.count();
     print_plant(&logbooks.merge(&case, &args.out)?)?;
+    fleet.map(|fleet| fleet.write_into(&args.out)).transpose()?;
     say!("The record of {hosts} hosts and {plants} plants is in {}.", args.out.display())?;
     Ok(Exit::Success)
 }

@@ -112,6 +112,8 @@ pub enum Develop {
     Feed(many_machines::Feed),
     /// Simulate a test bench's devices on a machine of their own, until stopped.
     Plant(many_machines::Plant),
+    /// Turn a fault script into the list of outages that a test bench's machines carry out.
+    Outages(many_machines::Outages),
     /// Pack a test bench host's logbooks into one small file.
     Collect(many_machines::Collect),
     /// Merge the logbooks of many hosts into one record.
@@ -152,6 +154,7 @@ impl Command {
             Self::Develop(Develop::Install(args)) => install::run(&args, feederwide_testnode::load),
             Self::Develop(Develop::Feed(args)) => many_machines::feed(&args),
             Self::Develop(Develop::Plant(args)) => many_machines::plant(&args),
+            Self::Develop(Develop::Outages(args)) => many_machines::outages(&args),
             Self::Develop(Develop::Collect(args)) => many_machines::collect(&args),
             Self::Develop(Develop::Merge(args)) => many_machines::merge(&args),
         }

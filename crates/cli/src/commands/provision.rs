@@ -5,7 +5,7 @@ use crate::folders;
 use crate::hosts::HostList;
 use crate::scenario::{PolicyFlags, read_case};
 use anyhow::{Context, Result, anyhow, ensure};
-use feederwide_channel::Profile;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_grid::Names;
@@ -51,6 +51,13 @@ pub struct Args {
     // For its gain and when to turn it on, see `BenchConfig::emulation` and journal/many-machines.md.
     #[arg(long)]
     emulate: bool,
+    /// Which links are emulated: slow, for all of them, or real, for only those between hosts.
+    #[arg(long, value_name = "NAME", default_value_t, requires = "emulate")]
+    layout: LinkLayout,
+    /// The network itself has the profile's loss, and up to this much delay. The nodes add only what goes beyond that.
+    // For its gain and when to give it, see `EmulationConfig::real_delay_ms` and journal/many-machines.md.
+    #[arg(long, value_name = "MS", requires = "emulate")]
+    real_delay_ms: Option<u16>,
     /// The seed of the emulated losses and delays. Keys never come from it.
     #[arg(long, value_name = "N", default_value_t = 1, requires = "emulate")]
     seed: u64,
@@ -149,8 +156,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     Numbering::write(&names, &transaction.aside(&args.out)?)?;
     let emulation = args.emulate.then_some(EmulationConfig {
         profile: args.links,
-        layout: Default::default(),
+        layout: args.layout,
         seed: args.seed,
+        real_delay_ms: args.real_delay_ms,
     });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };

@@ -15,6 +15,7 @@ mod inverters;
 mod maintenance;
 mod operating;
 mod orders;
+mod outages;
 mod provisional;
 mod publish;
 mod region;

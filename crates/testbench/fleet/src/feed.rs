@@ -101,7 +101,7 @@ async fn keep_delivered(client: &Client, forecast: &Submission, closes: Instant)
 }
 
 /// A time that has passed is now.
-fn instant(time: SystemTime) -> Instant {
+pub(crate) fn instant(time: SystemTime) -> Instant {
     Instant::now() + time.duration_since(SystemTime::now()).unwrap_or_default()
 }
 

@@ -2,6 +2,8 @@
 //!
 //! The physics is worked out from those notes afterwards, so that it never competes with the nodes for a core.
 
+use crate::feed::instant;
+use crate::outages::{Loss, Outage};
 use anyhow::{Context, Result};
 use feederwide_model::{BusId, DeviceId, HostId, Instant};
 use feederwide_node::listen;
@@ -14,7 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -47,11 +49,16 @@ pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Gate
 }
 
 /// Simulates the devices of any node that connects to `address`, for ever, with their logbook in `dir`.
-pub fn serve_plant(address: SocketAddr, dir: &Path) -> Result<()> {
+///
+/// The times of the `outages` count from `start_unix_s`.
+pub fn serve_plant(address: SocketAddr, dir: &Path, outages: Vec<Outage>, start_unix_s: f64) -> Result<()> {
     allow_many_connections()?;
     tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(async {
         // A run may have many plants, whose logbooks are told apart by their names.
-        start(address, dir, &format!("plant-{:016x}", rand::random::<u64>()))?;
+        let (gateway, _) = start(address, dir, &format!("plant-{:016x}", rand::random::<u64>()))?;
+        for outage in outages {
+            tokio::spawn(suffer(gateway.clone(), outage, start_unix_s));
+        }
         std::future::pending().await
     })
 }
@@ -80,6 +87,21 @@ async fn obey(stream: TcpStream, gateway: Gateway) -> Result<()> {
         lines.get_mut().write_all(answers.as_bytes()).await?;
     }
     Ok(())
+}
+
+async fn suffer(gateway: Gateway, outage: Outage, start_unix_s: f64) -> Option<()> {
+    for (time_s, begins) in [(Some(outage.from_s), true), (outage.until_s, false)] {
+        let since_1970 = Duration::try_from_secs_f64(start_unix_s + time_s?).ok()?;
+        tokio::time::sleep_until(instant(UNIX_EPOCH + since_1970)).await;
+        match &outage.loss {
+            &Loss::Device { bus, device } => gateway.cut_off(bus, device, begins),
+            Loss::Modem { host, buses } => {
+                gateway.isolate(*host, begins.then(|| buses.iter().copied().collect()))
+            }
+            Loss::Process { .. } | Loss::DiskSpace { .. } => {}
+        }
+    }
+    Some(())
 }
 
 async fn run_timers(gateway: Gateway) {

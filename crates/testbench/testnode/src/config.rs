@@ -40,6 +40,17 @@ pub struct EmulationConfig {
     pub layout: LinkLayout,
     /// The seed of its losses and delays.
     pub seed: u64,
+    /// The real network has the profile's loss, and up to this much delay. Only longer delays are then added.
+    // Gains spells of congestion on a network that can only be given a steady delay. That has no measured figure. Off
+    // since most test networks are fast and lose nothing. Set it if yours has been slowed. See journal/many-machines.md.
+    pub real_delay_ms: Option<u16>,
+}
+
+impl EmulationConfig {
+    /// For a network that neither loses nor delays anything itself.
+    pub fn new(profile: Profile, layout: LinkLayout, seed: u64) -> Self {
+        Self { profile, layout, seed, real_delay_ms: None }
+    }
 }
 
 impl BenchConfig {
@@ -129,7 +140,12 @@ mod tests {
                 elsewhere,
                 host: feederwide_model::HostId(2),
             }),
-            emulation: Some(EmulationConfig { profile: Profile::Field, layout: LinkLayout::Real, seed: 7 }),
+            emulation: Some(EmulationConfig {
+                profile: Profile::Field,
+                layout: LinkLayout::Real,
+                seed: 7,
+                real_delay_ms: Some(70),
+            }),
         };
         for config in [config, BenchConfig::default()] {
             let (read, rest) = BenchConfig::split(&config.join(PLAIN).unwrap()).unwrap();

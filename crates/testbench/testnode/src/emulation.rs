@@ -17,6 +17,7 @@ use feederwide_node::{BundleError, files};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// In a bundle, optionally: the links that a test bench has cut or made lossy. It is read again on SIGHUP.
 const LOSSES_FILE: &str = "losses.json";
@@ -74,8 +75,8 @@ pub(crate) struct EmulatedLinks {
     /// This host's number, with standbys.
     host: HostId,
     losses: Vec<LinkLoss>,
-    /// Each gets its channel when it is first used.
-    channels: HashMap<(Way, Profile), Channel>,
+    /// By way, and by whether that is inside the node. Each is made when it is first used, and has its usual loss beside it.
+    channels: HashMap<(Way, bool), (Channel, f64)>,
     /// From each other host. They lose nothing.
     arrivals: HashMap<HostId, Channel>,
 }
@@ -94,16 +95,23 @@ impl EmulatedLinks {
     }
 
     fn channel(&mut self, way: Way, is_internal: bool) -> &mut Channel {
-        let EmulationConfig { profile, layout, seed } = self.config;
+        let EmulationConfig { profile, layout, seed, real_delay_ms } = self.config;
         let profile = if is_internal && layout == LinkLayout::Real { Profile::Lan } else { profile };
-        self.channels.entry((way, profile)).or_insert_with(|| {
+        let (channel, _) = self.channels.entry((way, is_internal)).or_insert_with(|| {
             let mut channel = match way {
                 (Some(address), _) => Channel::new(profile, seed, address.from, address.to),
                 (None, to) => Channel::between_hosts(profile, seed, self.host, to.unwrap_or_default()),
             };
-            channel.set_loss(loss_on(way, &self.losses).unwrap_or(profile.loss()));
-            channel
-        })
+            let usual_loss = if is_internal || real_delay_ms.is_none() { profile.loss() } else { 0.0 };
+            channel.set_loss(loss_on(way, &self.losses).unwrap_or(usual_loss));
+            (channel, usual_loss)
+        });
+        channel
+    }
+
+    /// Until when to hold a datagram between nodes that is to arrive at `due`.
+    fn held_until(&self, now: Instant, due: Instant) -> Instant {
+        now + (due - now).saturating_sub(Duration::from_millis(self.config.real_delay_ms.unwrap_or(0).into()))
     }
 }
 
@@ -130,7 +138,9 @@ impl Scheduler for EmulatedLinks {
             (first, last, survivors) = (first.min(time), last.max(time), survivors + 1);
         });
         let parcels = [(first, survivors.min(1)), (last, survivors.saturating_sub(1))];
-        parcels.into_iter().filter(|&(_, copies)| copies > 0).for_each(|(time, copies)| send(time, copies));
+        for (time, copies) in parcels.into_iter().filter(|&(_, copies)| copies > 0) {
+            send(self.held_until(now, time), copies);
+        }
     }
 
     fn arrival(&mut self, now: Instant, from: HostId, payload_bytes: usize) -> Instant {
@@ -139,14 +149,15 @@ impl Scheduler for EmulatedLinks {
             channel.set_loss(0.0);
             channel
         });
-        channel.send(now, Train::single(payload_bytes)).unwrap_or(now)
+        let due = channel.send(now, Train::single(payload_bytes)).unwrap_or(now);
+        self.held_until(now, due)
     }
 
     /// Gives the listed directions their losses, and all others the profile's.
     fn reload(&mut self) -> Result<(), BundleError> {
         self.losses = LinkLoss::read_all(&self.bundle_dir)?;
-        for (&(way, profile), channel) in &mut self.channels {
-            channel.set_loss(loss_on(way, &self.losses).unwrap_or(profile.loss()));
+        for (&(way, _), (channel, usual_loss)) in &mut self.channels {
+            channel.set_loss(loss_on(way, &self.losses).unwrap_or(*usual_loss));
         }
         Ok(())
     }
@@ -157,7 +168,6 @@ mod tests {
     use super::*;
     use feederwide_channel::Profile;
     use feederwide_model::Train;
-    use std::time::Duration;
 
     const START: Instant = Instant::from_micros(1_000_000);
     const TRAIN: Train = Train { payload_bytes: 1, copies: 20, gap: Duration::from_micros(500) };
@@ -173,12 +183,9 @@ mod tests {
     #[test]
     fn the_profile_delays_links_inside_the_process_too() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
-        let mut links = EmulatedLinks::new(
-            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
-            dir.path(),
-            HostId(0),
-        )
-        .unwrap();
+        let mut links =
+            EmulatedLinks::new(EmulationConfig::new(profile, LinkLayout::Slow, 1), dir.path(), HostId(0))
+                .unwrap();
         let (internal, external) = (departures(&mut links, 2, 1, true), departures(&mut links, 2, 3, false));
         let expected = START + profile.min_delay()..=START + Duration::from_secs(3);
         assert!(internal.iter().chain(&external).all(|time| expected.contains(time)));
@@ -189,7 +196,7 @@ mod tests {
     #[test]
     fn in_the_real_layout_it_delays_only_those_to_other_processes() {
         let dir = tempfile::tempdir().unwrap();
-        let config = EmulationConfig { profile: Profile::Field, layout: LinkLayout::Real, seed: 1 };
+        let config = EmulationConfig::new(Profile::Field, LinkLayout::Real, 1);
         let mut links = EmulatedLinks::new(config, dir.path(), HostId(0)).unwrap();
         assert_eq!(departures(&mut links, 2, 1, true), [START]);
         assert!(departures(&mut links, 2, 3, false)[0] >= START + Profile::Field.min_delay());
@@ -198,12 +205,9 @@ mod tests {
     #[test]
     fn between_hosts_the_sender_draws_the_losses_and_the_receiver_adds_the_delay() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
-        let mut links = EmulatedLinks::new(
-            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
-            dir.path(),
-            HostId(0),
-        )
-        .unwrap();
+        let mut links =
+            EmulatedLinks::new(EmulationConfig::new(profile, LinkLayout::Slow, 1), dir.path(), HostId(0))
+                .unwrap();
         let (train, mut delays) = (Train::single(1), Vec::new());
         for now in (0..2000).map(|second| START + Duration::from_secs(second)) {
             let mut left = None;
@@ -219,14 +223,35 @@ mod tests {
     }
 
     #[test]
+    fn on_a_slow_network_only_congestion_is_added() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = EmulationConfig::new(Profile::Bursty, LinkLayout::Real, 1);
+        let config = EmulationConfig { real_delay_ms: Some(71), ..config };
+        let mut links = EmulatedLinks::new(config, dir.path(), HostId(0)).unwrap();
+        let (mut sent, mut received) = (Vec::new(), Vec::new());
+        for second in 0..2000 {
+            let (now, address) =
+                (START + Duration::from_secs(second), Address { from: BusId(1), to: BusId(2) });
+            let outgoing =
+                Outgoing { address: Some(address), host: None, is_internal: false, train: Train::single(1) };
+            links.schedule(now, outgoing, &mut |time, _| sent.push(time - now));
+            received.push(links.arrival(now, HostId(1), 1) - now);
+            links.reload().unwrap();
+        }
+        assert_eq!(sent.len(), 2000, "none is lost");
+        for mut delays in [sent, received] {
+            delays.retain(|delay| !delay.is_zero());
+            assert!((10..100).contains(&delays.len()), "2% meet congestion, but {} did", delays.len());
+            assert!(delays.iter().all(|delay| (929..1930).contains(&delay.as_millis())));
+        }
+    }
+
+    #[test]
     fn a_cut_direction_carries_nothing_until_it_is_mended() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Lan);
-        let mut links = EmulatedLinks::new(
-            EmulationConfig { profile, layout: LinkLayout::Slow, seed: 1 },
-            dir.path(),
-            HostId(0),
-        )
-        .unwrap();
+        let mut links =
+            EmulatedLinks::new(EmulationConfig::new(profile, LinkLayout::Slow, 1), dir.path(), HostId(0))
+                .unwrap();
         for (losses, expected) in
             [(vec![LinkLoss::Link { from: BusId(2), to: BusId(1), share: 1.0 }], 0), (vec![], 1)]
         {

@@ -13,15 +13,15 @@ mod usage;
 pub use progress::SessionOutcome;
 pub use usage::Usage;
 
+use crate::allowances::allowances;
 use crate::{Logbooks, gateway};
 use anyhow::{Context, Result, bail};
-use feederwide_faults::{Effect, ScheduledFault, Trigger};
+use feederwide_faults::ScheduledFault;
 use feederwide_grid::Case;
-use feederwide_model::{Policy, Session, Site};
 use feederwide_plant::Totals;
-use feederwide_provision::{Division, Host, failover_groups};
-use feederwide_record::{Allowances, FaultTimes, ServedRow, served_in};
-use feederwide_sim::{Faults, Options, Spell, fault_times};
+use feederwide_provision::{Division, Host};
+use feederwide_record::{ServedRow, served_in};
+use feederwide_sim::{Faults, Options};
 use feederwide_testnode::logbook;
 use nodes::can_inject;
 use orchestrator::Orchestrator;
@@ -104,41 +104,10 @@ impl<'a> Run<'a> {
             .and_then(|all| all.with_power_cuts(self.options.power_cuts(case)?).merge(case, out));
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
-        let fault_times = self.fault_times();
-        let is_withheld = |&session: &Session| {
-            let is_held_up = |site: &Site| fault_times.held_up.contains(&(session, site.bus));
-            case.network().trees().iter().any(|tree| case.sites()[tree.buses.clone()].iter().all(is_held_up))
-        };
-        let allowances = Allowances {
-            withheld: case.sessions().filter(is_withheld).collect(),
-            best_effort: self.options.policy == Policy::BestEffort,
-            strict: self.options.policy == Policy::Strict,
-            faults: !self.scheduled_faults.is_empty(),
-            fault_times: (!self.scheduled_faults.is_empty()).then_some(fault_times),
-            min_delay_s: self.options.min_delay().as_secs_f64(),
-            period_s: self.options.period.as_secs_f64(),
-            revert_s: Some(self.options.devices.timing.revert.as_secs_f64()),
-            ..Allowances::default()
-        };
+        let allowances = allowances(&self.division, &self.options, &self.scheduled_faults);
         allowances.write(out)?;
         fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
         Ok(Summary { served: served_in(case, out, &allowances)?, ..summary })
-    }
-
-    /// A kill or a pause hits every bus of the process.
-    fn fault_times(&self) -> FaultTimes {
-        let (case, host_of, period) = (self.division.case(), self.division.host_of(), self.options.period);
-        let mut spells = Vec::new();
-        for &fault in &self.scheduled_faults {
-            let stops = matches!(fault.effect, Effect::Kill { .. } | Effect::Pause {});
-            let spreads = stops && (!fault.is_aimed_at_machine || fault.on != Trigger::Start);
-            let buses =
-                if spreads { &self.division.buses_of()[host_of[fault.bus]][..] } else { &[fault.bus] };
-            spells.extend(buses.iter().map(|&bus| Spell::of(&ScheduledFault { bus, ..fault }, period)));
-        }
-        let groups =
-            if self.options.failover { failover_groups(case.network(), host_of) } else { Vec::new() };
-        FaultTimes { is_posted: true, ..fault_times(&spells, case.sites(), host_of, &groups) }
     }
 
     async fn orchestrate(&self, dir: &Path, say: &dyn Fn(&str)) -> Result<Summary> {

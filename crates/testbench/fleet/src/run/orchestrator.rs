@@ -66,7 +66,7 @@ impl<'a> Orchestrator<'a> {
         let bundles = division.write_bundles(dir, &settings)?;
         let revert_s = devices.timing.revert.as_secs() as u16;
         let plants = Plants { addresses: vec![address.to_string()], revert_s };
-        fit_for_bench(&bundles, Some(&plants), Some(EmulationConfig { profile: links, layout, seed }))?;
+        fit_for_bench(&bundles, Some(&plants), Some(EmulationConfig::new(links, layout, seed)))?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
         Ok(Self {
