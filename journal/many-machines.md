@@ -207,3 +207,5 @@ All 1,000 hosts run, ten to a machine, on **100 machines of two cores**. Four mo
 - A zone must be whole machines, since only those can lose their power. The region has twenty zones of 50 hosts, so each gets five.
 - Traffic inside a machine has no delay, so no two neighbours and no two members of a group may share one. Five machines a zone leave room for that.
 - Fewer, larger machines would take as many cores. One machine a host would take five times as many, and put no further link or lease on the real network.
+
+A power cut, a split and a slow network cannot be rehearsed on one machine here. So four machines of one core will try those steps first, for a few minutes.
