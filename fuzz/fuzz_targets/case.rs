@@ -1,4 +1,4 @@
-//! A balanced or an unbalanced case with one file edited. Whatever is accepted must give every bus a forecast.
+//! A balanced case, an unbalanced one or one with an outlook, with one file edited. Whatever is accepted must give every bus a forecast.
 
 #![no_main]
 
@@ -17,6 +17,12 @@ static CASE: LazyLock<Folder> = LazyLock::new(|| {
         "unbalanced/sessions.csv",
         "unbalanced/forecast.csv",
         "unbalanced/limits.csv",
+        "planning/buses.csv",
+        "planning/devices.csv",
+        "planning/sessions.csv",
+        "planning/forecast.csv",
+        "planning/outlook.csv",
+        "planning/storage.csv",
     ])
 });
 

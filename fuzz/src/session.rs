@@ -83,7 +83,7 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
                     controller.on_done(*ticket);
                 }
                 Action::Transmit { datagram, .. } => assert!(datagram.len() <= 1200),
-                Action::HandOver(_) | Action::ProbeDevices | Action::Shed(_) | Action::Report(_) => {}
+                Action::Allow(_) | Action::HandOver(_) | Action::ProbeDevices | Action::Shed(_) | Action::Report(_) => {}
             }
         }
     }

@@ -29,7 +29,7 @@ const AWKWARD_WORDS: [&str; 20] = [
     "99999999999999999999",
 ];
 
-/// A case of three buses, and the record of a run of it. The subfolder `unbalanced` has another case.
+/// A case of three buses, the lists of its fleet, and the record of a run of it. Each subfolder has another case.
 pub const SEED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/seed");
 
 /// In memory, and this process's own.
@@ -71,8 +71,8 @@ impl Folder {
 
     /// Copies these files of the [`SEED`].
     pub fn seeded(names: &[&str]) -> Self {
-        fs::create_dir_all(scratch().join("unbalanced")).unwrap();
         for name in names {
+            fs::create_dir_all(scratch().join(name).parent().unwrap()).unwrap();
             fs::copy(Path::new(SEED).join(name), scratch().join(name)).unwrap();
         }
         Self::of(names)
