@@ -111,6 +111,16 @@ impl FaultTimes {
         self.is_posted |= is_posted;
     }
 
+    /// Whether they hide this device of `bus` at some moment of `span_s`, its end included.
+    pub fn hide(&self, bus: BusId, device: DeviceId, span_s: Range<f64>) -> bool {
+        self.by_bus.get(&bus).into_iter().flatten().any(|outage| {
+            outage.hit == Hit::Device
+                && outage.device.is_none_or(|only| only == device)
+                && outage.from_s <= span_s.end
+                && outage.until_s.is_none_or(|until_s| until_s > span_s.start)
+        })
+    }
+
     /// Whether the release of `bus` at this time is one of the [`unaware_releases`](Self::unaware_releases).
     pub(crate) fn was_unaware(&self, bus: BusId, time_s: f64) -> bool {
         self.unaware_releases.iter().any(|&(own, at_s)| own == bus && (at_s - time_s).abs() < 1e-6)

@@ -3,7 +3,7 @@
 //! A device is *served* if it has the session's setpoint within 60 s of the forecast. It is *reachable* if no fault hid
 //! it between 30 s before the forecast and the deadline. Cold sessions count, and so does leaving out a device that answers.
 
-use crate::{Allowances, Hit, Kind, Row, Sink};
+use crate::{Allowances, Kind, Row, Sink};
 use feederwide_grid::{Case, InputError, Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Session};
@@ -242,16 +242,9 @@ impl<'a> ServedCounter<'a> {
 
     fn is_hidden(&self, device: usize, issued_s: f64, allowances: &Allowances) -> bool {
         let (bus, device) = &self.network.devices()[device];
-        let at_bus = allowances
-            .fault_times
-            .as_ref()
-            .and_then(|times| times.by_bus.get(&self.network.sites()[*bus].bus));
-        at_bus.into_iter().flatten().any(|outage| {
-            outage.hit == Hit::Device
-                && outage.device.is_none_or(|only| only == device.id)
-                && outage.from_s <= issued_s + DEADLINE.as_secs_f64()
-                && outage.until_s.is_none_or(|until_s| until_s > issued_s - NOTICE_S)
-        })
+        let span_s = issued_s - NOTICE_S..issued_s + DEADLINE.as_secs_f64();
+        let faults = allowances.fault_times.as_ref();
+        faults.is_some_and(|faults| faults.hide(self.network.sites()[*bus].bus, device.id, span_s))
     }
 }
 
@@ -270,7 +263,7 @@ impl<S: Sink> Sink for (ServedCounter<'_>, S) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AssumedRow, EventRow, FaultTimes, Outage, SetpointRow};
+    use crate::{AssumedRow, EventRow, FaultTimes, Hit, Outage, SetpointRow};
     use feederwide_grid::generate::{Recipe, generate};
     use feederwide_model::Power;
 
