@@ -372,6 +372,11 @@ def test_devices_and_a_day_can_be_added():
     assert len(case.devices) > 2 and sun[1] == 0 and sun[150] > 500 and case.solve(150).sessions["exact"].all()
 
 
+def test_no_device_is_added_that_is_too_small_for_a_case():
+    own = feederwide.from_pandapower(town()).devices
+    assert len(feederwide.from_pandapower(town(), add_devices=1e-9).devices) == len(own)
+
+
 @pytest.mark.parametrize(
     "spoil, message",
     [

@@ -3,7 +3,7 @@
 use crate::errors::bad_argument;
 use feederwide_grid::Network;
 use feederwide_grid::generate::{Day, Recipe, Sampler, draw_device};
-use feederwide_model::{DeviceId, DeviceRange, KW_PER_MW, Power};
+use feederwide_model::{Device, DeviceId, DeviceRange, KW_PER_MW, Power};
 use pyo3::prelude::*;
 use std::path::PathBuf;
 
@@ -52,16 +52,15 @@ pub struct DrawnDevice {
 pub fn draw_devices(mean_mw: Vec<f64>, seed: u64) -> Vec<Option<DrawnDevice>> {
     let mut sampler = Sampler::new(seed, 0);
     let draw = |mean_mw: f64| {
-        (mean_mw > 0.0 && sampler.chance(EQUIPPED_SHARE)).then(|| {
-            let device = draw_device(DeviceId(0), mean_mw / (MEAN_RATING * EQUIPPED_SHARE), &mut sampler);
-            DrawnDevice {
-                kind: format!("{:?}", device.kind).to_lowercase(),
-                s_max_kva: device.s_max_mva * KW_PER_MW,
-                q_per_p: device.q_per_p,
-                cost_p: device.cost_p,
-                cost_pp: device.cost_pp,
-                cost_qq: device.cost_qq,
-            }
+        let drawn = (mean_mw > 0.0 && sampler.chance(EQUIPPED_SHARE))
+            .then(|| draw_device(DeviceId(0), mean_mw / (MEAN_RATING * EQUIPPED_SHARE), &mut sampler));
+        drawn.filter(|device| device.s_max_mva >= *Device::RATINGS_MVA.start()).map(|device| DrawnDevice {
+            kind: format!("{:?}", device.kind).to_lowercase(),
+            s_max_kva: device.s_max_mva * KW_PER_MW,
+            q_per_p: device.q_per_p,
+            cost_p: device.cost_p,
+            cost_pp: device.cost_pp,
+            cost_qq: device.cost_qq,
         })
     };
     mean_mw.into_iter().map(draw).collect()
