@@ -60,3 +60,9 @@ def test_shards_add_up_to_a_page_that_shows_every_miss(results, tmp_path):
 
     edit(field, lambda result: result["setup"].update(commit="4567cdef"))
     assert "cannot be mixed" in results(tmp_path, "page").stderr
+
+
+def test_a_page_from_fewer_runs_says_so(results, tmp_path):
+    assert results(tmp_path, "--only", "field", "--one-in", "6").returncode == 0
+    assert "`--one-in 6`" in (tmp_path / "results.md").read_text()
+    assert "cannot be mixed" in results(tmp_path, "--only", "field", "page").stderr

@@ -2,6 +2,7 @@
 
     scripts/results --quick                         every kind of job, tiny; the page goes into the folder of results
     scripts/results                                 everything, on this machine: `run`, and then `page`
+    scripts/results --one-in 6                      every row, from a sixth of its runs
     scripts/results list                            the jobs, and what they should cost
     scripts/results run --shard 3/30                one machine's share
     scripts/results run --only clouds-small --keep  some jobs, with their cases and records
@@ -38,6 +39,7 @@ def arguments():
     # Gains a short trial of every kind of job. Its time is not on record, and the full run took 52 core-hours (docs/results.md).
     # Off since tiny networks give no results. Turn it on after a change to these scripts. No journal entry covers it.
     parser.add_argument("--quick", action="store_true")
+    parser.add_argument("--one-in", type=int, choices=range(1, 51), default=1, metavar="N", help="make each row from an Nth of its hours or seeds")
     parser.add_argument("--feeders", type=absolute, metavar="DIR", help="OpenDSS's folder IEEETestCases, with EPRI's circuits in `epri`")
     parser.add_argument("--cases", type=absolute, metavar="DIR", help="a folder of cases, such as crates/testbench/bench/scripts/real-cases makes")
     parser.add_argument("--only", default="", metavar="REGEX", help="leave out the jobs whose names do not start so; docs/ is then left alone")
@@ -51,8 +53,8 @@ def arguments():
 
 def main(args):
     out = args.out or ROOT / "out/results" / f"{COMMIT}-{args.seed}{'-quick' * args.quick}"
-    setup = {"version": feederwide("--version").splitlines()[0], "commit": COMMIT, "seed": args.seed, "quick": args.quick}
-    rows = plan(args.seed, args.quick, args.feeders, args.cases)
+    setup = {"version": feederwide("--version").splitlines()[0], "commit": COMMIT, "seed": args.seed, "quick": args.quick, "one_in": args.one_in}
+    rows = plan(args.seed, args.quick, args.one_in, args.feeders, args.cases)
     for row in rows:
         row.jobs = [job for job in row.jobs if re.match(args.only, job.name)]
     jobs = list({job.name: job for row in rows for job in row.jobs}.values())

@@ -47,7 +47,8 @@ def troubles(results):
 def status(setup, results, found):
     records = sum("link_kb" in result for result in results.values())
     core_hours = sum(result.get("core_s", 0) for result in results.values()) / 3600
-    text = f"They are from commit `{setup['commit']}`, with seeds from {setup['seed']} on{' and `--quick`' * setup['quick']}. "
+    text = f"They are from commit `{setup['commit']}`, with seeds from {setup['seed']} on{' and `--quick`' * setup['quick']}"
+    text += f" and `--one-in {setup['one_in']}`. " if setup["one_in"] > 1 else ". "
     text += f"The {len(results):,} jobs took {core_hours:.0f} core-hours, and {records:,} records went through `feederwide verify`. "
     if not found:
         return text + "**No promise was broken, and every job gave a result.**\n"

@@ -39,9 +39,10 @@ def job(name, core_s, function, *arguments):
 class Plan:
     seed: int
     is_quick: bool
+    one_in: int
 
     def seeds(self, count):
-        return range(self.seed, self.seed + (1 if self.is_quick else count))
+        return range(self.seed, self.seed + (1 if self.is_quick else math.ceil(count / self.one_in)))
 
     def runs(self, name, hours, sessions, session_s, generate="", sim="", change=None):
         """A new network for each of the hours. Rows that have the same hours have the same networks."""
@@ -49,7 +50,7 @@ class Plan:
             flags = [word for word in generate.split() if word in ("--unbalanced", "--curves", "--margins")]
             generate, sessions, session_s = " ".join(["--buses 60 --depth 8", *flags]), 3, 1
         jobs = []
-        for index, (hour, seed) in enumerate(zip(hours, self.seeds(len(hours)))):
+        for index, (hour, seed) in enumerate(zip(hours[:: self.one_in], self.seeds(len(hours)))):
             options = f"{generate} --start {hour} --sessions {sessions} --seed {seed}".strip(), f"{sim} --seed {seed}".strip()
             jobs.append(job(f"{name}-{index}", sessions * session_s, measure.generated, *options, change and partial(change, seed=seed)))
         return jobs
@@ -65,7 +66,7 @@ class Plan:
         on_field = self.runs("field", day, 13, 60)
         yield row("a day on `field`", on_field, {"share": 99, "p50_s": 45, "p99_s": 55, "link_kb": 500})
         yield Row("deadline", "12,000 buses, for a day", on_field, {"share": 99})
-        yield row("of that, 10:00 to 14:00", on_field[NOON[0] : NOON[-1] + 1], {"p99_s": 38})
+        yield row("of that, 10:00 to 14:00", [one for one, hour in zip(on_field, day[:: self.one_in]) if hour in NOON], {"p99_s": 38})
         yield row("a day on `bursty`", self.runs("bursty", day, 13, 45, sim="--links bursty"), {"share": 99})
         yield row("six hours on `uniform`", self.runs("uniform", some_hours, 4, 80, sim="--links uniform"), {"share": 90})
         yield row("six hours on `radio`", self.runs("radio", some_hours, 4, 45, sim="--links radio"))
@@ -115,7 +116,7 @@ class Plan:
         row = partial(Row, "best-effort", targets={"share": 99}, counted=EVERY_SESSION)
         yield row("the reference case, with weak lines and a sagging end", self.runs("effort-planted", range(1, 24, 3), 4, 100, sim="--best-effort", change=cases.plant))
         # The last of the family's 27 quirks is `infeasible`.
-        yield row("the family's infeasible members", self.members("effort-family", [n for n in range(self.seed, self.seed + 16 * 27) if n % 27 == 26], "--best-effort"))
+        yield row("the family's infeasible members", self.members("effort-family", [n for n in range(self.seed, self.seed + 16 * 27) if n % 27 == 26][:: self.one_in], "--best-effort"))
         if feeders:
             shipped = lambda name, master, count, cost_s: [
                 job(f"effort-ieee-{name}-{seed}", cost_s, public_feeders.as_shipped, feeders / master, 2 if self.is_quick else 6, seed) for seed in self.seeds(count)
@@ -152,7 +153,7 @@ class Plan:
         others = ["--unbalanced", "--unbalanced --zip", "--unbalanced --steppers", "--strained", "--curves --meters"]
         first, batch = self.seed, 3 if self.is_quick else 500
         for options, count in [("", 100_000), ("--failover", 100_000), *((options, 2000) for options in others)]:
-            starts = range(first, first + (batch if self.is_quick else count), batch)
+            starts = range(first, first + (batch if self.is_quick else count // self.one_in), batch)
             jobs = [job(f"sweep-{start}", 0.22 * batch, measure.swept, options, start, batch) for start in starts]
             yield Row("sweeps", " ".join(f"`feederwide sweep {options} --from {first} --seeds {starts.stop - first}`".split()), jobs)
             first += count
@@ -170,7 +171,7 @@ class Plan:
             yield Row("model-checks", crate, jobs)
 
 
-def plan(seed, is_quick, feeders, real_cases):
-    parts = Plan(seed, is_quick)
+def plan(seed, is_quick, one_in, feeders, real_cases):
+    parts = Plan(seed, is_quick, one_in)
     tables = [parts.clouds(), parts.reference(), parts.faults(), parts.networks(real_cases), parts.best_effort(feeders), parts.unbalanced(feeders)]
     return [row for rows in [*tables, parts.sweeps(), parts.model_checks()] for row in rows]
