@@ -71,7 +71,7 @@ def only_lost_devices_are_left_out(record):
 
 
 def votes_rest_on_a_posted_forecast(record):
-    for vote in record.chosen[session_of(record, "degraded")].values():
+    for vote in record.chosen.get(session_of(record, "degraded"), {}).values():
         vote.pop("is_provisional", None)
 
 

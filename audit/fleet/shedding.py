@@ -13,7 +13,7 @@ from .trial import FleetTrial
 
 # The body of model 203, which has three phases, and its offsets. With this voltage as 1 pu, 1 pu of current is 1,000 A.
 METER, METER_LENGTH, BASE_V, PORT = 40004, 105, 1000 / 3, 7508
-PHASE_CURRENTS, VOLTAGES, WATTS, WATTS_SCALE = (1, 2, 3), (5, 6), 16, 20
+PHASE_CURRENTS, VOLTAGES, WATTS, WATTS_SCALE = (1, 2, 3), (5, 6, 7, 8), 16, 20
 # A line has room for 30 s before it falls silent, and a cap takes 17 s more to rise.
 RECOVERY_S = 90
 RATING_PU = 20
@@ -98,9 +98,20 @@ def shedding_needs_an_overload(record):
             yield f"device {change['device']} was held at {change['p']} MW at {change['time']:.3f}, with no overload"
 
 
+def overloads_are_answered(record):
+    if not shed(record):
+        yield "no inverter has shed"
+
+
+def never_shed(record):
+    changes = shed(record)
+    record.notes["device"] = [change for change in record.notes["device"] if change not in changes]
+
+
 def hide_the_overloads(record):
     for note in record.notes["meter"]:
         note["is_overloaded"] = False
 
 
-CHECKS, FORGERIES = dict(shedding_needs_an_overload=shedding_needs_an_overload), dict(shedding_needs_an_overload=hide_the_overloads)
+CHECKS = dict(shedding_needs_an_overload=shedding_needs_an_overload, overloads_are_answered=overloads_are_answered)
+FORGERIES = dict(shedding_needs_an_overload=hide_the_overloads, overloads_are_answered=never_shed)
