@@ -17,12 +17,6 @@ impl Case {
         let source = trees[trees.partition_point(|tree| tree.buses.end <= bus)].source;
         self.rules.get(&source).copied().unwrap_or_default()
     }
-
-    /// The same case, with this `rule` in every tree.
-    pub fn with_rule(self, rule: Rule) -> Self {
-        let trees = self.network.trees().iter().filter(|_| rule != Rule::LeastCost);
-        Self { rules: trees.map(|tree| (tree.source, rule)).collect(), ..self }
-    }
 }
 
 pub(super) fn read(folder: &Path) -> Result<BTreeMap<BusId, Rule>, InputError> {
