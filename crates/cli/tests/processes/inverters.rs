@@ -1,6 +1,6 @@
 //! The SunSpec devices of `tests/python/inverters.py`, and the cases that have them.
 
-use crate::host::Host;
+use crate::host::{Host, start_all};
 use crate::support::{Bench, Running, python, wait_until};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -120,6 +120,17 @@ impl Chain {
         write_case(&bench, ["solar", "solar"].into_iter());
         let hosts = bench.provision_buses(&["0", "1", "2"].map(String::from), options);
         Self { bench, hosts, inverters: Inverters::start("inverters.py", "127.0.0.1", &["704", "704"]) }
+    }
+
+    /// Each host can drive both inverters, which follow session 1.
+    pub fn running_with_standbys() -> Self {
+        let chain = Self::provision("--links lan --failover");
+        for host in &chain.hosts {
+            host.drive(&format!("write_delay_s = 2\n{}", chain.inverters.units("127.0.0.1", 0..2)));
+        }
+        start_all(&chain.hosts);
+        chain.run_session(1, &[0, 1, 2]);
+        chain
     }
 
     /// The session that each inverter follows, by its own account.

@@ -79,13 +79,8 @@ fn an_installation_is_confirmed_by_a_node_whose_certificate_is_for_another_name(
 
 #[test]
 fn a_drained_host_can_be_stopped_with_no_device_falling_back() {
-    let chain = Chain::provision("--links lan --failover");
+    let chain = Chain::running_with_standbys();
     let Chain { bench, hosts, inverters } = &chain;
-    hosts
-        .iter()
-        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
-    start_all(hosts);
-    chain.run_session(1, &[0, 1, 2]);
     let drain = format!("drain bundles {}", hosts[1].name());
     assert_says(&bench.succeed(&drain), "may be stopped");
     hosts[1].kill();
@@ -113,13 +108,8 @@ fn a_host_is_not_said_to_be_spare_while_another_of_its_groups_is_drained() {
 
 #[test]
 fn the_buses_at_and_next_to_a_dark_site_are_not_said_to_apply_a_session() {
-    let chain = Chain::provision("--links lan --failover");
+    let chain = Chain::running_with_standbys();
     let Chain { bench, hosts, inverters } = &chain;
-    hosts
-        .iter()
-        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
-    start_all(hosts);
-    chain.run_session(1, &[0, 1, 2]);
     hosts[2].kill();
     inverters.set_mood(1, "gone");
     assert_says(&bench.succeed(&format!("{} --outcome", publish(bench, 2))), "1 of 3 buses apply it");

@@ -111,13 +111,8 @@ fn a_device_without_a_timer_leaves_the_case_only_once_it_is_handed_back() {
 
 #[test]
 fn a_subtree_is_capped_although_its_host_is_dead() {
-    let chain = Chain::provision("--links lan --failover");
+    let chain = Chain::running_with_standbys();
     let Chain { bench, hosts, inverters } = &chain;
-    hosts
-        .iter()
-        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
-    start_all(hosts);
-    chain.run_session(1, &[0, 1, 2]);
     hosts[2].kill();
     let said = bench.exits("order cap bundles --kw 0 --below 2 --case case --wait-s 1", 1);
     assert_says(&said, &format!("no answer from {}", hosts[2].name()));
@@ -195,13 +190,8 @@ fn the_devices_of_a_silent_host_are_counted_and_listed() {
 
 #[test]
 fn a_cap_that_has_run_out_at_a_site_without_a_majority_is_not_said_to_hold() {
-    let chain = Chain::provision("--links lan --failover");
+    let chain = Chain::running_with_standbys();
     let Chain { bench, hosts, inverters } = &chain;
-    hosts
-        .iter()
-        .for_each(|host| host.drive(&format!("write_delay_s = 2\n{}", inverters.units("127.0.0.1", 0..2))));
-    start_all(hosts);
-    chain.run_session(1, &[0, 1, 2]);
     bench.succeed("order cap bundles --kw 0 --device 1");
     hosts[..2].iter().for_each(Host::kill);
     hosts[2].signal(Signal::STOP);

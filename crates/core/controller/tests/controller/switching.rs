@@ -110,17 +110,23 @@ fn a_leaf_that_learns_of_the_commit_only_after_it_has_caught_up_does_not_release
     }
 }
 
+/// A rewired feeder that has committed session 2. Each disk but that of bus `current` is back at session 1.
+fn restored_to_before_a_change(current: usize) -> Feeder {
+    let mut feeder = Feeder::after(1);
+    let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    switch(&mut feeder, &REWIRED);
+    assert!(feeder.commits(2));
+    for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != current) {
+        feeder.buses[bus].disk = disk;
+    }
+    feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+    feeder
+}
+
 #[test]
 fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_current() {
     for current in 0..BUSES {
-        let mut feeder = Feeder::after(1);
-        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
-        switch(&mut feeder, &REWIRED);
-        assert!(feeder.commits(2));
-        for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != current) {
-            feeder.buses[bus].disk = disk;
-        }
-        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        let mut feeder = restored_to_before_a_change(current);
         (0..BUSES).for_each(|bus| feeder.restart(bus));
         feeder.run(5.0);
         assert_eq!([1, 2].map(|session| feeder.reporters(EventKind::Release, session)), [[]; 2], "{current}");
@@ -131,14 +137,7 @@ fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_cu
 #[test]
 fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_network_has_changed_again() {
     for current in 0..BUSES {
-        let mut feeder = Feeder::after(1);
-        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
-        switch(&mut feeder, &REWIRED);
-        assert!(feeder.commits(2));
-        for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != current) {
-            feeder.buses[bus].disk = disk;
-        }
-        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        let mut feeder = restored_to_before_a_change(current);
         feeder.buses[2].config.site.devices[0].s_max_mva *= 2.0;
         rewire(&mut feeder, (2, &[1, 3]));
         (0..BUSES).for_each(|bus| feeder.restart(bus));

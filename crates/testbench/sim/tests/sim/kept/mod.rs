@@ -61,7 +61,7 @@ fn a_wiped_bus_whose_clock_stood_still_does_not_doubt_a_session_from_after_its_b
     }
 }
 
-/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. One seed in 20 used to show it.
+/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. About one seed in 20 has the timing for it.
 #[test]
 fn a_stopped_clock_that_no_link_shows_does_not_make_the_boot_seem_later() {
     for seed in 0..100 {
