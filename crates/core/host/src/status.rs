@@ -5,7 +5,7 @@ use crate::shard::{Guard, Shard};
 use crate::{Host, Tap};
 use feederwide_controller::{ForecastKind, Phase};
 use feederwide_failover::Role;
-use feederwide_model::{BusId, Epoch, HostId, Instant, SessionId, Site};
+use feederwide_model::{BusId, Epoch, Instant, SessionId, Site};
 use feederwide_supervisor::DeviceStatus;
 
 /// A snapshot of a host, apart from its buses.
@@ -42,11 +42,6 @@ impl<T: Tap> Host<T> {
     pub fn is_running(&self, bus: BusId, now: Instant) -> bool {
         let bus = self.place_of(bus).map(|place| &self.buses[place]);
         bus.is_some_and(|bus| bus.running.is_some() && self.shards[bus.shard].may_act(now))
-    }
-
-    /// Who is known to run a shard that has standbys.
-    pub fn holder(&self, home: HostId, now: Instant) -> Option<HostId> {
-        self.failover.holder(home, now)
     }
 
     /// The status of one bus, if its controller is running here, or of all whose controllers are. Past a deadline,
