@@ -201,20 +201,23 @@ impl<'a> Update<'a> {
 
     /// The hosts whose `[devices]` has been edited by hand since the register wrote it.
     pub fn edited(&self) -> impl Iterator<Item = &Host> {
-        let edited = self
-            .old
-            .iter()
-            .filter(|(_, share)| share.part.registered.is_some() && share.written != share.part.registered);
-        edited.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
+        self.hosts_whose_share(|share| {
+            share.part.registered.is_some() && share.written != share.part.registered
+        })
     }
 
     /// The hosts that run newer bundles than those in the folder.
     pub fn overtaken(&self) -> impl Iterator<Item = &Host> {
-        let overtaken = self.old.iter().filter(|(_, share)| share.overtaken_by.is_some());
-        overtaken.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
+        self.hosts_whose_share(|share| share.overtaken_by.is_some())
     }
 
-    /// Those that have answered the `inquiry` with older ones.
+    /// The hosts in service whose former share passes this `test`.
+    fn hosts_whose_share(&self, test: impl Fn(&Share) -> bool) -> impl Iterator<Item = &Host> {
+        let chosen = self.old.iter().filter(move |(_, share)| test(share));
+        chosen.map(|(number, _)| &self.division.hosts[number.0 as usize]).filter(|host| !host.is_retired())
+    }
+
+    /// The hosts that have answered the `inquiry` with older bundles.
     pub fn lagging(&self, inquiry: &Inquiry) -> impl Iterator<Item = &Host> {
         self.old.iter().filter_map(|(number, share)| {
             let host = &self.division.hosts[number.0 as usize];
