@@ -84,6 +84,7 @@ Some figures came from programs that are not in the repository, or no longer are
 
 ## The daemon and the tools
 - [The layout](layout.md): the layers of crates, and the daemon as a program of its own.
+- [The size of the core](size-of-the-core.md): where it grew, the search for dead code and repeats, and what was left.
 - [One host](one-host.md): the same code in the daemon and the simulator, bad disks and reloads.
 - [The daemon](daemon.md): its threads, its bottlenecks in real time, and where it keeps its state.
 - [Letting formats differ](formats.md): tags on the disk, versions on the wire, and opening older files.
