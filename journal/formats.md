@@ -85,3 +85,13 @@ and the script restarted the centre with all its neighbours. With hosts as `prov
 The test on real processes then lost a session in three runs of five with standbys. It restarts the next host some 50 ms after that has handed a shard back. The new lease had been won with that host's grant.
 The third member's came a moment later, and such a grant counts only after the next renewal, which waited up to 500 ms for a heartbeat. So the lease ran out, and the centre restarted together with its neighbour.
 The holder now renews at once, which leaves a window of one round trip. Six runs of six then passed.
+
+## Following the manual before the release
+
+The changelog's steps were followed on seven running hosts with standbys, a broker and 40 Modbus devices, from each earlier release. No device moved, and every row of history was kept. The runbook had two faults.
+
+- Its `validate` lacked `--data-dir`, so on an installed host it would have found no store to check.
+- Going back left the setpoints alone, but the old node then recorded no history. It inserts 13 values by position, and 0.3.0 has added four columns to that table.
+  The way back now drops those columns, and with that step all rows were kept and new ones were added.
+
+0.3.0 inserts by position too. So a later release must put any new columns in a table of their own, or a rollback will meet the same fault.
