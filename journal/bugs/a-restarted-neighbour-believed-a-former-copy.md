@@ -35,3 +35,15 @@ Waiting for a higher epoch helps only while the successor is up, and in 81000316
 
 **Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, `a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark...`, `a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark`
 and `known_issue_a_former_copy_that_is_cut_off_from_its_devices_too...`.
+
+**Four more seeds, all open.** Each shrinks to a second running copy without standbys, which the fault model excludes. Their tests are in the simulator's `kept/two_copies.rs`.
+This is read from their faults and events. None was traced through the code.
+
+| seed | faults | result |
+| --- | --- | --- |
+| 471004497 | The centre of two buses comes back with a disk from before its commit, and the former copy of the other bus is heard again. | It takes a stale iterate, and session 1 is applied under a second candidate, whose votes are not on record. |
+| 471005680 | A host whose clock is three hours behind is replaced while its only witness is down. That comes back with an old disk. | It takes a stale iterate. |
+| 471008247 | A former copy misses session 2. It is heard again 14 s after its only witness has been replaced from an old disk. | Its battery is given the setpoint of session 1. |
+| 471009157 | The centre's disk is full from its commit on, and its host is replaced twice. | A bus without devices releases session 1, and applies it again when the disk has room. |
+
+The first two look like what cannot be mended. The argument above does not cover the third, since the successor had driven the same battery, and its mark should have told.

@@ -1,5 +1,7 @@
 //! Failures that need their own network, as `feederwide sweep --keep` left them.
 
+mod two_copies;
+
 use crate::checked;
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_faults::Script;

@@ -1,0 +1,32 @@
+//! Without standbys, a host is replaced while it runs, and a disk that should remember that is old or full.
+
+use super::{assert_recovers, with_witnesses};
+use feederwide_channel::Profile;
+
+/// Bus 0 comes back with a disk from before its commit, and then hears the former copy of bus 1.
+#[test]
+#[should_panic(expected = "had not recorded it as converged")]
+fn known_issue_a_former_copy_beside_an_old_disk_commits_on_votes_that_are_not_on_record() {
+    assert_recovers("former-copy-votes", with_witnesses(70, Profile::Radio, 2, 471004497));
+}
+
+/// The host of buses 0 and 1 is replaced while its only witness is down, and its wall clock is three hours behind.
+#[test]
+#[should_panic(expected = "took in an iterate that a newer one had replaced")]
+fn known_issue_a_witness_with_an_old_disk_takes_a_former_copys_iterate() {
+    assert_recovers("former-copy-beside-an-old-disk", with_witnesses(150, Profile::Field, 2, 471005680));
+}
+
+/// The former copy of bus 4 misses session 2, and is heard again once its only witness has been replaced from an old disk.
+#[test]
+#[should_panic(expected = "had a device take a setpoint after its order for session 2")]
+fn known_issue_a_former_copy_beside_a_replaced_witness_writes_an_old_setpoint() {
+    assert_recovers("former-copy-beside-a-replaced-witness", with_witnesses(300, Profile::Lan, 5, 471008247));
+}
+
+/// The centre's disk fills as it commits. Its host is replaced in that changeover, and again two sessions later.
+#[test]
+#[should_panic(expected = "dropped its setpoints, although its disk was sound")]
+fn known_issue_a_host_that_is_replaced_twice_on_a_full_disk_drops_its_setpoints() {
+    assert_recovers("two-copies-on-a-full-disk", with_witnesses(150, Profile::Uniform, 2, 471009157));
+}
