@@ -1,15 +1,14 @@
 //! `feederwide check`
 
+mod paid_losses;
+
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
 use crate::scenario::read;
 use feederwide_bench::budget;
 use feederwide_bench::outline::outline;
-use feederwide_central::solve_sessions;
 use feederwide_channel::Profile;
-use feederwide_grid::progress::UNWATCHED;
-use feederwide_grid::{Case, UnratedReactance};
-use feederwide_model::Session;
+use feederwide_grid::UnratedReactance;
 use feederwide_provision::Division;
 use std::path::PathBuf;
 
@@ -65,7 +64,7 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
         eprintln!("\nwarning: {UNBALANCED_ADVICE}");
     }
     warn_of(case.unrated_reactances());
-    warn_of_paid_losses(&case)?;
+    paid_losses::warn(&case)?;
     Ok(Exit::Success)
 }
 
@@ -89,26 +88,6 @@ fn print_hosts(division: &Division, format: Format) -> anyhow::Result<Exit> {
     output::print(&Vec::from_iter(budget::bills(division).into_iter().enumerate().map(row)), format)?;
     eprintln!("\n{}", budget::describe(division).join("\n"));
     Ok(Exit::Success)
-}
-
-/// Foresees the sessions whose cost may not be proved, because wasting power pays.
-fn warn_of_paid_losses(case: &Case) -> anyhow::Result<()> {
-    let price =
-        |session: &Session| case.conditions(*session).energy_price + case.conditions(*session).loss_price;
-    let paid = Vec::from_iter(case.sessions().filter(|session| price(session) <= 0.0));
-    let Some(&worst) = paid.iter().min_by(|a, b| price(a).total_cmp(&price(b))) else { return Ok(()) };
-    eprintln!("\nwarning: sessions in which losses are free or earn money: {}, such as {worst}", paid.len());
-    if case.network().is_unbalanced() {
-        eprintln!(
-            "The problem is then hardly convex, and an unbalanced tree often finds no bound on its cost."
-        );
-    } else if solve_sessions(case, Some(worst), UNWATCHED)?.0.iter().any(|row| row.feasible && !row.exact) {
-        eprintln!(
-            "Its relaxation is inexact: it wastes power that no real line would, so safe setpoints may not come within 1% of it."
-        );
-    }
-    eprintln!("Keep `energy_price` + `loss_price` well above 0, or allow the policy `safe_but_unproved`.");
-    Ok(())
 }
 
 fn warn_of(mut lines: Vec<UnratedReactance>) {

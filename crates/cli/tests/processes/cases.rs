@@ -41,6 +41,25 @@ fn check_foresees_a_session_in_which_wasting_power_pays() {
 }
 
 #[test]
+fn check_foresees_a_limit_on_export_behind_which_wasting_power_pays() {
+    let checked = |options: &str, export_kw: u32| {
+        let bench = with_unrated_reactance();
+        bench.succeed(&format!("generate sunny --buses 60 --depth 8 --start 12 --sessions 2 {options}"));
+        bench.edit("sunny/forecast.csv", |text| {
+            let (head, rows) = text.split_once('\n').unwrap();
+            let blanks = ",".repeat(head.matches(',').count());
+            format!("{head},export_max_kw\n{}2,0{blanks}{export_kw}\n", rows.replace('\n', ",\n"))
+        });
+        bench.succeed("check sunny")
+    };
+    assert_says(&checked("--loss-price 5", 0), "Its relaxation is inexact");
+    assert_says(&checked("--loss-price 5 --unbalanced", 0), "in session 2, a limit on export or a target");
+    for (options, export_kw) in [("", 0), ("--unbalanced", 0), ("--loss-price 5 --unbalanced", 9000)] {
+        assert!(!checked(options, export_kw).contains("warning"), "{options}");
+    }
+}
+
+#[test]
 fn an_unrated_reactance_is_warned_of_then_blamed_then_cured_by_a_rating() {
     let bench = with_unrated_reactance();
     assert_says(&bench.succeed("check case"), "the line that feeds bus 1 (x = 1.0e-4 pu)");
