@@ -125,7 +125,8 @@ pub const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
 /// this many times as stiff there as they are: less would waste their curvature, and more would gain little.
 pub const MISMATCH_STIFFNESS: f64 = 2.5;
 /// It gives up at least this share of a negative premium. Behind a limit that makes power worth less than nothing, losses pay, and
-/// a softer current would leave the form all but flat.
+/// a softer current would leave the form all but flat. But it gives up no more than a loss there costs or earns, which behind a
+/// bound on export can be next to nothing.
 pub const PREMIUM_SHARE: f64 = 0.2;
 /// The least and the most that it gives up for that, for each unit of its greatest current, in typical prices.
 pub const VOLTAGE_CURVATURE: RangeInclusive<f64> = 0.02..=0.2;
