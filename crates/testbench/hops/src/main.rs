@@ -84,6 +84,9 @@ fn count(tree: &mut Lockstep, session: Session, options: &Options) -> (Option<us
         let (start, cost, excess) = (wave.start, truth.cost, truth.worst_excess);
         trace +=
             &format!("\n{start:5}: costs {cost:.3}, {excess:.1} tolerances beyond a limit; {verdict:.4?}");
+        if let Some(miss) = tree.buses[tree.tree().centre].solver.miss() {
+            trace += &format!("; the nearest miss so far is {miss:.0} tolerances");
+        }
         if matches!(verdict, Some(Ok(proved)) if proved.proves_cost()) {
             return (Some(start), trace);
         }
