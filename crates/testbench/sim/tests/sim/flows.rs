@@ -1,7 +1,8 @@
 //! A session's bounds and targets for the real power at a source or on a line.
 
-use crate::{at_bus, breaches, changed, endings, events, problem_of, record_of, sunny, with_script};
+use crate::{at_bus, breaches, changed, endings, events, passed, problem_of, record_of, sunny, with_script};
 use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{DeviceKind, FlowLimit, Power};
 use feederwide_record::{Kind, Promise};
 use feederwide_sim::Options;
@@ -157,4 +158,25 @@ fn a_standby_keeps_the_bound_of_a_source_that_it_takes_over() {
 fn known_issue_a_bound_on_export_fails_if_losses_are_cheaper_than_curtailment() {
     let case = limited(&changed(sunny(60, 8, 1), [1], |all| all.loss_price = 10.0), 0, [at_least(-0.001)]);
     assert_eq!(endings(&case, &Options::default()), [Applied], "the cost is not proved");
+}
+
+/// An unbalanced feeder that may export nothing. Its last MWh of curtailment costs about 21.
+fn curtailed_at(loss_price: f64) -> Case {
+    let recipe = Recipe { buses: 60, depth: 8, sessions: 1, start_hour: 12.0, seed: 4, ..Recipe::default() };
+    let case = changed(generate(&recipe).unwrap().unbalanced(4), [1], |all| all.loss_price = loss_price);
+    limited(&case, 0, [at_least(-0.001)])
+}
+
+/// A deep tree has only the tactics of the first ten seconds.
+#[test]
+fn losses_that_cost_little_more_than_curtailment_need_no_late_tactics() {
+    let session = passed(&curtailed_at(25.0), &Options::default()).summary.sessions.remove(0);
+    assert!(session.outcome == Applied && session.decided_s < Some(10.0), "{session:?}");
+}
+
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_an_unbalanced_bound_on_export_fails_if_losses_are_cheaper_than_curtailment() {
+    let session = passed(&curtailed_at(10.0), &Options::default()).summary.sessions.remove(0);
+    assert_eq!(session.outcome, Applied, "{:?}", session.reason);
 }
