@@ -98,3 +98,15 @@ fn a_feasible_session_that_runs_out_of_time_blames_no_limit() {
         assert!(!reasons.is_empty() && reasons.iter().all(|reason| !reason.contains("limit")), "{reasons:?}");
     }
 }
+
+#[test]
+fn a_deep_tree_whose_search_does_not_settle_names_the_limit_that_set_it_off() {
+    let recipe =
+        Recipe { buses: 500, depth: 220, sessions: 1, start_hour: 18.3, seed: 2, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().unbalanced(2);
+    let own = passed(&case, &Options::default()).summary.sessions.remove(0).reason;
+    let central = solve_sessions(&case, None, UNWATCHED).unwrap().0.remove(0).reason;
+    for reason in [own, central].map(Option::unwrap) {
+        assert!(reason.contains("the current to bus 427 "), "{reason}");
+    }
+}
