@@ -47,3 +47,25 @@ The first session of `generate --unbalanced --start 18 --seed 510002`, with 12,0
 
 **A false miss at a negative price.** With energy at -200, a feasible tree of 30 buses failed in 2 of 10 draws of its links, and later in 6, each time blaming a voltage 0.011 pu too high.
 An inverter had come to rest on the wrong side of its circle. Runaway prices used to end that, by letting losses earn nothing, but the nearest miss keeps prices bounded. Losses now earn nothing during that search too, and 20 of 20 draws commit.
+
+## Deep trees name the limit that set the search off
+
+`generate --unbalanced --buses 500 --depth 220 --start 18.3 --sessions 1` shows the fault of the full size in seconds. In `sim`, seeds 1 and 2 failed as "not converged", and seed 3 named no limit.
+`feederwide-hops --trace` showed why: the search does not settle slowly, it diverges. On seed 3 the least excess is 31 tolerances, and the tree's estimate was between 619 and 1,635 from hop 200 to hop 560.
+So our first plan, to name whichever limit is worst at the deadline, would have named noise.
+
+| attempt, on seeds 1 to 3 | blame a limit at hop 560 |
+| --- | --- |
+| the excess lags 6 s, not 1 | 0 |
+| a fifth of the stake | 0 |
+| five times the proximal weight at high prices | 0 |
+| three times that weight, from lower prices, and by the mean premium too | 0 |
+| an earlier start, with a third of the stake | 0 |
+| corners three times as wide | 1, with 79 tolerances for 48 |
+| wide corners, a long lag and a small stake | 1, with 68 |
+
+Naming the limit that has been exceeded for longest was right on two of the three, and named a voltage that only the swings had caused on the third.
+
+What does not swing is whose multiplier ran away before it had heard of any search. Up to nine limits did. A rating's runaway price also drives voltages out, so ratings come first, and among equals the lowest bus.
+Of the seven seeds from 1 to 8 that have no solution, that picks the line that `solve` names in five, and another line in two. These seeds were used to choose the rule.
+It is said after 25 s of unbroken search, since 15 s had blamed a late but feasible session. It gives no excess, and changes no iterate.

@@ -45,3 +45,22 @@ In `sim` the case above now applies 5 of 6, two of them after 23 s. We tuned on 
 
 **Narrowing the flows by the cost was not built.** A cheaper point is confined only by a convex bound that is already known. Where we have one, it is several percent too low, which by our estimate allows the reactive power its whole range.
 Bounds on the angles from the devices' ranges would be about as wide as the swing, which loses as much as the present inequality does.
+
+## Behind a bound on export
+
+The cases are `generate --unbalanced --start 12 --sessions 1`, seeds 1 to 5 with 60 buses and 6 to 8 with 300, with no export allowed at the source. The last MWh of curtailment costs 20 to 23. All are in `feederwide-hops --at-rest`, with the usual tactics, which are all that a deep tree has.
+
+| proved, of 8, at a `loss_price` of | 50 | 25 | 10 |
+| --- | --- | --- | --- |
+| before | 8 | 4 | 0 |
+| 30 times the weight on the current law | 8 | 4 | 0 |
+| softer legs where there is no device | 8 | 4 | 0 |
+| softer legs at the devices, or the inequality for any angle | 8 | 7 | 0 |
+| **a leg is stiffened by no more than a loss there is worth** | **8** | **7** | not run |
+
+A leg was made stiff where its premium is far below zero, on the reasoning that losses pay there. A toll of -70 sets that off in the whole tree, while a loss still costs 2 to 4. Nothing then paid for the stiffness.
+The cap changed no gap in 18 sessions of the case above, 32 of ckt7, or 8 of regions with 3,000 buses, and no count of hops in those regions.
+
+**At 10 we found no bound of this kind.** We had guessed that the legs' allowance for any angle was at fault again. But with a hundredth of that error, which is unsound, five of six cases still had none.
+So it seems that the Lagrangian itself is not convex there. Paying for more curvature in the devices found bounds for up to three of six, from 6.7% to 107% too low.
+Such a session stays a known issue. `check` now solves the likeliest one, and compares what the last curtailed MWh costs with `loss_price`.

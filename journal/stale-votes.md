@@ -91,3 +91,12 @@ The responses already are a Schur complement, so a second-order sweep would add 
 In the slow warm session of 12,000 buses the limits held from hop 40. But a voltage 250 hops deep was 0.019 pu from its estimate, and a vote stands for less.
 
 The second check found nothing broken on the European feeder. In OpenDSS, ckt7's commits were at most 0.0008 pu outside a limit. At rest, the usual tactics prove 12 of 16 cases of ckt7.
+
+## K1 and ckt24 after these changes
+
+The rule for ratings had been made for these two, so they were run again beside the last release: in `sim`, at noon, on new seeds, once each. Nothing was lost.
+
+| applied after, s | cold, the release | cold, now | warm, the release | warm, now |
+| --- | --- | --- | --- | --- |
+| K1, seeds 701 and 702 | 25.2, 24.3 | 21.2, 19.6 | 11.7, 12.8 | 11.6, 12.6 |
+| ckt24, seed 701 | 43.6 | 41.6 | 13.5 | 13.0 |

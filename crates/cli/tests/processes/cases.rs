@@ -54,7 +54,9 @@ fn check_foresees_a_limit_on_export_behind_which_wasting_power_pays() {
     };
     assert_says(&checked("--loss-price 5", 0), "Its relaxation is inexact");
     assert_says(&checked("--loss-price 5 --unbalanced", 0), "in session 2, a limit on export or a target");
-    for (options, export_kw) in [("", 0), ("--unbalanced", 0), ("--loss-price 5 --unbalanced", 9000)] {
+    for (options, export_kw) in
+        [("--loss-price 50", 0), ("--unbalanced", 0), ("--loss-price 5 --unbalanced", 9000)]
+    {
         assert!(!checked(options, export_kw).contains("warning"), "{options}");
     }
 }
