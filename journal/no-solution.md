@@ -48,7 +48,7 @@ The first session of `generate --unbalanced --start 18 --seed 510002`, with 12,0
 **A false miss at a negative price.** With energy at -200, a feasible tree of 30 buses failed in 2 of 10 draws of its links, and later in 6, each time blaming a voltage 0.011 pu too high.
 An inverter had come to rest on the wrong side of its circle. Runaway prices used to end that, by letting losses earn nothing, but the nearest miss keeps prices bounded. Losses now earn nothing during that search too, and 20 of 20 draws commit.
 
-## Deep trees name the limit that set the search off
+## Deep trees still name no limit
 
 `generate --unbalanced --buses 500 --depth 220 --start 18.3 --sessions 1` shows the fault of the full size in seconds. In `sim`, seeds 1 and 2 failed as "not converged", and seed 3 named no limit.
 `feederwide-hops --trace` showed why: the search does not settle slowly, it diverges. On seed 3 the least excess is 31 tolerances, and the tree's estimate was between 619 and 1,635 from hop 200 to hop 560.
@@ -68,4 +68,7 @@ Naming the limit that has been exceeded for longest was right on two of the thre
 
 What does not swing is whose multiplier ran away before it had heard of any search. Up to nine limits did. A rating's runaway price also drives voltages out, so ratings come first, and among equals the lowest bus.
 Of the seven seeds from 1 to 8 that have no solution, that picks the line that `solve` names in five, and another line in two. These seeds were used to choose the rule.
-It is said after 25 s of unbroken search, since 15 s had blamed a late but feasible session. It gives no excess, and changes no iterate.
+
+**That rule lost on real links.** It spoke after 25 s of unbroken search. In `sim`, on those seven seeds and the new seeds 11 to 14, it named the line that `solve` names once, another line five times, and nothing in the four with small excesses.
+In the last the search settled by itself. We did not establish that those other lines are in the conflict, and a wrong line is worse than none.
+"Name the limit that set off a search which does not settle" has the code, which was reverted.

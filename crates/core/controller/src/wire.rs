@@ -74,7 +74,6 @@ layout! {
     enum Objection {
         0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 3 Hindered(hindrance),
         4 Infeasible(violation), 5 Unsound(obstacle), 6 NoSolution, 7 Stranded(violation),
-        8 UnkeptRating(bus), 9 UnkeptVoltage(bus),
     };
 
     enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };

@@ -14,8 +14,6 @@
 //! Only the limits that are nearly the worst then have a price, and that is bounded. It outweighs the devices' costs, so `t`
 //! falls until no setpoints can lower it: the least by which all limits would have to be loosened. If it reaches the
 //! tolerance, the session had a solution after all, and goes on as usual.
-//!
-//! In a deep tree `t` arrives late, and the search may swing for good. Then the limit that set it off is named, with no excess.
 
 /// The stake, and the product of a multiplier and its excess that marks a limit as out of reach, in the
 /// [greatest cost](crate::scale::Scales::greatest_cost) of the tree. With a stake near 1, a dear solution would pass for none.

@@ -6,7 +6,7 @@ use crate::formulation::{Estimate, Iterate, Message, of_any_kind};
 use crate::limits::affordable_edge_share;
 use crate::spread::OperatingPoint;
 use feederwide_model::{
-    BusId, DeviceRange, Forecast, Instant, Limit, Port, Power, Session, Site, Spread, SubtreeVote, Violation,
+    BusId, DeviceRange, Forecast, Instant, Port, Power, Session, Site, Spread, SubtreeVote, Violation,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -27,8 +27,6 @@ const NEARLY_WORST: f64 = 0.9;
 /// A slow tree can seem to miss its limits for long, but not by this many tolerances.
 const GROSS_MISS: f64 = 150.0;
 const HOPELESS_AFTER: Duration = Duration::from_secs(15);
-/// A search that has gone on for so long without a break is unlikely to settle in time.
-const LONG_SEARCH_S: f64 = 25.0;
 
 /// One bus's solver, on either kind of feeder. Saving it saves everything needed to carry on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -361,12 +359,6 @@ impl Solver {
     /// Whether the nearest miss has been so gross for so long that there is no solution, even if no limit can be blamed.
     pub fn is_hopeless(&self) -> bool {
         self.missed_for > HOPELESS_AFTER && self.is_infeasible()
-    }
-
-    /// If that search is hopeless or has lasted long: a limit of this bus that set it off, since no price could enforce it.
-    pub fn unenforced(&self) -> Option<Limit> {
-        let ago_s = if self.is_hopeless() { 0.0 } else { LONG_SEARCH_S };
-        self.miss().and(of_any_kind!(&self.iterate, iterate => iterate.limits.began_search(ago_s)))
     }
 
     /// If the tree's limits cannot all be kept: its worst excess so far, in tolerances.

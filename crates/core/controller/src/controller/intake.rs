@@ -275,8 +275,7 @@ impl Controller {
         let solver = self.iteration.solver();
         let cause = if solver.could_be_relieved() { Objection::Stranded } else { Objection::Infeasible };
         let violation = solver.violation(self.site.bus).map(cause);
-        let unkept = solver.unenforced().map(|limit| Objection::unkept(limit, self.site.bus));
-        let infeasible = violation.or(unkept).or(solver.is_hopeless().then_some(Objection::NoSolution));
+        let infeasible = violation.or(solver.is_hopeless().then_some(Objection::NoSolution));
         mismatch
             .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))
             .or(infeasible.filter(|_| !self.voting.agreement.is_session_over()))

@@ -46,7 +46,6 @@ tagged! {
     enum Objection {
         0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 4 Hindered(hindrance),
         5 Infeasible(violation), 6 Unsound(obstacle), 8 NoSolution, 9 Stranded(violation),
-        10 UnkeptRating(bus), 11 UnkeptVoltage(bus),
     } else Self::Unsound(Obstacle::Residual);
 
     enum Parameter { 0 Solver, 1 Policy, 2 Prices, 3 IssueTime, 4 JumpFactor, 5 Edition };

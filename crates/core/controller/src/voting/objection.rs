@@ -2,7 +2,7 @@
 
 use crate::tree_wide::Parameter;
 use feederwide_certificate::Obstacle;
-use feederwide_model::{BusId, Limit, Violation};
+use feederwide_model::{BusId, Violation};
 use serde::{Deserialize, Serialize};
 
 /// Causes come before their symptoms, since the least is the one that is reported.
@@ -26,24 +26,12 @@ pub(crate) enum Objection {
     /// The limits cannot all be kept. The setpoints that come nearest miss this one most.
     #[error("{0} at the best setpoints that were found")]
     Infeasible(Violation),
-    /// The search for those setpoints has not settled, and this line's rating set it off.
-    #[error("no setpoints were found that keep both the limit on the current to bus {0} and all the others")]
-    UnkeptRating(BusId),
-    /// Likewise for a voltage. It counts for less, since a rating's runaway price drives voltages out too.
-    #[error("no setpoints were found that keep both the limits on the voltage at bus {0} and all the others")]
-    UnkeptVoltage(BusId),
-    /// The same, as any other bus sees it.
+    /// The same, but the search for those setpoints has not settled.
     #[error("no setpoints were found that keep all the limits")]
     NoSolution,
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),
-}
-
-impl Objection {
-    pub fn unkept(limit: Limit, bus: BusId) -> Self {
-        if limit == Limit::Current { Self::UnkeptRating(bus) } else { Self::UnkeptVoltage(bus) }
-    }
 }
 
 /// What keeps a host from carrying out a commit.

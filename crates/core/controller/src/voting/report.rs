@@ -182,8 +182,6 @@ impl From<Objection> for Cause {
             Objection::Mismatch(Parameter::Edition, _) => Self::DifferentTables,
             Objection::Stranded(_)
             | Objection::Infeasible(_)
-            | Objection::UnkeptRating(_)
-            | Objection::UnkeptVoltage(_)
             | Objection::NoSolution
             | Objection::Unsound(DeviceRange) => Self::Limit,
             Objection::Unsound(Inexact { .. }) => Self::Inexact,
