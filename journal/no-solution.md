@@ -70,5 +70,5 @@ What does not swing is whose multiplier ran away before it had heard of any sear
 Of the seven seeds from 1 to 8 that have no solution, that picks the line that `solve` names in five, and another line in two. These seeds were used to choose the rule.
 
 **That rule lost on real links.** It spoke after 25 s of unbroken search. In `sim`, on those seven seeds and the new seeds 11 to 14, it named the line that `solve` names once, another line five times, and nothing in the four with small excesses.
-In the last the search settled by itself. We did not establish that those other lines are in the conflict, and a wrong line is worse than none.
-"Name the limit that set off a search which does not settle" has the code, which was reverted.
+In the remaining one the search settled by itself. We did not establish that those other lines are in the conflict, and a wrong line is worse than none.
+"Name the limit that set off a search which does not settle" (24d03c60) has the code, which was reverted.

@@ -64,3 +64,8 @@ The cap changed no gap in 18 sessions of the case above, 32 of ckt7, or 8 of reg
 **At 10 we found no bound of this kind.** We had guessed that the legs' allowance for any angle was at fault again. But with a hundredth of that error, which is unsound, five of six cases still had none.
 So it seems that the Lagrangian itself is not convex there. Paying for more curvature in the devices found bounds for up to three of six, from 6.7% to 107% too low.
 Such a session stays a known issue. `check` now solves the likeliest one, and compares what the last curtailed MWh costs with `loss_price`.
+
+## New seeds
+
+With seeds 9101 to 9103 of the first case, `sim` applies 3 of the 9 sessions with a negative price, and `solve` finds all nine feasible. Three fail as unproved, and two as "not converged".
+Session 5 of seed 9102 says that no setpoints keep the limits. So the iteration fails there too, and not only the bound. That was not traced.
