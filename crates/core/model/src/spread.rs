@@ -15,6 +15,8 @@ pub struct Spread {
     pub up_to_date: [f32; 3],
     /// Whether the session has so little time left that only cheap room is kept.
     pub is_hurried: bool,
+    /// How many steps a limit adds to what it declares, since the proof has stayed short of the room that was estimated for it.
+    pub overdue: u8,
     /// By how much the real power that arrives may rise, and fall.
     pub flow_mw: [Swing; 2],
     /// The farthest that a voltage phasor may move, in any direction.

@@ -46,6 +46,10 @@ const HARMLESS: f64 = 0.5;
 /// By how many tolerances an estimate may be off when its bus votes. In a deep tree that is before most news has come.
 const DOUBT: f64 = 1.0;
 const DEEP_DOUBT: f64 = 4.0;
+/// Each [overdue](feederwide_model::Spread::overdue) step declares one more allowance, this share of the swing...
+const OVERDUE_SHARE: f64 = 0.07;
+/// ...and so many tolerances, for what merged conditions give away.
+const OVERDUE_TOLERANCES: f64 = 3.0;
 
 /// What a limit keeps room for. It goes down this list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -146,15 +150,20 @@ impl Room {
         beyond: impl Fn(f64) -> f64,
         task: Task,
     ) -> Reach {
-        let excess = beyond(swing.with_allowance(DECLARED_ALLOWANCES));
+        let overdue = f64::from(task.spread.overdue);
+        let beyond_with = |allowances: f64| {
+            let further = overdue * OVERDUE_SHARE * f64::from(swing.linear.max(0.0));
+            beyond(swing.with_allowance(allowances + overdue) + further) + overdue * OVERDUE_TOLERANCES
+        };
+        let excess = beyond_with(DECLARED_ALLOWANCES);
         // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
         let has = |room: f64| task.spread.is_hurried || beyond(room) < HARMLESS;
         let lacks_room = match self.aim {
-            Aim::Ranges => lacks_allowance && has(swing.linear.into()),
+            Aim::Ranges => (lacks_allowance || overdue > 0.0) && has(swing.linear.into()),
             Aim::HeldSetpoints => has(self.wanted(swing, 0.0, 0.0)),
             Aim::Part => true,
         };
-        match lacks_room && swing.allowance > 0.0 && beyond(swing.with_allowance(1.0)) > HARMLESS {
+        match lacks_room && swing.allowance > 0.0 && beyond_with(1.0) > HARMLESS {
             true => Reach::Beyond((excess + if task.is_deep { DEEP_DOUBT } else { DOUBT }).ceil() as u16),
             false => Reach::Kept,
         }

@@ -16,6 +16,9 @@ const CAUTIONS: [(Duration, f64); 5] = [
     (LATE, 2.0),
     (Duration::from_secs(22), 3.0),
 ];
+/// On an unbalanced feeder the proof can lack more than the 1% pays for, and each change of the room unsettles the iterate.
+/// So at those ages its limits keep the room that they have, and [declare](Spread::overdue) so many steps more.
+const OVERDUE: [u8; CAUTIONS.len()] = [0, 0, 2, 4, 4];
 /// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
 const CROSSINGS_FOR_CAUTION: u32 = 12;
 
@@ -64,7 +67,14 @@ impl Iteration {
         let Some(problem) = &self.problem else { return };
         let (age, caution) = CAUTIONS[self.range_reviews];
         let has_had_time = self.has_had_time(age);
-        let caution = if has_had_time { caution } else { CAUTIONS[0].1 };
+        let is_last = self.range_reviews + 1 == CAUTIONS.len();
+        let (caution, overdue) = match site.wiring {
+            None if has_had_time => (caution, 0),
+            Some(_) if has_had_time || !self.is_deep || is_last => {
+                (CAUTIONS[0].1, OVERDUE[self.range_reviews])
+            }
+            _ => (CAUTIONS[0].1, 0),
+        };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
         self.spreads.may_shrink = ranges.iter().any(|(device, _)| self.devices.may_return(*device));
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
@@ -76,7 +86,7 @@ impl Iteration {
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {
-            Spread { is_hurried: has_had_time && age > LATE, ..*self.spreads.own() }
+            Spread { is_hurried: has_had_time && age > LATE, overdue, ..*self.spreads.own() }
         });
     }
 

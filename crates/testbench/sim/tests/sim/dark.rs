@@ -3,7 +3,7 @@
 use crate::{on_machines, passed, script, unchecked, with_plant};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, generate};
+use feederwide_grid::generate::{Recipe, generate, generate_region, region_depth};
 use feederwide_model::{Policy, Session};
 use feederwide_sim::{Options, Trial};
 use std::collections::BTreeSet;
@@ -112,4 +112,15 @@ fn a_live_site_that_keeps_its_setpoints_breaks_no_limit() {
     let fault = script("who = { machines = [3, 9] }; session = 1; after_s = 250", "'site_cut_off'");
     let (summary, _) = with_plant(&case, &Options { layout: LinkLayout::Real, ..on_machines(21, &fault) });
     assert!(summary.plant.bill.outside_s < 60.0, "{:?} {:?}", summary.plant.excursions, summary.sessions);
+}
+
+/// Before the first commit its devices may hold anything, and the proof needs more room for that than the 1% pays for.
+#[test]
+fn a_dark_site_on_an_unbalanced_tree_needs_none_of_the_last_resorts() {
+    let (buses, depth) = (3000, region_depth(3000, 1));
+    let recipe = Recipe { buses, depth, sessions: 1, start_hour: 18.25, seed: 41012, ..Recipe::default() };
+    let fault = script("who = { machine = 9 }; session = 1", "'site_cut_off'");
+    let options = on_machines(25, &format!("lead_in_s = 40\n{fault}"));
+    let session = passed(&generate_region(&recipe, 1).unwrap(), &options).summary.sessions.remove(0);
+    assert!(session.decided_s.is_some_and(|after_s| after_s < 22.0), "{session:?}");
 }
