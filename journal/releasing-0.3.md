@@ -1,0 +1,50 @@
+# Proving 0.3.0
+
+The results page still had the tables of 0.2.0, the repository's audit had never run whole on the new code, and nobody had set a central solver beside ours.
+Each of those, once it was run, found something.
+
+## Results from one commit
+All the runs of `scripts/results` take over 50 core-hours. There were three ways to get a page that is true of the release.
+
+| option | why, or why not |
+| --- | --- |
+| Keep the old tables, with a sentence under each | That is what we had. It gave two figures for one thing, and the README quoted the older. |
+| Share the runs among many machines | They need only time, and no question that one machine cannot answer. |
+| Make every row from a share of its runs: `--one-in N` | Chosen. Every row is of one commit. A p99 of a few dozen sessions is only their worst, and the page says so. |
+
+The first form took every Nth job of each row. Reading it showed three faults before it ran. The real networks come in pairs, so an even N took only evenings.
+The family's shapes repeat every 25 members and its quirks every 27, so a stride skips whole kinds. And a sweep's label named seeds that it had not run.
+So hours are now taken by a stride, seeds from the front, and all real networks and searches are kept.
+
+Importing those networks failed at once. With its loads scaled down, one has a load of under a watt, and `add_devices` drew a device below the least rating that a case allows. Such a device is no longer added.
+
+## A central solver on the same outages
+`crates/testbench/bench/examples/central.rs` reads a case and its record. It is kind to the rival on purpose: its machine never fails, it has our steppers' positions for free, and it keeps no room for the devices that it skips.
+It pays for its own solving, and 8 s for the links. Both sides are costed by one power flow, with every device that has no setpoint at its fallback.
+So the difference includes the buffers next to a dark site, which `verify` leaves out of both sides.
+
+## 24,000 new seeds
+On `c89a7b91`, 28 failed. The few hundred seeds that each change had been given could not have shown that.
+
+| sweep | seeds | from | failing |
+| --- | --- | --- | --- |
+| plain | 10,000 | 471000000 | 11 |
+| `--failover` | 10,000 | 472000000 | 10 |
+| `--sites --failover --layout real` | 3,000 | the first 300 of each thousand from 473000000 | 4 |
+| the same, `--unbalanced` | 1,000 | the first 100 of each thousand from 474000000 | 3 |
+
+| finding | seeds | cause |
+| --- | --- | --- |
+| The cost is 1.4 to 30% over the optimum | 472006224, 472006534, 472008803, 472009271, 473002076, 474002048, 474003005, 474003039 | See [ranges](ranges.md). |
+| A stale iterate or setpoint, or a needless release | 471004497, 471005680, 471008247, 471009157 | A replaced host still runs, without standbys. |
+| Doubt after the session was applied | 472000302, 472007676, 472008915, 473006183 | The script forces old bundles, and buses start anew 1 to 4 s into the first calm session. |
+| Doubt without a vote | 471003797, 471004288, 471006868, 471009142 | Two have a moved device, and one has second copies. Not traced. |
+| No bus took the forecast | 471003148, 471006784, 473001161 | A clock is far behind in a tree of two or three hosts, and the others are down or get a mistyped number. |
+| A session waits for a moved device's former host | 472000156, 472000694, 472001764 | That wait outlasts the calm that the check allows. In the first it held a changeover up for 410 s. |
+| A device fell back with no fault of its own | 471001471, 473002066 | In the first the only adjacent host died in a changeover. In the second the device seems to have fallen silent just after its release, which was then never recorded. |
+
+But for the first row, these causes were read from the scripts and the events, and not followed in the code.
+
+## The audit's shedding trial
+It had checked nothing, since no inverter shed. Its meter gave 0 V on two phases. Since a node takes such phases as unwired, the power was three times what the current allowed, and the reading was absurd.
+With all three voltages, three trials had 2,870 writes that shed. A new check fails if there are none.
