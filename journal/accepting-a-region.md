@@ -1,7 +1,7 @@
 # Accepting a region
 
 **The full region does not meet its target.** Trees of up to 16,000 buses served every reachable device, but the largest failed three of four sessions under ordinary outages. No check found a broken promise.
-This entry has the traces, the harder region and the stricter checks behind those figures.
+This entry has the traces, the harder region and the stricter checks behind those figures. [The last sections](#declaring-what-the-proof-lacks) mend one cause, and a new seed then failed again.
 
 ## Why the largest tree took 42 s
 One tree of 40,000 buses had decided every session after 42 to 46 s in the real layout, with all its silent devices `assumed`, even with no site dark. The first guess was the lower bound. That was wrong:
@@ -111,3 +111,30 @@ The 22 ms for a bus and session came from sessions of 45 s, and not from the sim
 
 **The regulators alone are not the cause.** At 7d80467c, the same tree of 40,000 buses commits both sessions with every link slow, without faults and with 5% of its devices offline, with no limit exposed.
 That leaves the dark sites, or something that was mended in between: the run with outages was not repeated on that build.
+
+## Declaring what the proof lacks
+At `c89a7b91` that tree committed both sessions in the real layout under its outages, but only after 47 and 46 s, by the last resort. A build that printed each refusal showed the same on 3,000 buses, with one site cut off before the first commit.
+From about 3 s on, one or two buses between that site and the source went on refusing, for a condition on the ranges. So the proof needed more room than the solver had estimated.
+More caution at 10, 15 and 22 s hardly helped. In one draw it left the gap at 1.04%, and from 22 s on the iterate was unsettled again.
+
+Declaring an excess moves no setpoint and costs nothing. So an unbalanced tree now keeps its first caution, and declares more from 10 s on (`bfbbbaa3`). These are single runs on the seeds that the constants were chosen on.
+
+| decided after, s | 3,000 buses, seed 41003 | 41004 | 41012, evening | 40,000 buses, seed 913402, two sessions |
+| --- | --- | --- | --- | --- |
+| before | 29.4 | 34.0 | 30.9 | 47.3, 46.0 |
+| more caution at 10 s, and one step declared at 15 s | 34.8 | 31.3 | 22.4 | 46.7, 46.6 |
+| only merging each scope's conditions for its own offset | 29.4 | 34.0 | 30.9 | |
+| that, and declaring from 5 s | 11.5 | 6.4 | 5.9 | |
+| declaring 2, 3 and 4 steps from 10, 15 and 22 s | 13.2 | 11.9 | 10.4 | the first was open at 25 s, in a build with no hurried stage |
+| **2 and 4 steps from 10 and 15 s, each with 7% of the swing too** | 13.2 | 11.9 | 10.4 | 15.0, 17.9 |
+
+The large tree then assumed no device, and the plant was outside its limits for 32 s in place of 64.
+
+- **The price is marks.** No bus knows which feeder is stuck, so the large tree exposed 1,183 and 3,294 limits. A session that would have committed unmarked after 10 s is now marked. Declaring from 5 s was quicker, and was not taken for that reason.
+- **Merging was a wrong guess.** An offset for each scope, a heavier weight on the expected point's conditions, and a loss relative to the slack gained nothing. Those variants were switches in a scratch build, and are not committed.
+- **Whole ratings stay.** A site that was cut off after a commit cost those draws at noon 2.1 and 6.8 s, so they are the main cause. But a tree that knows of no commit may have lost every disk while the dark site holds one. Ruling that out needs new evidence in the agreement.
+- **An area outage is not mended.** With 4 of 25 sites cut off (3,000 buses, seed 41011, `area-sites`), the second session took 43 s, and 42 before. The first stayed in doubt: the outage began in it, and took the controllers that could have committed it.
+- A silent stepper that has never answered still fails every session.
+
+**The served share was counted again** from the raw setpoints and the fault script, by a separate script. It agreed exactly on three records, among them the full region's 79,463 of 95,524.
+A buffer's device gets no setpoint, so it is not served by either count. None of those records lost a reachable device that way. The outside referee has no served count to compare with.
