@@ -138,3 +138,13 @@ The large tree then assumed no device, and the plant was outside its limits for 
 
 **The served share was counted again** from the raw setpoints and the fault script, by a separate script. It agreed exactly on three records, among them the full region's 79,463 of 95,524.
 A buffer's device gets no setpoint, so it is not served by either count. None of those records lost a reachable device that way. The outside referee has no served count to compare with.
+
+## New seeds, after that mend
+[The manual](../docs/study/region.md#the-acceptance) has the figures of `2c09ff71`: 94.5% in an hour of the full region, none with every link slow, and 92.1% under an area outage.
+The first is no measured gain over 83.2%, which was of two sessions on another seed. The new seed's first two served 67.6%.
+
+- **The largest tree lost both sessions in which its dark sites could have whole ratings,** and none after that. The first missed the 1%, and the second had not converged. The two feeders with those sites, each cut out and run alone, committed after 13.6 and 15.2 s.
+  So the cause may be another feeder, or the tree's size. The changes at 22 and 25 s are a suspect, since they unsettled many feeders of the other large tree for over 10 s.
+- **With every link slow, all three sessions failed.** Declaring from 22 s in such a tree had not been measured before it was merged, and has shown no gain.
+- **The declarations can be too generous.** `verify` rejects two commits of the area outage, which declare one current 246 and 257% over its rating. The steps grow with the allowance, which grows faster with the spread than `verify` permits.
+  The draws that the constants were chosen on had all passed. That cause is inferred, and not traced. Next would be to cap each step's allowance at a share of the swing.
