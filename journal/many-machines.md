@@ -209,3 +209,27 @@ All 1,000 hosts run, ten to a machine, on **100 machines of two cores**. Four mo
 - Fewer, larger machines would take as many cores. One machine a host would take five times as many, and put no further link or lease on the real network.
 
 A power cut, a split and a slow network cannot be rehearsed on one machine here. So four machines of one core will try those steps first, for a few minutes.
+
+### What had to be built
+
+A run on many machines had no site outages, and its record did not say what had failed, so it could give no served share.
+
+- **Outages go by the wall clock.** `feederwide outages` turns a script into a list, and each machine and plant carries out its own part. We did not have a coordinator send the faults, since it would have to cross the very split that it makes.
+- **Congestion is still emulated.** The network can be given a steady delay, jitter and loss, but no spells on single links. So it has the calm 50 to 70 ms and the 2% loss of `bursty`, and the nodes add only what exceeds 70 ms.
+- **A single site's outage is no real power cut,** since it shares its machine with nine others. It is a kill, or its datagrams are dropped by their senders. The zone's, the split and the full disk are real.
+- **The disk is filled before the first session.** Last time a warm store reused its own space, and no write failed. An empty store has to grow.
+
+### The rehearsals
+
+Both used the development build, a lead-in of 20 s, and one of each real fault.
+
+| | seed | served | takeover after the power cut | leases lost without a fault | promises broken |
+| --- | --- | --- | --- | --- | --- |
+| 3,000 buses on 25 processes of one machine, five sessions | 770003 | 100% | 5.7 to 5.8 s | 0 | 0 |
+| attempt 1: 1,080 buses on nine hosts and three machines, with a fourth for the devices, four sessions | 770004 | 73% | 6.1 to 7.6 s | 1 | 0 |
+
+In attempt 1 the split took a third of the hosts while another was cut off. So four of one group's seven members were gone, its home lost the lease as it must, and that session was lost.
+1.8% of the datagrams went missing, and writes did fail on the full disk. A file that we wrote without a sync just before the power cut was gone after it. The cluster was held a quarter of an hour longer than it was needed, and cost 1.4 core-hours.
+
+We had guessed that a session is busiest two seconds in. It was the first second in seven of these nine sessions, so the power is now cut at 0.7 s.
+The plant's machine used 3.5% of a core for 390 devices. Each is to have 12,500, so they get four cores, which makes 216 in all.
