@@ -22,7 +22,6 @@ mod share;
 mod spread;
 #[cfg(test)]
 mod tests;
-mod untimed;
 mod update;
 
 pub use broker::{
