@@ -48,3 +48,9 @@ But for the first row, these causes were read from the scripts and the events, a
 ## The audit's shedding trial
 It had checked nothing, since no inverter shed. Its meter gave 0 V on two phases. Since a node takes such phases as unwired, the power was three times what the current allowed, and the reading was absurd.
 With all three voltages, three trials had 2,870 writes that shed. A new check fails if there are none.
+
+## Two mends that are not in force
+| commit | its own gain | why it is reverted |
+| --- | --- | --- |
+| `674854af`: votes name the withdrawals of ranges | Seven of the eight seeds with too high a cost pass. 472006224 does not. | `slow_devices_get_their_setpoints` fails with it, and deep trees are not measured. |
+| `59959fe8`: a node refuses a bundle that abandons an untimed device | Three new tests of real processes pass. An old or empty disk still defeats it. | It has had neither the linter, the simulator's tests, nor a test with standbys. |
