@@ -58,6 +58,8 @@ fn token(dir: &Path) -> Result<String> {
     let path = dir.join("service-token");
     let _ = draft(dir, blake3::Hash::from(rand::random::<[u8; 32]>()).to_string().as_bytes())?
         .persist_noclobber(&path);
+    // A forecaster that has copied it would be locked out by a new one.
+    std::fs::File::open(dir)?.sync_all()?;
     let token = feederwide_node::files::read_text(&path)?.trim().to_owned();
     ensure!(token.len() >= 16, "{}: a token needs 16 characters at least", path.display());
     Ok(token)
