@@ -129,6 +129,12 @@ fn make(args: &Args) -> Result<Exit> {
     }
     let draft = change.draft(&args.case).map_err(|error| match error {
         DraftError::Input(error) => bad_input(error),
+        DraftError::NewDevice { index, ref problem } => {
+            match new_devices.as_ref().zip(index.checked_sub(args.add_device.len())) {
+                Some((table, index)) => bad_input(table.error(index, problem)),
+                None => bad_input(error),
+            }
+        }
         DraftError::Copy(_) => error.into(),
     })?;
     let (names, mut remarks) = (draft.names(), Vec::from_iter(unsupplied_note(&draft.case)));

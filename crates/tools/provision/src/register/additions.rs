@@ -1,7 +1,7 @@
 //! One table of new devices, whose columns go partly to the case and partly to the register.
 
 use super::Register;
-use feederwide_grid::table::Rows;
+use feederwide_grid::table::{Rows, Table};
 use feederwide_grid::{Case, Fields, InputError, Names};
 use std::fs::File;
 use std::iter::zip;
@@ -15,6 +15,8 @@ const OF_REGISTER: [&str; 4] = ["serial", "address", "unit", "driver"];
 pub struct NewDevices {
     path: PathBuf,
     rows: Vec<Fields>,
+    /// The line on which each begins.
+    lines: Vec<u64>,
 }
 
 /// Its header, and then its rows.
@@ -28,15 +30,23 @@ impl NewDevices {
     /// Reads one. The case and the register check the values.
     pub fn read(path: &Path) -> Result<Self, InputError> {
         // This names the usual faults of a header, such as semicolons.
-        feederwide_grid::table::Table::open(path, OF_BOTH)?;
-        let mut lines = text_of(path)?;
-        let header = Vec::from_iter(lines.remove(0).iter().map(|column| column.to_lowercase()));
+        let (mut table, mut lines) = (Table::open(path, OF_BOTH)?, Vec::new());
+        while let Some([device, ..]) = table.next_row()? {
+            lines.push(device.row());
+        }
+        let mut text = text_of(path)?;
+        let header = Vec::from_iter(text.remove(0).iter().map(|column| column.to_lowercase()));
         if lines.is_empty() {
             return Err(InputError::in_file(path, "it has no devices"));
         }
         let fields =
             |cells: Vec<String>| zip(header.clone(), cells).filter(|(_, cell)| !cell.is_empty()).collect();
-        Ok(Self { path: path.to_owned(), rows: lines.into_iter().map(fields).collect() })
+        Ok(Self { path: path.to_owned(), rows: text.into_iter().map(fields).collect(), lines })
+    }
+
+    /// An error in the row with this `index`.
+    pub fn error(&self, index: usize, problem: &str) -> InputError {
+        InputError::in_row(&self.path, self.lines[index], problem)
     }
 
     /// The new rows of `devices.csv`.

@@ -65,6 +65,14 @@ pub enum DraftError {
     /// The case or the change is wrong.
     #[error(transparent)]
     Input(#[from] InputError),
+    /// One of the [new devices](Change::add_devices) is wrong.
+    #[error("new device {}: {problem}", index + 1)]
+    NewDevice {
+        /// Its place among them.
+        index: usize,
+        /// What is wrong, with the column and value.
+        problem: String,
+    },
     /// The copy that is checked cannot be written.
     #[error("writing a copy of the case into {}: {}", std::env::temp_dir().display(), .0)]
     Copy(io::Error),
@@ -97,7 +105,9 @@ impl Change {
         if moves_shunts {
             room::add(&mut files.buses, &files.switches).map_err(refuse)?;
         }
-        self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
+        for (index, row) in self.add_devices.iter().enumerate() {
+            files.add_device(&old, row).map_err(|problem| DraftError::NewDevice { index, problem })?;
+        }
 
         let (mut case, whole) = files.check(folder, is_transfer)?;
         if whole.is_some_and(|whole| super::jumps::are_telling(&whole)) {
@@ -134,6 +144,8 @@ struct Files {
     provisional: Sheet,
     outlook: Sheet,
     storage: Sheet,
+    /// How many of the last rows of `devices` the change has added.
+    new_devices: usize,
 }
 
 impl Files {
@@ -149,6 +161,7 @@ impl Files {
             provisional: Sheet::read(folder, PROVISIONAL)?,
             outlook: Sheet::read(folder, super::outlook::OUTLOOK)?,
             storage: Sheet::read(folder, super::storage::STORAGE.0)?,
+            new_devices: 0,
         })
     }
 
@@ -164,22 +177,31 @@ impl Files {
             provisional,
             outlook,
             storage,
+            new_devices: _,
         } = self;
         [buses, devices, limits, steppers, switches, sessions, forecast, provisional, outlook, storage]
             .iter()
             .try_for_each(|sheet| sheet.write(folder))
     }
 
-    /// Reads a copy, and tells of any error as one in `folder`. If it `wants_whole`, also the network with the buses without supply.
+    /// Reads a copy, and tells of an old row's error as one in `folder`. If it `wants_whole`, also the network with the buses without supply.
     fn check(&self, folder: &Path, wants_whole: bool) -> Result<(Case, Option<Network>), DraftError> {
         let copy = TempDir::new().map_err(DraftError::Copy)?;
         self.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
         let whole = || wants_whole.then(|| read_network(copy.path()).map(|(network, _)| network)).transpose();
         let read = Case::read(copy.path()).and_then(|case| Ok((case, whole()?)));
-        Ok(read.map_err(|error| {
+        read.map_err(|error| {
+            if let Some(index) = self.new_device_at_fault(&error) {
+                return DraftError::NewDevice { index, problem: error.problem };
+            }
             let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
-            InputError { file, problem: format!("after the change, {}", error.problem), ..error }
-        })?)
+            InputError { file, problem: format!("after the change, {}", error.problem), ..error }.into()
+        })
+    }
+
+    fn new_device_at_fault(&self, error: &InputError) -> Option<usize> {
+        let line = error.row.filter(|_| error.file.ends_with(self.devices.name))?;
+        self.new_devices.checked_sub(1 + self.devices.rows_after_line(line))
     }
 
     fn unrate_reactances(&mut self) {
@@ -346,6 +368,7 @@ impl Files {
             fields,
             &[&DEVICES.1[..], &OPTIONAL_DEVICE_COLUMNS, &[CONNECTION]].concat(),
         )?;
+        self.new_devices += 1;
         let id = |column| fields.get(column).and_then(|cell| parse_id(cell));
         let (bus, device) =
             id("bus").zip(id("device")).ok_or("a new device needs numbers for `device` and `bus`")?;

@@ -38,6 +38,15 @@ impl Sheet {
         Ok(writer.flush()?)
     }
 
+    /// How many rows begin after this line of the file that it writes. A cell may have line breaks.
+    pub fn rows_after_line(&self, line: u64) -> usize {
+        let height = |row: &[String]| 1 + row.iter().flat_map(|cell| cell.matches('\n')).count() as u64;
+        let first = 1 + height(&self.header);
+        let starts =
+            self.rows.iter().scan(first, |next, row| Some(std::mem::replace(next, *next + height(row))));
+        starts.filter(|&start| start > line).count()
+    }
+
     pub fn has_column(&self, column: &str) -> bool {
         self.position(column).is_some()
     }
