@@ -45,7 +45,14 @@ fn the_room_that_a_silent_inverter_may_take_is_not_told_as_free() {
     host.wait_until_ready();
     bench.write("table.csv", &format!("{HEADER}\n1,0,30,,0,30,,,\n1,,50,10,,,,,\n0,,,,,,100,400,\n"));
     let words = "bus 0 imports 20 kW; room to import 50 kW; room to export 420 kW";
-    assert_says(&bench.succeed(&publish(1)), words);
+    let said = bench.succeed(&publish(1));
+    assert!(said.contains(words) && !said.contains("assumed"), "{said}");
+
+    // Nothing can make up for a cloud over it.
+    bench.write("table.csv", &format!("{HEADER}\n1,0,30,,0,30,,,\n1,,50,10,,,,,\n0,,,,,,30,,\n"));
+    let said = bench.succeed(&publish(2));
+    assert_says(&said, "but 1 silent devices are only assumed");
+    assert_says(&said, "room to import 0 kW; proved only for what silent devices are assumed to do");
 }
 
 /// The proof's allowance for that range costs over 1% here, unless the bound's tolerance counts towards it.

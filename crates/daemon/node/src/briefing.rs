@@ -1,10 +1,11 @@
 //! What a publisher needs of a node: its batteries' charge before a session, and how the session has ended.
 
 use crate::BusStatus;
-use feederwide_controller::{Cause, Phase};
+use feederwide_controller::{Applied, Cause, Phase};
 use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::fmt;
 
 pub use feederwide_controller::FlowStatus;
 
@@ -21,6 +22,63 @@ pub struct Briefing {
     /// The flows that it has bounded there, if it is committed.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub flows: BTreeMap<BusId, FlowStatus>,
+    /// What its commit does not prove, at each of those buses that has any such thing.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub caveats: BTreeMap<BusId, Caveats>,
+}
+
+/// Where a commit proves less than usual.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Caveats {
+    /// Left-out devices for which the limits are proved at one point only.
+    pub assumed_devices: u32,
+    /// Limits that left-out devices may break.
+    pub exposed_limits: u32,
+    /// Limits that best effort exceeds.
+    pub exceeded_limits: u32,
+    /// Whether the cost is not proved to be within 1% of the optimum.
+    pub is_unproved: bool,
+}
+
+impl Caveats {
+    fn of(applied: &Applied) -> Self {
+        Self {
+            assumed_devices: applied.assumed.len() as u32,
+            exposed_limits: applied.exposed.len() as u32,
+            exceeded_limits: applied.exceeded.len() as u32,
+            is_unproved: applied.is_unproved,
+        }
+    }
+
+    /// Together with those of other buses.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            assumed_devices: self.assumed_devices.saturating_add(other.assumed_devices),
+            exposed_limits: self.exposed_limits.saturating_add(other.exposed_limits),
+            exceeded_limits: self.exceeded_limits.saturating_add(other.exceeded_limits),
+            is_unproved: self.is_unproved || other.is_unproved,
+        }
+    }
+
+    /// Whether all is proved.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl fmt::Display for Caveats {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let counts = [
+            (self.assumed_devices, "silent devices are only assumed"),
+            (self.exposed_limits, "limits are exposed to silent devices"),
+            (self.exceeded_limits, "limits are exceeded"),
+        ];
+        let counts =
+            counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"));
+        let cost = self.is_unproved.then(|| "its cost is unproved".to_owned());
+        out.write_str(&Vec::from_iter(counts.chain(cost)).join("; "))
+    }
 }
 
 /// Buses of one tree at which a session stands alike.
@@ -109,9 +167,9 @@ impl Briefing {
                 .buses
                 .push(bus.bus);
         }
-        let flow = |bus: &BusStatus| {
-            Some((bus.bus, bus.committed().filter(|own| Some(own.issued_unix_ms) == issued_unix_ms)?.flow?))
-        };
+        let committed = buses.iter().filter_map(|bus| {
+            Some((bus.bus, bus.committed().filter(|own| Some(own.issued_unix_ms) == issued_unix_ms)?))
+        });
         Self {
             session: buses
                 .iter()
@@ -124,7 +182,11 @@ impl Briefing {
                 .filter_map(|one| Some((one.device, one.soc?)))
                 .collect(),
             groups: groups.into_values().collect(),
-            flows: buses.iter().filter_map(flow).collect(),
+            flows: committed.clone().filter_map(|(bus, own)| Some((bus, own.flow?))).collect(),
+            caveats: committed
+                .map(|(bus, own)| (bus, Caveats::of(own)))
+                .filter(|(_, own)| !own.is_empty())
+                .collect(),
         }
     }
 }

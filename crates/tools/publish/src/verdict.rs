@@ -6,7 +6,7 @@ use feederwide_client::Client;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 use feederwide_node::Submission;
-use feederwide_node::briefing::{Briefing, FlowStatus, SessionOutcome};
+use feederwide_node::briefing::{Briefing, Caveats, FlowStatus, SessionOutcome};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -52,6 +52,9 @@ pub struct BusFlow {
     /// How it stands.
     #[serde(flatten)]
     pub flow: FlowStatus,
+    /// Whether it is proved only for what some silent devices of its tree are assumed to do.
+    #[serde(default)]
+    pub is_assumed: bool,
 }
 
 /// How a session has ended in one tree.
@@ -65,6 +68,9 @@ pub struct TreeVerdict {
     pub cause: Option<String>,
     /// The same in words.
     pub reason: Option<String>,
+    /// What its commit does not prove, at the buses that have answered.
+    #[serde(default, skip_serializing_if = "Caveats::is_empty")]
+    pub caveats: Caveats,
 }
 
 #[derive(Clone)]
@@ -74,6 +80,7 @@ struct Word {
     cause: Option<&'static str>,
     reason: Option<Rc<str>>,
     flow: Option<FlowStatus>,
+    caveats: Caveats,
 }
 
 impl Verdict {
@@ -120,8 +127,13 @@ impl Verdict {
     }
 
     fn of(fleet: &Fleet, words: &HashMap<BusId, Word>) -> Self {
-        let unknown =
-            TreeVerdict { source: None, outcome: SessionOutcome::Unknown, cause: None, reason: None };
+        let unknown = TreeVerdict {
+            source: None,
+            outcome: SessionOutcome::Unknown,
+            cause: None,
+            reason: None,
+            caveats: Caveats::default(),
+        };
         let mut trees = BTreeMap::from_iter(
             fleet.hosts.iter().flat_map(|host| &host.trees).map(|&tree| (tree, unknown.clone())),
         );
@@ -132,19 +144,27 @@ impl Verdict {
                 continue;
             };
             tree.source = tree.source.or(wanted.is_source.then_some(wanted.bus));
+            tree.caveats = tree.caveats.and(word.caveats);
             if word.outcome > tree.outcome {
                 (tree.outcome, tree.cause) = (word.outcome, word.cause.map(String::from));
                 tree.reason = word.reason.as_deref().map(String::from);
             }
         }
+        let flow_at = |bus| {
+            let word = words.get(&bus)?;
+            let tree = word.tree.and_then(|tree| trees.get(&tree));
+            Some(BusFlow {
+                bus,
+                flow: word.flow?,
+                is_assumed: tree.is_some_and(|tree| tree.caveats.assumed_devices > 0),
+            })
+        };
+        let flows = fleet.buses().filter_map(flow_at).collect();
         let mut trees = Vec::from_iter(trees.into_values());
         trees.sort_by_key(|tree| (tree.outcome, tree.source));
         Self {
             trees,
-            flows: fleet
-                .buses()
-                .filter_map(|bus| Some(BusFlow { bus, flow: words.get(&bus)?.flow? }))
-                .collect(),
+            flows,
             buses: fleet.buses.len(),
             applied_buses: words.values().filter(|word| word.outcome == SessionOutcome::Applied).count(),
         }
@@ -173,10 +193,12 @@ fn note(words: &mut HashMap<BusId, Word>, fleet: &Fleet, host: usize, briefing: 
             cause: group.cause.map(Into::into),
             reason,
             flow: None,
+            caveats: Caveats::default(),
         };
         for &bus in group.buses.iter().filter(|bus| fleet.hosts[host].buses.contains(bus)) {
             if words.get(&bus).is_none_or(|known| known.outcome <= word.outcome) {
-                words.insert(bus, Word { flow: briefing.flows.get(&bus).copied(), ..word.clone() });
+                let caveats = briefing.caveats.get(&bus).copied().unwrap_or_default();
+                words.insert(bus, Word { flow: briefing.flows.get(&bus).copied(), caveats, ..word.clone() });
             }
         }
     }
@@ -194,7 +216,8 @@ impl fmt::Display for Verdict {
             self.applied_buses,
             self.buses
         )?;
-        for TreeVerdict { source, outcome, cause, reason } in bad {
+        let marked = good.into_iter().filter(|tree| !tree.caveats.is_empty());
+        for TreeVerdict { source, outcome, cause, reason, caveats } in bad.into_iter().chain(marked) {
             let name = source.map_or("a tree whose source has not answered".to_owned(), |bus| {
                 format!("the tree of bus {bus}")
             });
@@ -204,8 +227,15 @@ impl fmt::Display for Verdict {
                 cause.as_ref().map(|cause| format!(" ({cause})")).unwrap_or_default()
             )?;
             reason.iter().try_for_each(|reason| write!(out, ": {reason}"))?;
+            if !caveats.is_empty() {
+                write!(out, ", but {caveats}")?;
+            }
         }
-        let mut flows = self.flows.iter().take(SHOWN_FLOWS_MAX);
-        flows.try_for_each(|BusFlow { bus, flow }| write!(out, "\n  bus {bus} {flow}"))
+        for &BusFlow { bus, flow, is_assumed } in self.flows.iter().take(SHOWN_FLOWS_MAX) {
+            let caveat =
+                if is_assumed { "; proved only for what silent devices are assumed to do" } else { "" };
+            write!(out, "\n  bus {bus} {flow}{caveat}")?;
+        }
+        Ok(())
     }
 }

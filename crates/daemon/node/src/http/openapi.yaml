@@ -202,6 +202,16 @@ paths:
                   session: { type: integer, description: The newest that any of them has heard of. }
                   charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
                   flows: { type: object, additionalProperties: { $ref: "#/components/schemas/Flow" }, description: "By bus, in the session that was asked about." }
+                  caveats:
+                    description: By bus, where that session's commit proves less than usual.
+                    type: object
+                    additionalProperties:
+                      type: object
+                      properties:
+                        assumed_devices: { type: integer }
+                        exposed_limits: { type: integer }
+                        exceeded_limits: { type: integer }
+                        is_unproved: { type: boolean }
                   groups:
                     type: array
                     items:
