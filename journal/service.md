@@ -36,6 +36,9 @@ A node holds its answer about a session's outcome until there is one, since poll
 The released `/v1/history.csv` keeps exactly its columns. The new ones show in `/v1/account.csv`, which the node sums by quarter of an hour, so a ninth of the rows cross the link.
 100 s is the longest round interval that leaves no gap of two minutes for the planning of high sun. For 420 devices, as 1,000 buses have, it writes 164 MB a day by the kernel's count. 300 samples took 32 syncs, which is about 90 a day. A `[history]` table keeps its 10 s.
 
+Samples were first timed from the node's start or reload, so each of those dropped up to 100 s from the account. In a trial with two restarts and a reload, a device that an order had held at 0 for 160 s had no row for that.
+They now go by the time of day, so every host samples at the same moments, whenever it started. Those lie 10 s before the round times, since a sample on them would meet a changeover every third time. So the service's changeovers are never sampled.
+
 Nothing measures the sun above a cap. So curtailment is the forecast less the cap, and counts only while the inverter is measured at that cap. A bus does not know which limit bound, so `why` stops at `setpoint`.
 
 ## A wrong guess

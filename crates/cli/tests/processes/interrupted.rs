@@ -109,7 +109,7 @@ fn outline(files: &Files, before: &Files, began_s: f64) -> Files {
     files.iter().map(outline).collect()
 }
 
-fn traced(bench: &Bench, options: &[String], line: &str) -> Output {
+pub fn traced(bench: &Bench, options: &[String], line: &str) -> Output {
     let mut strace = Command::new("strace");
     strace.arg("-f").args(options).arg(env!("CARGO_BIN_EXE_feederwide")).args(line.split(' '));
     strace

@@ -13,9 +13,9 @@ struct Service {
 }
 
 impl Service {
-    /// Each test's hosts have addresses of their own, so it listens beside one.
+    /// It listens beside a host, on a port of its own, since two tests can draw the same address.
     fn start(bench: &Bench, beside: &Host, options: &str) -> Self {
-        let address = format!("{}:7390", beside.ip());
+        let address = std::net::TcpListener::bind((beside.ip(), 0)).unwrap().local_addr().unwrap();
         let process = bench
             .start(&format!("serve bundles --energy-price 80 --loss-price 50 --listen {address} {options}"));
         let service = Self { process, url: format!("http://{address}") };
@@ -68,6 +68,17 @@ fn of_two_copies_either_may_stop_with_no_session_lost_or_doubled() {
     }
     let applies: u64 = hosts.iter().map(|host| host.status()["events"]["apply"].as_u64().unwrap_or(0)).sum();
     assert_eq!(applies, 4 * 30);
+}
+
+#[test]
+fn a_new_token_is_on_the_disk_before_the_service_listens() {
+    let bench = Bench::new(1);
+    let taken = std::net::TcpListener::bind((bench.one_host().ip(), 0)).unwrap();
+    let options = ["-y", "-e", "trace=fsync,renameat2,linkat,bind"].map(String::from);
+    let line = format!("serve bundles --listen {}", taken.local_addr().unwrap());
+    let calls = String::from_utf8(crate::interrupted::traced(&bench, &options, &line).stderr).unwrap();
+    let between = calls.split_once("service-token").and_then(|(_, rest)| rest.split_once("bind("));
+    assert!(between.is_some_and(|(between, _)| between.contains(".published>)")), "{calls}");
 }
 
 #[test]
@@ -147,6 +158,22 @@ fn the_service_has_the_metrics_of_its_alerts_and_takes_an_order_to_a_host_that_r
     bench.exits("order cap bundles --kw 0 --wait-s 1", 1);
     host.start();
     wait_until("it has the order", || host.get("/v1/orders")["devices"][0].is_object());
+}
+
+#[test]
+fn a_host_that_is_reloaded_more_often_than_it_samples_still_accounts_for_the_time() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    let (settings, mut keep_s) = (host.read("node.toml"), 1000);
+    host.start();
+    host.wait_until_ready();
+    bench.succeed(&publish(&bench, 1));
+    wait_until("a sample stands for some time", || {
+        keep_s += 1;
+        host.write("node.toml", &format!("{settings}\n[history]\nevery_s = 5\nkeep_s = {keep_s}\n"));
+        host.signal(Signal::HUP);
+        String::from_utf8_lossy(&bench.output("history bundles --step-s 5").stdout).contains(",advisory,5,")
+    });
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub(crate) use database::{Span, Unanswered, View};
 use crate::engine::Handle;
 use crate::{Bundle, clock};
 use database::Database;
-use feederwide_model::{BusId, Device};
+use feederwide_model::{BusId, Device, UnixTime};
 use row::{Row, rows_of};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep, timeout};
 
 const QUEUED_JOBS_MAX: usize = 8;
 const ANSWER_TIME: Duration = Duration::from_secs(4);
@@ -76,13 +76,15 @@ impl History {
     }
 
     async fn sample(self, engine: Handle, devices: BTreeMap<BusId, Vec<Device>>, every: Duration) {
-        let mut ticks = interval(every);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut last = None;
         loop {
-            let at = ticks.tick().await;
+            let (tick, until_next) = last_tick(clock::read().wall, every);
+            if last == Some(tick) {
+                sleep(until_next).await;
+                continue;
+            }
             // The first sample stands for no time, or each reload would count some twice.
-            let span_s = last.replace(at).map_or(0.0, |_| every.as_secs_f64());
+            let span_s = last.replace(tick).map_or(0.0, |_| every.as_secs_f64());
             let buses = engine.ask(|engine| engine.bus_statuses(None)).await;
             let unix_s = (clock::read().wall.as_micros() / 1000) as f64 / 1e3;
             let rows = Vec::from_iter(buses.iter().flat_map(|bus| {
@@ -109,4 +111,13 @@ impl History {
     pub fn lost_samples(&self) -> Option<u64> {
         Some(self.lost.load(Relaxed)).filter(|&lost| lost > 0 || self.is_asked_for)
     }
+}
+
+/// Its number, and the time until the next. Ticks go by the time of day, so that a restart, a reload or a takeover neither
+/// drops a span nor counts one twice. They come a little before the round times, at which sessions begin.
+fn last_tick(now: UnixTime, every: Duration) -> (i64, Duration) {
+    let every_us = every.as_micros() as i64;
+    let shifted_us = now.as_micros() + every_us / 10;
+    let left_us = every_us - shifted_us.rem_euclid(every_us);
+    (shifted_us.div_euclid(every_us), Duration::from_micros(left_us.unsigned_abs()))
 }
