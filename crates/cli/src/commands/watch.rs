@@ -5,7 +5,7 @@ use crate::hosts::HostList;
 use anyhow::Result;
 use feederwide_client::Transport;
 use feederwide_grid::Case;
-use feederwide_provision::{Division, hosts_in};
+use feederwide_provision::{Division, ROSTER_FILE, hosts_in};
 use feederwide_watch::{Options, Watch};
 use feederwided::access::{Access, WITHHELD};
 use std::iter::zip;
@@ -18,6 +18,8 @@ pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST)
 
 const PERIOD_S: u32 = 300;
 
+const LOOK_FOR_CHANGES: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Give it the case, and either the bundles or the hosts that `provision` was given. It runs until it is stopped."
@@ -27,8 +29,8 @@ pub struct Args {
     case: PathBuf,
     #[command(flatten)]
     hosts: HostList,
-    /// Take the hosts and their buses from the roster in this folder of bundles, and not from a list. Use this once `change` has
-    /// changed the network. Of its secrets, only `read-tokens.json` is read.
+    /// Take the hosts and their buses from the roster in this folder of bundles, and not from a list. The page then follows
+    /// each `change`. Of its secrets, only `read-tokens.json` is read.
     #[arg(long, value_name = "DIR", conflicts_with_all = ["hosts", "nodes"])]
     bundles: Option<PathBuf>,
     /// Where to serve the page. It has no login, so anybody who can reach this address can see the network.
@@ -45,6 +47,21 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
+    let roster = || args.bundles.as_ref().and_then(|dir| std::fs::read(dir.join(ROSTER_FILE)).ok());
+    let (mut shown, mut watch) = (roster(), None);
+    restart(args, &mut watch)?;
+    loop {
+        std::thread::sleep(LOOK_FOR_CHANGES);
+        let Some(newer) = roster().filter(|now| Some(now) != shown.as_ref()) else { continue };
+        match restart(args, &mut watch) {
+            Ok(()) => shown = Some(newer),
+            Err(error) => eprintln!("warning: the changed fleet is not shown yet: {error:#}"),
+        }
+    }
+}
+
+/// Reads the fleet, and only then ends any former `watch`. An open page reloads itself.
+fn restart(args: &Args, watch: &mut Option<Watch>) -> Result<()> {
     let case = Case::read_without_sessions(&args.case)?;
     let hosts = args.bundles.as_deref().map_or_else(|| args.hosts.read(), hosts_in).map_err(bad_input)?;
     let division = Division::new(&case, hosts).map_err(bad_input)?;
@@ -55,15 +72,13 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let options = Options {
         title: super::report::title_of(&args.case)?,
-        listen: args.listen,
+        listen: watch.take().map_or(args.listen, |former| former.address()),
         every: args.every_s.map(Duration::from_secs),
         period: Duration::from_secs(args.period_s.into()),
         clients,
     };
-    let _watch = announce(Watch::start(&division, options)?)?;
-    loop {
-        std::thread::park();
-    }
+    *watch = Some(announce(Watch::start(&division, options)?)?);
+    Ok(())
 }
 
 /// Serves the live view of a fleet that this process runs, until the result is dropped.

@@ -3,7 +3,7 @@
 use crate::host::start_all;
 use crate::inverters::{Chain, Inverters, write_case};
 use crate::publish::publish;
-use crate::support::{Bench, DAEMON, assert_says, wait_until};
+use crate::support::{Bench, DAEMON, assert_says, curl, wait_until};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -62,6 +62,32 @@ fn a_table_of_new_devices_is_delivered_also_to_a_host_that_was_dark() {
     bench.edit(&format!("work/{name}/node.toml"), |text| text + "\nnonsense = 1\n");
     assert_says(&bench.exits("deliver work --login ./login", 1), "has refused its bundle");
     assert_eq!(hosts[1].read("node.toml"), before);
+}
+
+#[test]
+fn a_fault_in_a_table_of_new_devices_is_told_with_its_own_row() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar", "solar", "solar"].into_iter());
+    let good = "device,bus,kind,s_max_kva,cost_p,cost_pp,cost_qq\n8,1,solar,5,0,1,1\n\n";
+    let flag = "--add-device device=7,bus=1,kind=solar,s_max_kva=5,cost_p=0,cost_pp=1,cost_qq=1";
+    for bad in ["9,1,sollar,5", "9,1,solar,-5", "9,77,solar,5", "0,1,solar,5", "8,1,solar,5", "x,1,solar,5"] {
+        bench.write("new.csv", &format!("{good}{bad},0,1,1\n10,1,solar,5,0,1,1\n"));
+        bench.refuses(&format!("change case --add-devices new.csv {flag}"), "new.csv, row 4: ");
+    }
+    bench.refuses(&format!("change case {}", flag.replace("solar", "wind")), "new device 1: kind is `wind`");
+}
+
+#[test]
+fn the_live_view_follows_a_change() {
+    let bench = Bench::new(1);
+    let address = std::net::TcpListener::bind((bench.one_host().ip(), 0)).unwrap().local_addr().unwrap();
+    let _watch = bench.start(&format!("watch case --bundles bundles --listen {address}"));
+    let page = || curl(&[&format!("http://{address}/")]).1;
+    let count = |devices: usize| format!("\"devices\":{devices}");
+    wait_until("it shows the fleet", || page().contains(&count(bench.devices())));
+    let device = "device=90,bus=7,kind=solar,s_max_kva=5,cost_p=0,cost_pp=1,cost_qq=1";
+    bench.succeed(&format!("change case --bundles bundles --add-device {device}"));
+    wait_until("it shows the new device", || page().contains(&count(bench.devices())));
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub use partition::partition;
 pub use past::Past;
 pub use register::{Draft, NewDevices, REGISTER_FILE, Register, draft_register};
 pub use replan::Grouping;
-pub use roster::{Recipient, Roster, hosts_in};
+pub use roster::{ROSTER_FILE, Recipient, Roster, hosts_in};
 pub use rotation::{Rotation, RotationStep};
 pub use spread::{failover_groups, failover_groups_in_zones};
 pub use update::{Effect, Request, Update};

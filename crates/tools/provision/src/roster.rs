@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-const ROSTER_FILE: &str = "roster.json";
+/// The file beside the bundles that lists the hosts. Each change of the network rewrites it.
+pub const ROSTER_FILE: &str = "roster.json";
 const TOKENS_FILE: &str = "tokens.json";
 const TREES_FILE: &str = "trees";
 

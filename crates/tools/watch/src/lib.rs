@@ -116,6 +116,11 @@ impl Watch {
         poll::note(&self.readings[host], answer.map(|snapshot| Reading::of(snapshot, now)), now);
     }
 
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
     /// The address of the page.
     pub fn url(&self) -> String {
         format!("http://{}/", self.address)
