@@ -39,6 +39,8 @@ def arguments():
     # Gains a short trial of every kind of job. Its time is not on record, and the full run took 52 core-hours (docs/results.md).
     # Off since tiny networks give no results. Turn it on after a change to these scripts. No journal entry covers it.
     parser.add_argument("--quick", action="store_true")
+    # Gains a whole page from one commit in about an Nth of the time. Off since a p99 of a few dozen sessions is only their worst.
+    # Turn it on when the full run does not fit the machines at hand. See journal/releasing-0.3.md.
     parser.add_argument("--one-in", type=int, choices=range(1, 51), default=1, metavar="N", help="make each row from an Nth of its hours or seeds")
     parser.add_argument("--feeders", type=absolute, metavar="DIR", help="OpenDSS's folder IEEETestCases, with EPRI's circuits in `epri`")
     parser.add_argument("--cases", type=absolute, metavar="DIR", help="a folder of cases, such as crates/testbench/bench/scripts/real-cases makes")
