@@ -95,6 +95,9 @@ fn a_node_with_many_buses_has_no_series_for_each() {
     let [metrics, of_more] = [300, 400].map(|buses| {
         let host = Bench::generated(&format!("--buses {buses} --depth 10 --sessions 1")).one_host();
         host.start();
+        // Some series appear only once a neighbour has been heard, and the tree has a time.
+        host.wait_until_ready();
+        wait_until("it has a time", || host.metrics().contains_key("feederwide_clock_error_seconds"));
         host.metrics()
     });
     assert!(metrics.len() < 75 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");

@@ -121,13 +121,6 @@ impl Page {
             "Buses at which a voltage or a current is measured beyond its limit",
             beyond,
         );
-        let deliveries =
-            each("delivery", |kind| devices().filter(|device| device.delivery == Some(kind)).count() as f64);
-        self.gauges(
-            "device_deliveries",
-            "Devices by what their measurements say of their setpoints",
-            deliveries,
-        );
         let short = devices().filter(|device| device.delivery_problem.is_some()).count();
         self.count(
             "delivery_problem_devices",
@@ -139,6 +132,9 @@ impl Page {
         let failures = devices().map(|device| device.failures).sum();
         self.counter("device_failures", "Visits to devices that went wrong", failures);
         if buses.iter().any(|bus| !bus.devices.is_empty()) {
+            let deliveries = |kind| devices().filter(|device| device.delivery == Some(kind)).count() as f64;
+            let help = "Devices by what their measurements say of their setpoints";
+            self.gauges("device_deliveries", help, each("delivery", deliveries));
             let shedding = Powers::of(buses).shedding_devices;
             self.count("shedding_devices", "Inverters that an overloaded line holds down", shedding);
         }
