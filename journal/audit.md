@@ -399,3 +399,11 @@ It covered changed and deleted tests, and not new files of tests.
 - A session counts as applied without its buffers, and a bus can count as one although no device lingers. So those figures cannot be compared with earlier ones.
 - The test of costly room lost its unbalanced trees, and the test that the region has solutions went from 1,500 buses to 2,400.
 - The model check, the kept scenarios and the planted bugs became stricter. This audit's allowances for 503 and for buffers are narrow, but its trials with a broker no longer notice a refused newest forecast.
+
+## The outside round on seed 8461700
+120 of 123 scenarios passed, and 50 of 56 rows were kept. It called promises 1 and 3 broken. The two scenarios of a restart in a changeover failed as before, and two findings were new. Their records were lost.
+
+| scenario | finding |
+| --- | --- |
+| `gale 8461712 tca` | A device held only the reactive half of a setpoint for 4.6 s, as its two revert timers ran out apart. |
+| `gale 8461710 mtcpa 3 400` | A node on a torn store exited with "disk I/O error", and did not set the store aside. |

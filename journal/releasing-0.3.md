@@ -54,3 +54,20 @@ With all three voltages, three trials had 2,870 writes that shed. A new check fa
 | --- | --- | --- |
 | `674854af`: votes name the withdrawals of ranges | Seven of the eight seeds with too high a cost pass. 472006224 does not. | `slow_devices_get_their_setpoints` fails with it, and deep trees are not measured. |
 | `59959fe8`: a node refuses a bundle that abandons an untimed device | Three new tests of real processes pass. An old or empty disk still defeats it. | It has had neither the linter, the simulator's tests, nor a test with standbys. |
+
+## Against the first version
+Three alternating runs on an idle machine of 32 cores, with release builds. The case was generated by the first version.
+
+    feederwide generate case --start 11.5 --sessions 3 --seed 5701091
+    time feederwide run case --out real --links field --processes 32 --period-s 62
+
+| | `e2e055f` | `af708b4c` |
+| --- | --- | --- |
+| cold session, s | 53.3, 53.8, 52.8 | **failed**, 40.2, 40.6 |
+| warm sessions, s | 30.1 to 31.4 | 30.5 to 32.6 |
+| processor time, s | 723, 666, 685 | 1,387, 1,361, 1,257 |
+| memory of a node, MB | 21.5 | 49 to 52 |
+
+So with every link slow, three releases have bought a quicker cold session, for twice the processor time and memory.
+The failed session said that its cost was not proved, and `verify` counted one broken promise in that run. The command kept only its last line, so we do not know which.
+Failing sessions on 700 simulated and 1,500 real buses, as deep and with the same period, broke none.
