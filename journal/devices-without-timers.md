@@ -91,3 +91,15 @@ It also lifted an installer's limit or a fallback cap while the timer ran out, t
 - Model 802 has no power setpoint, so a battery needs 124 or 704. A hybrid by model 124 is judged by a meter that also sees its sun.
 - `VarSetPri`, `VarRmp` and `WRmpRef` are still not set, and the least power factor of model 120 is not read.
 - The simulated maps have neither per cent nor model 124, so only the driver's own tests cover those.
+
+## A hand-back that is lifted too early
+`change` looked for the hand-back once. If it was lifted before the bundles arrived, the next session gave the device a setpoint, and the reload then forgot the device. `provision` did not look at all.
+
+| option | verdict |
+| --- | --- |
+| Release the device as the node reloads | Not built. A silent device misses it, and a node that starts with the new bundle no longer has its address. |
+| The node refuses the bundle | Chosen. A device's record says that it is untimed, and whether it is handed back. The node checks that at a reload, at a start, and in a former fleet's store before it sets that aside. |
+
+A plain refusal would keep a node down whose disk is from before the hand-back, against promise 4. So the bundle says when `change` saw the hand-back, and a start ignores older records.
+That compares two wall clocks. A host whose clock is behind by more than the time from `change` to the lift, and that is restarted and not reloaded, misses the lift. So does one that loses its disk just then.
+`change` keeps its own check, since it is the source of that time, and since a retired host never reads a new bundle.

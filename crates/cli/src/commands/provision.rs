@@ -104,7 +104,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     let division =
         Division::keeping_cut(&case, args.hosts.read().map_err(bad_input)?, replaced).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
-    let division = division.after(past(args).map_err(bad_input)?);
+    let past = past(args).map_err(bad_input)?;
+    past.check_untimed_are_kept(&case).map_err(bad_input)?;
+    let division = division.after(past);
     // The case is valid, but a column that nothing uses may be in another encoding.
     let names = Names::read(&args.case).unwrap_or_default();
     let register = args.register.as_ref().map(|path| Register::read(path, &case, &names)).transpose()?;

@@ -5,6 +5,7 @@ use crate::host::{Host, start_all};
 use crate::inverters::{Chain, Inverters, Seen, write_case};
 use crate::support::{Bench, assert_says, wait_until};
 use rustix::process::Signal;
+use std::fs;
 
 /// The lower of a device's setpoint and its limit.
 fn most_kw(seen: &Seen) -> f64 {
@@ -107,6 +108,62 @@ fn a_device_without_a_timer_leaves_the_case_only_once_it_is_handed_back() {
     bench.succeed("order hand-back bundles --device 0");
     bench.succeed(removal);
     assert!(matches!(inverters.look()[0], Seen { p: None, q: None, .. }));
+}
+
+/// Hands it back and writes a bundle without it, which the node has yet to take.
+fn remove_second_device(bench: &Bench, host: &Host, inverters: &Inverters) {
+    bench.succeed("order hand-back bundles --device 1");
+    bench.succeed("change case --bundles bundles --remove-device 1");
+    let [both, first] = [2, 1].map(|count| inverters.units(host.ip(), 0..count));
+    host.edit("node.toml", |text| text.replace(&both, &first));
+}
+
+#[test]
+fn a_node_does_not_forget_a_device_without_a_timer_whose_hand_back_was_lifted() {
+    let (bench, host, inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
+    let (forecast, refusal) = (host.forecast(2), "device 1 has no revert timer");
+    remove_second_device(&bench, &host, &inverters);
+    bench.succeed("order lift bundles --all");
+    wait_until("it has been read since", || host.bus(2)["devices"][0]["step_kw"].is_number());
+    host.post("", "application/json", &forecast);
+    wait_until("it has a setpoint again", || inverters.look()[1].p.is_some());
+
+    host.signal(Signal::HUP);
+    wait_until("the bundle is taken or refused", || host.read("log").contains("reload"));
+    assert_says(&host.read("log"), refusal);
+    host.kill();
+    bench.refuses(&format!("feederwided run bundles/{}", host.name()), refusal);
+    bench.succeed("change case --bundles bundles --released 1");
+    host.start();
+}
+
+#[test]
+fn a_disk_from_before_the_hand_back_of_a_removed_device_still_starts() {
+    let (bench, host, inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
+    host.kill();
+    fs::rename(host.path("data"), bench.path("old")).unwrap();
+    host.start();
+    host.wait_until_ready();
+    remove_second_device(&bench, &host, &inverters);
+    host.restart();
+    host.kill();
+    fs::remove_dir_all(host.path("data")).unwrap();
+    fs::rename(bench.path("old"), host.path("data")).unwrap();
+    host.start();
+    host.wait_until_ready();
+}
+
+#[test]
+fn a_new_fleet_does_not_forget_a_device_without_a_timer() {
+    let (bench, host, _inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
+    let (provision, refusal) = ("provision case --hosts hosts --out new", "device 1 has no revert timer");
+    host.kill();
+    write_case(&bench, ["solar"].into_iter());
+    bench.refuses(provision, refusal);
+    fs::rename(host.path("data"), bench.path("data")).unwrap();
+    fs::remove_dir_all(bench.path("bundles")).unwrap();
+    bench.succeed(provision);
+    bench.refuses(&format!("feederwided run new/{} --data-dir data", host.name()), refusal);
 }
 
 #[test]

@@ -87,6 +87,11 @@ impl<T: Tap> Host<T> {
         self.devices.get(&device)?.serial.as_deref()
     }
 
+    /// All that it knows of its devices.
+    pub fn device_records(&self) -> &BTreeMap<DeviceId, DeviceRecord> {
+        &self.devices
+    }
+
     /// What its driver has last noted of a device.
     pub fn memo_of(&self, device: DeviceId) -> Option<&[u8]> {
         self.devices.get(&device)?.memo.as_deref()

@@ -228,7 +228,8 @@ impl DeviceVisits {
         }
     }
 
-    pub fn recall(&mut self, record: DeviceRecord, now: Instant) {
+    pub fn recall(&mut self, mut record: DeviceRecord, now: Instant) {
+        record.is_untimed &= !self.device.has_timer();
         (self.ability, self.recalled_age) =
             (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
         self.reporter.recall(record);
@@ -465,6 +466,7 @@ impl DeviceVisits {
         (record.make, record.limits) = (Some((self.device.kind, self.device.s_max_mva)), limits);
         (record.cap_mw, record.cap_age_s) = (reading.cap_mw, 0);
         record.memo = reading.memo.clone();
+        record.is_untimed = !self.device.has_timer();
         record.serial = reading.serial.clone().or(record.serial.take());
         (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
         if let Goal::Hold(_, setpoint) = self.goal {

@@ -28,6 +28,8 @@ pub struct DeviceRecord {
     pub(crate) steps: Option<StepRecord>,
     /// Whether all of ours has been taken out of it for an operator's order. What it holds from then on is its owner's.
     pub is_handed_back: bool,
+    /// Whether it has been driven as one without a revert timer, and so may hold a setpoint until it is handed back.
+    pub is_untimed: bool,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -58,7 +60,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed };
 
     struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
 

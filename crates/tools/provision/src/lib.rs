@@ -22,6 +22,7 @@ mod share;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod untimed;
 mod update;
 
 pub use broker::{

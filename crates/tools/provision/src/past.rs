@@ -1,8 +1,10 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
 use crate::share::last_by_bus;
-use anyhow::{Context, Result};
-use feederwide_model::{BusId, DeviceId, Site};
+use crate::untimed::is_untimed_in;
+use anyhow::{Context, Result, ensure};
+use feederwide_grid::Case;
+use feederwide_model::{BusId, ControlMode, DeviceId, Site};
 use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -24,6 +26,8 @@ pub struct Past {
     is_unknown: bool,
     /// The longest timers of the hosts that can drive each device.
     timers: BTreeMap<DeviceId, Timers>,
+    /// The devices without a revert timer, on hosts that drive their devices.
+    untimed: BTreeSet<DeviceId>,
 }
 
 /// What every version of a bundle says of those.
@@ -50,6 +54,8 @@ struct AnySite {
 #[derive(Deserialize)]
 struct AnyDevice {
     id: DeviceId,
+    #[serde(default)]
+    control: ControlMode,
 }
 
 impl Past {
@@ -82,6 +88,8 @@ impl Past {
             let has_settings = entry.path().join(CONFIG_FILE).exists();
             let own = if has_settings { Timers::read(&entry.path())? } else { Timers::default() };
             for site in &part.sites {
+                let driven = site.devices.iter().filter(|_| own != Timers::default());
+                past.untimed.extend(driven.filter(|it| it.control == ControlMode::Untimed).map(|it| it.id));
                 for timers in part.earlier_timers.get(&site.bus).into_iter().chain([&own]) {
                     past.note_timers(site.devices.iter().map(|device| device.id), *timers);
                 }
@@ -93,6 +101,18 @@ impl Past {
             );
         }
         Ok(all)
+    }
+
+    /// Refuses a new fleet for a `case` that lacks a device without a revert timer. Its host may be no part of that fleet.
+    pub fn check_untimed_are_kept(&self, case: &Case) -> Result<()> {
+        let lost = self.untimed.iter().filter(|&&id| !is_untimed_in(case, id));
+        let list = Vec::from_iter(lost.map(DeviceId::to_string)).join(",");
+        ensure!(
+            list.is_empty(),
+            "device {list} has no revert timer, and a fleet without it would leave it its last setpoint for \
+             good. Take it out of the present fleet with `change` first"
+        );
+        Ok(())
     }
 
     /// This, and that of these `parts`.

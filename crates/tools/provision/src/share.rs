@@ -223,6 +223,8 @@ impl Division<'_> {
             moved_in: BTreeMap::new(),
             earlier_timers: BTreeMap::new(),
             batteries: self.batteries_at(buses),
+            handed_back_at: BTreeMap::new(),
+            released: BTreeSet::new(),
         }
     }
 

@@ -8,7 +8,8 @@ use crate::regroup::{refill, vacate};
 use crate::replan::{self, Grouping, NextGroups};
 use crate::share::{Share, Shares, last_by_bus};
 use crate::{
-    BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, hosts_in,
+    BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register,
+    hosts_in, untimed,
 };
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
@@ -48,6 +49,10 @@ pub struct Request<'a> {
     pub register: Option<&'a Register>,
     /// What the hosts are running.
     pub inquiry: Inquiry,
+    /// The devices that it removes. They may have successors with their numbers.
+    pub removed: BTreeSet<DeviceId>,
+    /// Devices without a revert timer that hold no setpoint, by the operator's word.
+    pub released: BTreeSet<DeviceId>,
 }
 
 /// All that must be written to bring the bundles in a folder into line with a case.
@@ -64,6 +69,7 @@ pub struct Update<'a> {
     /// Each bus's neighbours in the bundles as they are.
     neighbours: BTreeMap<BusId, Vec<BusId>>,
     shrunk: BTreeSet<BusId>,
+    to_hand_back: BTreeSet<DeviceId>,
     /// Only with a register.
     departures: Option<Departures>,
     old: Shares,
@@ -72,7 +78,7 @@ pub struct Update<'a> {
 impl<'a> Update<'a> {
     /// Writes nothing yet.
     pub fn plan(case: &'a Case, dir: &Path, request: &Request) -> Result<Self> {
-        let Request { placed, grouping, zoned, register, inquiry } = request;
+        let Request { placed, grouping, zoned, register, inquiry, .. } = request;
         let mut listed = hosts_in(dir)?;
         replan::set_zones(&mut listed, zoned)?;
         let read = |(number, host): (usize, &Host)| {
@@ -95,7 +101,8 @@ impl<'a> Update<'a> {
                 dir.join(REGISTER_FILE).display()
             ),
         }
-        let (new, this) = (division.shares(&old), division.next_revision(&old));
+        let (mut new, this) = (division.shares(&old), division.next_revision(&old));
+        let to_hand_back = untimed::note_leaving(case, request, &old, &mut new, this);
         let departures = register
             .map(|_| Departures::read(dir)?.after([&old, &new], &listed, this, inquiry))
             .transpose()?;
@@ -140,6 +147,7 @@ impl<'a> Update<'a> {
             rewritten,
             neighbours,
             shrunk,
+            to_hand_back,
             departures,
             old,
         })
@@ -177,19 +185,9 @@ impl<'a> Update<'a> {
         BTreeMap::from_iter(removed.map(|device| (device.id, device))).into_values().collect()
     }
 
-    /// The devices without a revert timer that this takes out, or takes to have one. Those that were `removed` may have
-    /// successors with their numbers.
-    pub fn untimed_devices_that_leave(&self, removed: &[DeviceId]) -> BTreeSet<DeviceId> {
-        let network = self.division.case.network();
-        let changed = self.former_sites().flat_map(|site| &site.devices).filter(|device| {
-            removed.contains(&device.id)
-                || network.device_index(device.id).is_some_and(|index| network.devices()[index].1.has_timer())
-        });
-        changed
-            .chain(self.removed_devices())
-            .filter(|device| !device.has_timer())
-            .map(|device| device.id)
-            .collect()
+    /// The devices without a revert timer that this takes out, or takes to have one, and that nobody has said are released.
+    pub fn devices_to_hand_back(&self) -> &BTreeSet<DeviceId> {
+        &self.to_hand_back
     }
 
     /// The longest timers so far and the register's, if they differ.

@@ -153,12 +153,14 @@ fn make(args: &Args) -> Result<Exit> {
         let numbering = Numbering::read(dir, &change.remove_devices, register.as_ref()).map_err(bad_input)?;
         let asks = register.is_some() || args.access.is_given() || args.regroup || args.finish_regroup;
         let inquiry = if asks { args.inquire(dir)? } else { Inquiry::default() };
-        let request = Request { placed, grouping, zoned, register: register.as_ref(), inquiry };
+        let removed = change.remove_devices.iter().copied().collect();
+        let released = args.released.iter().copied().map(DeviceId).collect();
+        let request =
+            Request { placed, grouping, zoned, register: register.as_ref(), inquiry, removed, released };
         let planned = Update::plan(&draft.case, dir, &request).map_err(bad_input)?;
-        let mut untimed = planned.untimed_devices_that_leave(&change.remove_devices);
-        untimed.retain(|device| !args.released.contains(&device.0));
+        let untimed = planned.devices_to_hand_back();
         if !untimed.is_empty() {
-            untimed::check_handed_back(untimed, args.trusted_hosts(dir)?.1).map_err(bad_input)?;
+            untimed::check_handed_back(untimed.clone(), args.trusted_hosts(dir)?.1).map_err(bad_input)?;
         }
         // A register has each device's bus, so it has been checked for this.
         let exchanged = if register.is_none() {

@@ -60,6 +60,12 @@ pub struct Part {
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
+    /// For each device without a revert timer that a change has taken from it, when that found it handed back or released.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub handed_back_at: BTreeMap<DeviceId, UnixTime>,
+    /// Those of them that hold no setpoint by the operator's word, whatever the node has recorded.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub released: BTreeSet<DeviceId>,
 }
 
 /// A bus that has been switched out.
@@ -87,6 +93,12 @@ pub struct FormerLink {
 }
 
 impl Part {
+    /// Its devices without a revert timer, also at buses that are switched out.
+    pub fn untimed_devices(&self) -> impl Iterator<Item = DeviceId> {
+        let sites = self.sites.iter().chain(self.former_sites.iter().map(|former| &former.site));
+        sites.flat_map(|site| &site.devices).filter(|device| !device.has_timer()).map(|device| device.id)
+    }
+
     /// Reads that of the bundle in `dir`, without checking it.
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
         earlier::read_part(&dir.join(SITES_FILE))

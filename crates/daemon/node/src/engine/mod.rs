@@ -7,6 +7,7 @@ mod handle;
 mod load;
 mod orders;
 mod status;
+mod untimed;
 
 pub(crate) use handle::Handle;
 
@@ -57,7 +58,9 @@ impl Engine {
     /// Boots the bundle's host from its store. Nothing is sent before [`run`](Self::run).
     pub fn boot(bundle: Bundle, extensions: Extensions, commit: &'static str) -> Result<(Self, Handle)> {
         let wire = Wire::bind(&bundle, extensions.scheduler)?;
+        untimed::check_former_fleet(&bundle)?;
         let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir), bundle.store_owner())?;
+        untimed::check_start(&bundle, &saved)?;
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
@@ -270,6 +273,7 @@ impl Engine {
         );
         let routes = Routes::new(&bundle, Some(&self.wire.routes))?;
         self.turn();
+        untimed::check_reload(&bundle, self.host.device_records())?;
         self.wire.scheduler.reload()?;
         self.wire.routes = routes;
         self.host.reload(config, clock::read(), &mut self.outputs);

@@ -237,6 +237,14 @@ impl Database {
     }
 }
 
+/// What the store in `dir` holds, if it can be read and is not of this `fleet`.
+pub(crate) fn read_foreign_store(dir: &Path, fleet: u32) -> Option<Saved> {
+    let path = Some(dir.join(FILE)).filter(|path| path.exists() && !has_garbled_write_version(path))?;
+    let mut database = Database::connect(&path).ok()?;
+    database.ask::<u32>("SELECT number FROM fleet").ok().filter(|&own| own != fleet)?;
+    database.read_all().ok()
+}
+
 /// Gives `take` each row's number and records, oldest first. Without those of a damaged pack, the disk is merely older.
 fn each_row(connection: &Connection, mut take: impl FnMut(i64, Vec<Row>)) -> rusqlite::Result<()> {
     let mut query = connection.prepare("SELECT bus, slot, content, rowid FROM records ORDER BY rowid")?;

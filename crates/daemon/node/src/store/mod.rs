@@ -9,8 +9,8 @@ mod pack;
 mod power_loss;
 mod upgrade;
 
-pub(crate) use database::Saved;
 pub use database::{STORE_VERSION, StoreError, read_store};
+pub(crate) use database::{Saved, read_foreign_store};
 pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner, upgraded as upgraded_records};
 
 use anyhow::{Context, Result};
