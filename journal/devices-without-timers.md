@@ -103,3 +103,8 @@ It also lifted an installer's limit or a fallback cap while the timer ran out, t
 A plain refusal would keep a node down whose disk is from before the hand-back, against promise 4. So the bundle says when `change` saw the hand-back, and a start ignores older records.
 That compares two wall clocks. A host whose clock is behind by more than the time from `change` to the lift, and that is restarted and not reloaded, misses the lift. So does one that loses its disk just then.
 `change` keeps its own check, since it is the source of that time, and since a retired host never reads a new bundle.
+
+The first version (`59959fe8`) was reverted for want of tests with standbys. Those found two faults:
+
+- A standby that had been down during the hand-back refused to reload, although the operator had done all that was asked. A reload now ignores older records too, but for the devices that the host is driving.
+- The refusal said to hand the device back again. That could not be done, since `order` knows only the devices of the new roster. The device must first be put back into the case, and a test does that.

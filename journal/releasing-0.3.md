@@ -53,7 +53,7 @@ With all three voltages, three trials had 2,870 writes that shed. A new check fa
 | commit | its own gain | why it is reverted |
 | --- | --- | --- |
 | `674854af`: votes name the withdrawals of ranges | Seven of the eight seeds with too high a cost pass. 472006224 does not. | `slow_devices_get_their_setpoints` fails with it, and deep trees are not measured. |
-| `59959fe8`: a node refuses a bundle that abandons an untimed device | Three new tests of real processes pass. An old or empty disk still defeats it. | It has had neither the linter, the simulator's tests, nor a test with standbys. |
+| `59959fe8`: a node refuses a bundle that abandons an untimed device | Three new tests of real processes pass. An old or empty disk still defeats it. | It had had no test with standbys. It is [in force again](devices-without-timers.md#a-hand-back-that-is-lifted-too-early), with the two faults mended that those tests found. |
 
 ## Against the first version
 Three alternating runs on an idle machine of 32 cores, with release builds. The case was generated by the first version.

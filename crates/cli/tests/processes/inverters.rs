@@ -116,15 +116,23 @@ pub struct Chain {
 impl Chain {
     /// No host has a driver yet, or is started.
     pub fn provision(options: &str) -> Self {
+        Self::of(["solar"; 2], options)
+    }
+
+    fn of(kinds: [&str; 2], options: &str) -> Self {
         let bench = Bench::new(3);
-        write_case(&bench, ["solar", "solar"].into_iter());
+        write_case(&bench, kinds.into_iter());
         let hosts = bench.provision_buses(&["0", "1", "2"].map(String::from), options);
         Self { bench, hosts, inverters: Inverters::start("inverters.py", "127.0.0.1", &["704", "704"]) }
     }
 
     /// Each host can drive both inverters, which follow session 1.
     pub fn running_with_standbys() -> Self {
-        let chain = Self::provision("--links lan --failover");
+        Self::running_with_standbys_of(["solar"; 2])
+    }
+
+    pub fn running_with_standbys_of(kinds: [&str; 2]) -> Self {
+        let chain = Self::of(kinds, "--links lan --failover");
         for host in &chain.hosts {
             host.drive(&format!("write_delay_s = 2\n{}", chain.inverters.units("127.0.0.1", 0..2)));
         }

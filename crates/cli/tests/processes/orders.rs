@@ -153,6 +153,77 @@ fn a_disk_from_before_the_hand_back_of_a_removed_device_still_starts() {
     host.wait_until_ready();
 }
 
+/// Sends the signal, and returns the log since.
+fn reload(host: &Host) -> String {
+    let before = host.read("log").len();
+    host.signal(Signal::HUP);
+    wait_until("the bundle is taken or refused", || host.read("log")[before..].contains("reload"));
+    host.read("log").split_off(before)
+}
+
+/// Its second inverter has no timer, and the first host, which is a standby for that, keeps a log.
+fn chain_with_an_untimed_device() -> Chain {
+    let chain = Chain::running_with_standbys_of(["solar", "untimed solar"]);
+    chain.hosts[0].kill();
+    chain.hosts[0].start_logged();
+    chain.hosts.iter().for_each(|host| host.wait_until_ready());
+    chain
+}
+
+fn remove_second_of_chain(Chain { bench, hosts, inverters }: &Chain) {
+    bench.succeed("change case --bundles bundles --remove-device 1");
+    let [both, first] = [2, 1].map(|count| inverters.units("127.0.0.1", 0..count));
+    hosts.iter().for_each(|host| host.edit("node.toml", |text| text.replace(&both, &first)));
+}
+
+#[test]
+fn a_standby_does_not_forget_a_device_without_a_timer_which_can_then_be_put_back() {
+    let chain = chain_with_an_untimed_device();
+    let Chain { bench, hosts, inverters } = &chain;
+    let forecasts = Vec::from_iter(hosts.iter().map(|host| host.forecast(2)));
+    bench.succeed("order hand-back bundles --device 1");
+    remove_second_of_chain(&chain);
+    bench.succeed("order lift bundles --all");
+    wait_until("it has been read since", || hosts[2].bus(2)["devices"][0]["step_kw"].is_number());
+    for (host, forecast) in hosts.iter().zip(&forecasts) {
+        host.post("", "application/json", forecast);
+    }
+    chain.watch_until("both follow", || chain.sessions() == [Some(2); 2]);
+    assert_says(&reload(&hosts[0]), "device 1 has no revert timer");
+
+    write_case(bench, ["solar", "untimed solar"].into_iter());
+    bench.succeed("change case --bundles bundles");
+    let [both, first] = [2, 1].map(|count| inverters.units("127.0.0.1", 0..count));
+    hosts.iter().for_each(|host| host.edit("node.toml", |text| text.replace(&first, &both)));
+    assert_says(&reload(&hosts[0]), "reloaded");
+    hosts[2].signal(Signal::HUP);
+    wait_until("its home has that bundle", || hosts[2].status()["bundle_revision"] != 0);
+    bench.succeed("order hand-back bundles --device 1 --wait-s 120");
+    assert!(matches!(inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
+#[test]
+fn a_standby_that_has_missed_a_hand_back_still_takes_the_bundle_without_that_device() {
+    let chain = chain_with_an_untimed_device();
+    let Chain { bench, hosts, inverters } = &chain;
+    let (standby, files) = (&hosts[0], ["sites.json", "node.toml"]);
+    let old = files.map(|file| (file, standby.read(file)));
+    standby.kill();
+    bench.exits("order hand-back bundles --device 1 --wait-s 1", 1);
+    wait_until("it has complied", || hosts[2].bus(2)["devices"][0]["order"]["compliance"] == "complied");
+    remove_second_of_chain(&chain);
+    hosts[1..].iter().for_each(Host::kill);
+
+    let new = files.map(|file| (file, standby.read(file)));
+    old.iter().for_each(|(file, text)| standby.write(file, text));
+    standby.start_logged();
+    let before = standby.status()["bundle_revision"].clone();
+    new.iter().for_each(|(file, text)| standby.write(file, text));
+    let log = reload(standby);
+    assert_ne!(standby.status()["bundle_revision"], before, "{log}");
+    assert!(matches!(inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
 #[test]
 fn a_new_fleet_does_not_forget_a_device_without_a_timer() {
     let (bench, host, _inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);

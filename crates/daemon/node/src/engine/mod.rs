@@ -273,7 +273,10 @@ impl Engine {
         );
         let routes = Routes::new(&bundle, Some(&self.wire.routes))?;
         self.turn();
-        untimed::check_reload(&bundle, self.host.device_records())?;
+        let now = clock::read().instant;
+        let running = self.bundle.part.sites.iter().filter(|site| self.host.is_running(site.bus, now));
+        let driven = running.flat_map(|site| site.equipment()).collect();
+        untimed::check_reload(&bundle, self.host.device_records(), &driven)?;
         self.wire.scheduler.reload()?;
         self.wire.routes = routes;
         self.host.reload(config, clock::read(), &mut self.outputs);

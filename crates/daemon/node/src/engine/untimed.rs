@@ -8,27 +8,33 @@ use crate::{Bundle, BundleError, DevicesConfig, SITES_FILE};
 use feederwide_controller::{Records, Slot};
 use feederwide_model::DeviceId;
 use feederwide_supervisor::DeviceRecord;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 type DeviceRecords = BTreeMap<DeviceId, DeviceRecord>;
 
-/// Checks a bundle against what a running host knows.
-pub(super) fn check_reload(bundle: &Bundle, records: &DeviceRecords) -> Result<(), BundleError> {
-    refuse_abandoned(bundle, records, |list| format!("run `feederwide change` with `--released {list}`"))
+/// Checks a bundle against what a running host knows. Only of the devices that it `drives` is that surely up to date.
+pub(super) fn check_reload(
+    bundle: &Bundle,
+    records: &DeviceRecords,
+    drives: &BTreeSet<DeviceId>,
+) -> Result<(), BundleError> {
+    // An old disk, or a standby's copy, may be from before the hand-back that `change` has seen.
+    let counting = records.iter().filter(|(id, record)| {
+        drives.contains(id) || record.saved_at >= bundle.part.handed_back_at.get(id).copied()
+    });
+    refuse_abandoned(bundle, counting, |list| format!("run `feederwide change` with `--released {list}`"))
 }
 
-/// Likewise against its disk. That may be an old one, from before a hand-back that `change` has seen.
+/// Likewise against its disk.
 pub(super) fn check_start(bundle: &Bundle, saved: &Saved) -> Result<(), BundleError> {
-    let mut records = newest_in(saved);
-    records.retain(|id, record| record.saved_at >= bundle.part.handed_back_at.get(id).copied());
-    check_reload(bundle, &records)
+    check_reload(bundle, &newest_in(saved), &BTreeSet::new())
 }
 
 /// Likewise against the disk of the fleet that this one replaces, before that is set aside.
 pub(super) fn check_former_fleet(bundle: &Bundle) -> Result<(), BundleError> {
     let dir = bundle.resolve(&bundle.config.data_dir);
     let records = newest_in(&read_foreign_store(&dir, bundle.part.fleet).unwrap_or_default());
-    refuse_abandoned(bundle, &records, |_| {
+    refuse_abandoned(bundle, records.iter(), |_| {
         format!("move the former fleet's state.db* out of {}", dir.display())
     })
 }
@@ -44,9 +50,9 @@ fn newest_in(saved: &Saved) -> DeviceRecords {
     records.into_iter().collect()
 }
 
-fn refuse_abandoned(
+fn refuse_abandoned<'a>(
     bundle: &Bundle,
-    records: &DeviceRecords,
+    records: impl Iterator<Item = (&'a DeviceId, &'a DeviceRecord)>,
     last_resort: impl Fn(&str) -> String,
 ) -> Result<(), BundleError> {
     let driven = driven_as_untimed(bundle);
@@ -55,7 +61,7 @@ fn refuse_abandoned(
         (Some(None), _) | (Some(_), None) => true,
         _ => serial.is_some() && driven.values().any(|&named| named == serial),
     };
-    let abandoned = records.iter().filter(|&(id, record)| {
+    let abandoned = records.filter(|&(id, record)| {
         let may_hold = record.is_untimed && !record.is_handed_back && !bundle.part.released.contains(id);
         may_hold && !is_driven(id, record.serial.as_deref())
     });
@@ -64,8 +70,8 @@ fn refuse_abandoned(
         return Ok(());
     }
     let problem = format!(
-        "device {list} has no revert timer, and under this bundle it would keep its last setpoint for good. Hand it back \
-         under the former bundle first. If that cannot be done, release it on site or switch it off, and {}",
+        "device {list} has no revert timer, and under this bundle it would keep its last setpoint for good. Put it back \
+         into the case as it was, and hand it back first. If that cannot be done, release it on site or switch it off, and {}",
         last_resort(&list)
     );
     Err(BundleError::new(bundle.dir.join(SITES_FILE), problem))
