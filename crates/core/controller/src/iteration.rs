@@ -208,6 +208,10 @@ impl Iteration {
                 self.devices.steppers.iter_mut().for_each(Steering::lift_bar);
             }
             self.devices.begin_session(if is_searching { 0 } else { self.unproved });
+            if self.is_deep {
+                self.devices.keep_lost_out();
+            }
+            self.spreads.begin_session();
             self.may_be_slow =
                 (std::mem::take(&mut self.is_slow) && committed >= self.session) || is_searching;
             if committed < self.session {
@@ -297,8 +301,13 @@ impl Iteration {
         }
     }
 
-    pub fn on_new_incarnation(&mut self, port: Port) {
+    pub fn on_new_incarnation(&mut self, site: &Site, port: Port) {
         self.peers[port].early = None;
+        let last = match &mut self.peers[port].heard {
+            Some(IterateMessage::Iterate(.., spread)) => Some(spread),
+            _ => None,
+        };
+        self.spreads.withdraw_for(site, port, last);
     }
 
     /// Takes a message that was said `age` ago, to be [passed on](Self::pass_on).
@@ -349,7 +358,6 @@ impl Iteration {
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let softening_at = self.soften_if_due(site, urgency, now);
-        let settling_at = self.settle_ranges_if_due(now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
@@ -397,7 +405,6 @@ impl Iteration {
             .chain(retreat_at)
             .chain(narrowing_at)
             .chain(second_try_at)
-            .chain(settling_at)
             .chain(review_at)
             .chain(softening_at)
             .filter(|due| *due > now);

@@ -12,7 +12,7 @@ use crate::overloads;
 use crate::tree_wide::{
     Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
 };
-use crate::voting::{Hindrance, Message, Objection, Premises};
+use crate::voting::{Hindrance, Message, Objection, Premises, RangeBasis};
 use feederwide_agreement::{
     BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
     PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
@@ -20,7 +20,7 @@ use feederwide_agreement::{
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::layout;
 use feederwide_model::{Policy, Violation};
-use feederwide_solver::{Method, SpreadMessage};
+use feederwide_solver::{Method, SpreadMessage, Withdrawals};
 
 /// The protocol between adjacent buses.
 pub(crate) enum Lanes {}
@@ -32,7 +32,7 @@ pub(crate) type Reader<'a> = feederwide_link::Reader<'a, Lanes>;
 layout! {
     for Lanes;
 
-    plain VoteId, CostGap, Digest, Summary, Violation;
+    plain VoteId, CostGap, Digest, Summary, Violation, Withdrawals;
 
     struct MessageTiming { age_ms, path_delay };
 
@@ -94,7 +94,9 @@ layout! {
 
     struct VoteRef { id, onward };
 
-    struct Premises { digest, driving };
+    struct Premises { digest, driving, ranges };
+
+    struct RangeBasis { known, made };
 
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
 }
@@ -152,6 +154,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [88, 13, 22, 41, 3].map(Some));
+        assert_eq!(lengths, [88, 13, 25, 41, 3].map(Some));
     }
 }

@@ -13,12 +13,13 @@
 //! [cones](Zonotope::coned). The voltages travel as a box for each leg. None is symmetric, so an inverter that is expected at all its
 //! sun takes no room from the upper limits of its phase.
 //!
-//! No proof of a limit rests on this. The [room](crate::room) that the optimum keeps does.
+//! No proof of a limit rests on this. The [room](crate::room) that the optimum keeps does, so the messages also carry
+//! the [`Withdrawals`] of ranges, to the source and back. A bus that has those from its parent has sums without those ranges.
 
 mod allowance;
 mod message;
 
-pub use message::SpreadMessage;
+pub use message::{SpreadMessage, Withdrawals};
 
 use allowance::{farthest, moves};
 use feederwide_model::padded::{self, Matrix};
@@ -75,15 +76,54 @@ pub struct Spreads {
     heard: Vec<SpreadMessage>,
     to_tell: Vec<SpreadMessage>,
     own: Spread,
-    /// Whether the bus's own ranges may yet go, in this session. They then count as left over from the last.
-    pub may_shrink: bool,
+    /// The bus's own ranges, as it last told of them in this session.
+    told: Vec<(usize, InjectionRange)>,
+    withdrawn: Withdrawals,
+    /// Those of the whole tree that `own` takes account of.
+    known: Withdrawals,
 }
 
 impl Spreads {
     /// For a bus that knows of no range.
     pub fn new(site: &Site) -> Self {
         let empty = vec![SpreadMessage::default(); site.neighbours.len()];
-        Self { heard: empty.clone(), to_tell: empty, own: Spread::default(), may_shrink: false }
+        Self {
+            heard: empty.clone(),
+            to_tell: empty,
+            own: Spread::default(),
+            told: Vec::new(),
+            withdrawn: Withdrawals::default(),
+            known: Withdrawals::default(),
+        }
+    }
+
+    /// No vote of a new session counts on any range yet.
+    pub fn begin_session(&mut self) {
+        (self.told, self.withdrawn) = Default::default();
+        self.heard.iter_mut().for_each(|heard| heard.withdrawals = Withdrawals::default());
+    }
+
+    /// The neighbour on `port` has restarted, and cannot know what ranges it had told of. So this bus withdraws them, and
+    /// takes a child's out of its `last` message.
+    pub fn withdraw_for(&mut self, site: &Site, port: Port, last: Option<&mut SpreadMessage>) {
+        if !self.heard[port].is_empty() {
+            self.withdrawn = self.withdrawn + Withdrawals::one_at(site.bus);
+        }
+        if site.child_ports().contains(&port) {
+            last.into_iter()
+                .chain([&mut self.heard[port]])
+                .for_each(|heard| *heard = SpreadMessage::default());
+        }
+    }
+
+    /// What this bus has withdrawn in this session.
+    pub fn withdrawn(&self) -> Withdrawals {
+        self.withdrawn
+    }
+
+    /// The withdrawals of the whole tree that [its spread](Self::own) takes account of.
+    pub fn known_withdrawals(&self) -> Withdrawals {
+        self.known
     }
 
     /// All that has been heard so far is of an earlier forecast. It still steers the search, but [earns no credit](Spread::up_to_date).
@@ -114,7 +154,34 @@ impl Spreads {
         caution: f64,
         point: impl FnOnce() -> OperatingPoint,
     ) {
-        if ranges.is_empty() && self.heard.iter().all(SpreadMessage::is_empty) {
+        if self.told != ranges {
+            let stands = |(device, told): &(usize, InjectionRange)| {
+                ranges
+                    .iter()
+                    .any(|(own, new)| own == device && new.expected == told.expected && new.covers(told))
+            };
+            if !self.told.iter().all(stands) {
+                self.withdrawn = self.withdrawn + Withdrawals::one_at(site.bus);
+            }
+            self.told = ranges.to_vec();
+        }
+        self.sum_up(site, ranges, caution, point);
+        let below =
+            self.heard[site.child_ports()].iter().fold(self.withdrawn, |sum, heard| sum + heard.withdrawals);
+        self.known = site.parent_port().map_or(below, |port| self.heard[port].withdrawals);
+        for (port, message) in self.to_tell.iter_mut().enumerate() {
+            message.withdrawals = if site.parent_port() == Some(port) { below } else { self.known };
+        }
+    }
+
+    fn sum_up(
+        &mut self,
+        site: &Site,
+        ranges: &[(usize, InjectionRange)],
+        caution: f64,
+        point: impl FnOnce() -> OperatingPoint,
+    ) {
+        if ranges.is_empty() && !self.heard.iter().any(SpreadMessage::has_ranges) {
             self.to_tell.fill(SpreadMessage::default());
             self.own = Spread::default();
             return;
@@ -170,12 +237,11 @@ impl Spreads {
                 [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
             });
         }
-        let mut sizes =
-            vec![(any.reach().sum(), if self.may_shrink { Staleness::ALL } else { Staleness::default() })];
+        let mut sizes = vec![(any.reach().sum(), Staleness::default())];
         for (heard, child) in self.heard[site.child_ports()]
             .iter()
             .zip(&circuit.children)
-            .filter(|(heard, _)| !heard.is_empty())
+            .filter(|(heard, _)| heard.has_ranges())
         {
             let its = match site.wiring {
                 Some(_) => Zonotope::from_box(&heard.any.all(), &child.picked(voltage)),
@@ -235,6 +301,7 @@ impl Spreads {
             },
             held: Numbers::of_sum(&held, parent_voltage.len()),
             stale: currents.stale,
+            ..SpreadMessage::default()
         };
         for (port, child) in site.child_ports().zip(&circuit.children) {
             let boxes = through(&child.selection, &voltages.any, voltage, &child.picked(voltage));
@@ -242,6 +309,7 @@ impl Spreads {
                 any: Numbers::new(all_legs(child.phases).flat_map(|leg| boxes[leg.place()])),
                 held: Numbers::of_sum(&voltages.held.mapped(&child.selection), child.phases),
                 stale: voltages.stale,
+                ..SpreadMessage::default()
             };
         }
     }

@@ -10,7 +10,7 @@
 //!
 //! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
 
-use super::{DeviceCondition, Devices, State};
+use super::{Devices, State};
 use feederwide_model::{
     ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Line, Power, Site, tolerance,
 };
@@ -115,28 +115,10 @@ impl Devices {
         true
     }
 
-    /// Whether a device that is left out would still be taken into this session, if it answered its probe.
-    pub fn may_return(&self, device: usize) -> bool {
-        self.states[device].is_left_out && self.states[device].is_probing
-    }
-
-    /// Ends that chance.
-    pub fn keep_out(&mut self, device: usize) {
-        if self.may_return(device) {
-            (self.states[device].is_probing, self.states[device].is_kept_out) = (false, true);
-        }
-    }
-
-    /// Takes in those of them that have answered since. Returns whether there are any.
-    pub fn readmit(&mut self) -> bool {
-        let is_back = |state: &&mut State| {
-            state.is_kept_out && matches!(state.condition, Some(DeviceCondition::Ready(_)))
-        };
-        let mut has_any = false;
-        for state in self.states.iter_mut().filter(is_back) {
-            (state.is_left_out, state.is_kept_out, has_any) = (false, false, true);
-        }
-        has_any
+    /// Keeps the devices that were out of reach at the forecast out of this session, even if they answer its probe. News
+    /// that their ranges are withdrawn would not cross a deep tree in time.
+    pub fn keep_lost_out(&mut self) {
+        self.states.iter_mut().for_each(|state| state.is_probing &= !state.is_left_out);
     }
 
     /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
@@ -203,6 +185,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::DeviceCondition;
     use feederwide_model::{BusId, Capability, ControlMode, DeviceId, DeviceKind, Forecast, Resolution};
 
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };

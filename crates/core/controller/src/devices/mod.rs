@@ -88,8 +88,6 @@ struct State {
     /// Whether the host has yet to answer this session's probe.
     is_probing: bool,
     is_left_out: bool,
-    /// Whether it stays out only because its probe was answered too late.
-    is_kept_out: bool,
     /// The most that it injects without a setpoint, if that has lately been read back.
     cap_mw: Option<f64>,
     /// Whether it has been ready since its site last changed, and then kept no other fallback curve than that site's.
@@ -184,7 +182,7 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            (state.turns, state.part_near, state.is_kept_out) = Default::default();
+            (state.turns, state.part_near) = Default::default();
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
@@ -221,7 +219,6 @@ impl Devices {
         if condition != DeviceCondition::Unknown {
             let stays_out = state.is_left_out && !state.is_probing;
             state.is_probing = false;
-            state.is_kept_out &= condition != DeviceCondition::OutOfReach;
             state.is_left_out = stays_out || condition == DeviceCondition::OutOfReach;
         }
         (state.resolution(), state.capability) != before

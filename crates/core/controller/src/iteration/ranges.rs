@@ -3,6 +3,7 @@
 use super::Iteration;
 use crate::devices::{LeftOut, Pull};
 use crate::pace::Urgency;
+use crate::voting::RangeBasis;
 use feederwide_certificate::LATE;
 use feederwide_model::{Declaration, Device, InjectionRange, Instant, Power, Site, Spread};
 use std::time::Duration;
@@ -28,10 +29,6 @@ const WIDEST_PU: f64 = 0.12;
 /// The same for the magnitude of an exposed balanced bus.
 const WIDEST_BALANCED_PU: f32 = 0.22;
 
-/// A silent device has so long to answer a session's probe. Only then may votes count on its range, since an earlier vote
-/// could be committed after that has gone.
-const RETURNING: Duration = Duration::from_secs(1);
-
 /// The premium, in typical prices, that turns a doubtful device to the other end of its range.
 const TURNING_PREMIUM: f64 = 0.25;
 /// From each of the [`CAUTIONS`] on, the premium below which an inverter is taken to keep the cap that its case gives it.
@@ -44,6 +41,12 @@ impl Iteration {
         let problem =
             self.problem.as_ref().filter(|_| !self.devices.is_assuming && !self.devices.are_too_wide);
         problem.map(|problem| problem.ranges()).unwrap_or_default()
+    }
+
+    /// Which of the tree's ranges a vote counts on.
+    pub fn range_basis(&self) -> RangeBasis {
+        let known = (!self.solver.spread().is_none()).then(|| self.spreads.known_withdrawals());
+        RangeBasis { known, made: self.spreads.withdrawn() }
     }
 
     /// How far the ranges may move the bus, even if the session is too late to keep room for that.
@@ -76,7 +79,6 @@ impl Iteration {
             _ => (CAUTIONS[0].1, 0),
         };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
-        self.spreads.may_shrink = ranges.iter().any(|(device, _)| self.devices.may_return(*device));
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
         if !ranges.is_empty() && self.are_ranges_too_wide(site) {
             self.devices.are_too_wide = true;
@@ -104,16 +106,6 @@ impl Iteration {
                     && spread.towards_limits[0][..2].iter().any(|swing| swing.linear > WIDEST_BALANCED_PU)
             }
         }
-    }
-
-    /// Settles which devices have ranges in this session, if that is due. Returns when it is.
-    pub(super) fn settle_ranges_if_due(&mut self, now: Instant) -> Option<Instant> {
-        let due = self.spreads.may_shrink.then(|| self.started_at + RETURNING)?;
-        if due <= now {
-            self.problem.as_ref()?.ranges().iter().for_each(|(device, _)| self.devices.keep_out(*device));
-            self.needs_step = true;
-        }
-        Some(due)
     }
 
     /// After a step: moves each device whose fallback is doubtful to the point that needs least room.
@@ -165,10 +157,6 @@ impl Iteration {
             for device in problem.half_circles() {
                 self.devices.keep_to_part_near(device, self.solver.setpoints()[device]);
             }
-            self.pose_again(site);
-        }
-        // A session that has had time and is still open may need the devices that came back late.
-        if self.has_had_time(age) && self.devices.readmit() {
             self.pose_again(site);
         }
         self.review_ranges_if_due(site, urgency, now)

@@ -63,7 +63,7 @@ tagged! {
 
     struct VoteRef { 0 id, 1 onward };
 
-    struct Premises { 0 digest, 1 driving };
+    struct Premises { 0 digest, 1 driving } unsaved { ranges };
 
     // 3 is retired.
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };

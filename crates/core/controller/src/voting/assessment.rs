@@ -1,7 +1,7 @@
 //! Whether a bus has something to vote for.
 
 use super::certificate::{Vote, proposal, says_more_when_late};
-use super::{Dispatch, Hindrance, Objection, Plan, Premises};
+use super::{Dispatch, Hindrance, Objection, Plan, Premises, RangeBasis};
 use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
@@ -151,6 +151,11 @@ pub(super) fn assess(
     if solver.miss().is_some() {
         return Assessment::Blocked(Obstacle::Residual.into());
     }
+    let mut bases = request.heard.iter().map(|(_, (theirs, _))| theirs.ranges);
+    let ranges = bases.try_fold(iteration.range_basis(), RangeBasis::join);
+    let Some(ranges) = ranges.filter(|all| request.towards.is_some() || all.is_current()) else {
+        return Assessment::NotReady;
+    };
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
     let (wanted, estimate) = proposal(solver, problem.narrowed_site(), &heard);
     let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
@@ -174,7 +179,9 @@ pub(super) fn assess(
         heard,
     };
     let verdict = match request.towards {
-        Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),
+        Some(port) => {
+            own.summarise(port).map(|summary| Some((Premises { digest, driving, ranges }, summary)))
+        }
         None => own.conclude().and_then(|proved| {
             // A deep tree's first proof can come after `LATE`.
             let has_time = request.age < LATE || (iteration.is_deep() && !solver.is_last_call());

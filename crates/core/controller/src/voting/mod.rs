@@ -5,10 +5,12 @@ mod certificate;
 mod leeway;
 mod objection;
 mod report;
+mod withdrawals;
 
 pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
+pub(crate) use withdrawals::RangeBasis;
 
 use crate::devices::{Driving, LeftOut};
 use crate::pace::{Pace, Urgency};
@@ -64,6 +66,7 @@ pub(crate) struct Premises {
     pub digest: Digest,
     /// Of all the devices behind the vote.
     pub driving: Driving,
+    pub ranges: RangeBasis,
 }
 
 /// What the buses vote on.
@@ -264,7 +267,8 @@ impl Voting {
                 Output::Tell(port) => self.peers[port].needs_telling = true,
                 Output::Save { receipt, slot, mut record } => {
                     // The summary is most of a record. After a restart, the whole block can vote anew in one wave.
-                    if self.agreement.votes_within_process() {
+                    // Nor is a vote offered again that counts on ranges, since their withdrawal may be forgotten by then.
+                    if self.agreement.votes_within_process() || counts_on_ranges(&record) {
                         record.drop_summary();
                     }
                     let slot = Slot::numbered(slot.into()).expect("the agreement's slots come first");
@@ -408,6 +412,11 @@ impl Voting {
     pub fn urgency(&self) -> Urgency {
         if self.agreement.is_session_over() { Urgency::BetweenSessions } else { Urgency::SessionOpen }
     }
+}
+
+fn counts_on_ranges(record: &Record) -> bool {
+    let Record::Vote(vote) = record else { return false };
+    vote.summary.as_ref().is_some_and(|(premises, _)| premises.ranges != RangeBasis::default())
 }
 
 /// The largest vote may not fit beside a recovery reply. It then waits for the next message.

@@ -1,7 +1,8 @@
 //! What neighbours tell each other of the ranges behind them.
 
-use feederwide_model::{Complex, Zonotope, padded};
+use feederwide_model::{BusId, Complex, Zonotope, padded};
 use serde::{Deserialize, Serialize};
+use std::ops::Add;
 
 /// A box that has changed by this share of its longest side is worth a message.
 const LEAST_CHANGE: f64 = 0.02;
@@ -18,12 +19,18 @@ pub struct SpreadMessage {
     /// The one change that they make if all hold their setpoints.
     pub(super) held: Numbers,
     pub(super) stale: Staleness,
+    /// Those of the sender's subtree. Away from the source, those that the source had heard of.
+    pub(super) withdrawals: Withdrawals,
 }
 
 impl SpreadMessage {
-    /// Whether no range lies behind it.
+    /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        self.any.0.is_empty()
+        !self.has_ranges() && self.withdrawals == Withdrawals::default()
+    }
+
+    pub(super) fn has_ranges(&self) -> bool {
+        !self.any.0.is_empty()
     }
 
     /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
@@ -32,7 +39,27 @@ impl SpreadMessage {
             if self.stale.0 == 0 { 1.0 } else { (f64::from(last_sent.stale.0) / 2.0).max(LEAST_REFRESHED) };
         let change = self.any.change(&last_sent.any).max(self.held.change(&last_sent.held));
         (change / LEAST_CHANGE)
+            .max(f64::from(self.withdrawals != last_sent.withdrawals))
             .max((f64::from(self.stale.0.abs_diff(last_sent.stale.0)) / least_refreshed).min(1.0))
+    }
+}
+
+/// Names a set of occasions in one session on which a bus took back some of the ranges that it had told of. It is a sum of hashes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawals(u32);
+
+impl Withdrawals {
+    pub(super) fn one_at(bus: BusId) -> Self {
+        let mixed = (u64::from(bus.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Self(((mixed ^ mixed >> 29).wrapping_mul(mixed | 1) >> 32) as u32 | 1)
+    }
+}
+
+impl Add for Withdrawals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
     }
 }
 

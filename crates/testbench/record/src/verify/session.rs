@@ -117,7 +117,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             self.check_setpoints(optimum, row);
-            self.check_marks(as_given, start_s - DEADLINE_S..decided_s);
+            self.check_marks(as_given);
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
@@ -274,11 +274,9 @@ impl SessionCheck<'_> {
         Some([0, 1].map(|way| Some(rooms(way).reduce(f64::min)? * feederwide_model::KW_PER_MW)))
     }
 
-    /// No limit is exposed by far more than it need be. But a vote may allow for the wider range of a controller that was
-    /// replaced in this `span_s`.
-    fn check_marks(&mut self, as_given: Problem, span_s: Range<f64>) -> Option<()> {
-        let mut starts = self.history.changes.iter().filter(|(.., change)| change.is_start());
-        if self.own.exposed.is_empty() || starts.any(|(time_s, ..)| span_s.contains(time_s)) {
+    /// No limit is exposed by far more than it need be.
+    fn check_marks(&mut self, as_given: Problem) -> Option<()> {
+        if self.own.exposed.is_empty() {
             return None;
         }
         let enclosure =
@@ -294,8 +292,11 @@ impl SessionCheck<'_> {
     /// The limits hold for whatever the devices that were left out may do, and no curve answers that.
     fn check_ranges(&mut self, as_given: Problem) {
         let Ok(setpoints) = self.committed_setpoints() else { return };
-        if self.own.ranges.is_empty() && !self.own.exposed.is_empty() && !self.allowances.faults {
-            self.breach(Promise::Converged, "limits are declared to be exposed, although nothing had failed");
+        if self.own.ranges.is_empty() && !self.own.exposed.is_empty() {
+            self.breach(
+                Promise::Converged,
+                "limits are declared to be exposed, although no device was left out",
+            );
         }
         if let Some(fault) = ranges::fault(self.own, as_given) {
             self.breach(Promise::Converged, fault);

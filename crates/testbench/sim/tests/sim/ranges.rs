@@ -1,11 +1,12 @@
 //! Many silent devices on a feeder that sits on its limits.
 
-use crate::{changed, checked, passed, script, sunny, verdicts, with_script};
+use crate::{changed, checked, clean_sweep, passed, script, sunny, verdicts, with_script};
+use feederwide_channel::LinkLayout;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::Policy;
 use feederwide_record::verify;
 use feederwide_sim::Verdict::{Applied, Failed};
-use feederwide_sim::{Options, Trial};
+use feederwide_sim::{Faults, Options, Trial, small_failover_scenario, small_scenario};
 
 /// From the second session on.
 fn losing(share: f64) -> Options {
@@ -22,6 +23,16 @@ fn room_is_kept_although_it_costs_more_than_the_tolerance() {
     let Trial { summary, record, .. } = passed(&case, &options);
     let last = verify(&case, &record, &summary.allowances(&options)).unwrap().sessions.pop().unwrap();
     assert!(last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0, "{last:?}");
+}
+
+/// In the first run a device answers just after the forecast. In the second a site is taken over again.
+#[test]
+fn no_commit_is_credited_or_marked_for_a_range_that_was_withdrawn() {
+    clean_sweep(133..134, small_scenario);
+    clean_sweep(39200087..39200088, |seed| {
+        let (case, options) = small_failover_scenario(seed);
+        (case, Options { faults: Faults::RandomWithSites, layout: LinkLayout::Real, ..options })
+    });
 }
 
 #[test]

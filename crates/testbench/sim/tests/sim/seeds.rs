@@ -19,7 +19,7 @@ fn a_short_sweep_finds_nothing() {
 }
 
 #[test]
-fn a_session_that_is_stuck_takes_in_a_device_that_answered_its_probe_late() {
+fn a_session_takes_in_a_device_that_answered_its_probe_late() {
     clean_sweep(39600129..39600130, small_scenario);
 }
 
