@@ -129,6 +129,8 @@ pub(crate) struct DeviceVisits {
     blocked_since: Option<Instant>,
     /// While the driver has a write that needs the lease: until when it may go on.
     permitted_until: Option<Instant>,
+    /// Until when the last write may go on, if that is a renewal.
+    renewing_until: Option<Instant>,
     /// How many writes have been cut short since a visit last ended.
     cuts: u8,
     fitness: Fitness,
@@ -191,6 +193,7 @@ impl DeviceVisits {
             doubted_at: now,
             blocked_since: None,
             permitted_until: None,
+            renewing_until: None,
             cuts: 0,
             fitness: Fitness::default(),
             judge: Judge::default(),
@@ -362,10 +365,7 @@ impl DeviceVisits {
         self.reporter.set_lingering(lingering, turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.save(turn.out);
-        if let Some(until) = self.permitted_until.as_mut().filter(|until| **until != terms.change_until) {
-            *until = terms.change_until;
-            turn.out.push(Output::Extend(self.reporter.position, *until));
-        }
+        self.extend_write(turn);
         // A request can take many round trips. Only a timer of our own tells that from a stall.
         let next_tick = now + DeviceTiming::ANSWER_TIME;
         if let (Stage::Resting { until }, Goal::Hold(..)) = (&mut self.stage, self.goal) {
@@ -383,6 +383,20 @@ impl DeviceVisits {
                 turn.out.push(Output::Request(self.reporter.position, Request::Read));
                 Some(next_tick)
             }
+        }
+    }
+
+    /// Keeps the write that is under way in step with the lease. A slow device needs more than what was left of one term.
+    fn extend_write(&mut self, turn: &mut Turn) {
+        let Stage::Asking { since, change: Some(_) } = self.stage else { return };
+        let renew_until = self.renew_own_until(since, turn.terms);
+        let (told, until) = match (&mut self.permitted_until, &mut self.renewing_until) {
+            (Some(told), _) => (told, turn.terms.change_until),
+            (None, Some(told)) => (told, renew_until),
+            (None, None) => return,
+        };
+        if std::mem::replace(told, until) != until {
+            turn.out.push(Output::Extend(self.reporter.position, until));
         }
     }
 
@@ -621,8 +635,7 @@ impl DeviceVisits {
         let follows = self.follows(reading);
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
-        let renew_until = self.renew_until(turn);
-        let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
+        let renew_until = self.renew_own_until(now, terms);
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
         let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
         match needed.or(shedding.filter(|&change| !reading.awaits(change))) {
@@ -650,8 +663,13 @@ impl DeviceVisits {
     }
 
     /// Until when a write may be made that needs no lease. That rests on the mark, which a device without a timer lacks.
-    fn renew_until(&self, turn: &Turn) -> Instant {
-        if self.device.has_timer() { turn.terms.renew_until.min(turn.now + READING_LASTS) } else { turn.now }
+    fn renew_until(&self, read_at: Instant, terms: Terms) -> Instant {
+        if self.device.has_timer() { terms.renew_until.min(read_at + READING_LASTS) } else { read_at }
+    }
+
+    /// The same for one that keeps up a setpoint.
+    fn renew_own_until(&self, read_at: Instant, terms: Terms) -> Instant {
+        self.renew_until(read_at, terms).min(if terms.is_holdover { self.own_until } else { Instant::NEVER })
     }
 
     fn state_when_released(&mut self, asked: Instant, terms: Terms) -> DeviceState {
@@ -685,6 +703,7 @@ impl DeviceVisits {
             }
         }
         self.stage = Stage::Asking { since: turn.now, change: Some(change) };
+        self.renewing_until = (change == Change::Renew).then_some(until);
         let request = Request::Write { change, holder: reading.contents.holder, until };
         turn.out.push(Output::Request(self.reporter.position, request));
     }

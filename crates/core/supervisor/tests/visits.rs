@@ -598,6 +598,21 @@ fn a_write_under_way_is_extended_with_the_lease() {
 }
 
 #[test]
+fn so_is_a_renewal_for_as_long_as_its_reading_lasts() {
+    let (mut bench, mut own) = Bench::following();
+    let wait = Duration::from_secs(8);
+    (bench.now, own.now, own.confirmed_at) = (bench.now + wait, own.now + wait, own.now + wait);
+    bench.serve_one(&mut own);
+    let (request, read_at) = (poll(&mut own).unwrap(), own.now);
+    assert!(matches!(request, Request::Write { change: Change::Renew, .. }), "{request:?}");
+    own.unanswered = Some((request, Instant::NEVER));
+    bench.run(&mut own, 3.0);
+    assert_eq!(own.extended, Some(own.now + LEASE));
+    bench.run(&mut own, 10.0);
+    assert_eq!(own.extended, Some(read_at + Duration::from_secs(10)));
+}
+
+#[test]
 fn a_device_that_is_too_slow_for_a_changeover_is_not_counted_on() {
     let (mut bench, mut own) = Bench::following();
     for (seconds, is_slow) in [(12, true), (5, false)] {

@@ -136,7 +136,7 @@ impl DeviceVisits {
         turn: &mut Turn,
     ) -> bool {
         let is_permitted = self.permit.allows_change(turn.terms, turn.now);
-        let renew_until = self.renew_until(turn);
+        let renew_until = self.renew_until(turn.now, turn.terms);
         let change = match self.restrained.wanted {
             _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
             Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
