@@ -50,7 +50,7 @@ pub struct Withdrawals(u32);
 
 impl Withdrawals {
     pub(super) fn one_at(bus: BusId) -> Self {
-        let mixed = (u64::from(bus.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mixed = bus.0.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Self(((mixed ^ mixed >> 29).wrapping_mul(mixed | 1) >> 32) as u32 | 1)
     }
 }
