@@ -211,7 +211,7 @@ impl Iteration {
             if self.is_deep {
                 self.devices.keep_lost_out();
             }
-            self.spreads.begin_session();
+            self.spreads.begin_session(self.peers.iter().all(|peer| peer.was_cold));
             self.may_be_slow =
                 (std::mem::take(&mut self.is_slow) && committed >= self.session) || is_searching;
             if committed < self.session {
@@ -301,13 +301,13 @@ impl Iteration {
         }
     }
 
-    pub fn on_new_incarnation(&mut self, site: &Site, port: Port) {
+    pub fn on_new_incarnation(&mut self, port: Port) {
         self.peers[port].early = None;
         let last = match &mut self.peers[port].heard {
             Some(IterateMessage::Iterate(.., spread)) => Some(spread),
             _ => None,
         };
-        self.spreads.withdraw_for(site, port, last);
+        self.spreads.on_new_incarnation(port, last);
     }
 
     /// Takes a message that was said `age` ago, to be [passed on](Self::pass_on).
@@ -355,6 +355,10 @@ impl Iteration {
         now: Instant,
     ) -> (bool, Option<Instant>) {
         self.switch_if_due(urgency, now);
+        if !self.spreads.knows_devices() && self.problem.is_some() && self.devices.are_known() {
+            self.spreads.note_devices_known();
+            self.needs_step = true;
+        }
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let softening_at = self.soften_if_due(site, urgency, now);

@@ -12,7 +12,7 @@ use crate::overloads;
 use crate::tree_wide::{
     Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
 };
-use crate::voting::{Hindrance, Message, Objection, Premises, RangeBasis};
+use crate::voting::{Hindrance, Known, Message, Objection, Premises, RangeBasis};
 use feederwide_agreement::{
     BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
     PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
@@ -98,6 +98,8 @@ layout! {
 
     struct RangeBasis { known, made };
 
+    enum Known { 0 Unmoved, 1 These(withdrawals), 2 Unsure };
+
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
 }
 
@@ -154,6 +156,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [88, 13, 25, 41, 3].map(Some));
+        assert_eq!(lengths, [88, 13, 26, 41, 3].map(Some));
     }
 }

@@ -18,8 +18,10 @@
 
 mod allowance;
 mod message;
+mod withdrawals;
 
-pub use message::{SpreadMessage, Withdrawals};
+pub use message::SpreadMessage;
+pub use withdrawals::Withdrawals;
 
 use allowance::{farthest, moves};
 use feederwide_model::padded::{self, Matrix};
@@ -28,6 +30,7 @@ use feederwide_model::{
 };
 use message::{Numbers, Staleness};
 use nalgebra::DMatrix;
+use withdrawals::Ledger;
 
 /// The same share for the real power that arrives.
 const FLOW_ALLOWANCE_SHARE: f64 = 0.08;
@@ -76,54 +79,15 @@ pub struct Spreads {
     heard: Vec<SpreadMessage>,
     to_tell: Vec<SpreadMessage>,
     own: Spread,
-    /// The bus's own ranges, as it last told of them in this session.
-    told: Vec<(usize, InjectionRange)>,
-    withdrawn: Withdrawals,
-    /// Those of the whole tree that `own` takes account of.
-    known: Withdrawals,
+    ledger: Ledger,
 }
 
 impl Spreads {
     /// For a bus that knows of no range.
     pub fn new(site: &Site) -> Self {
-        let empty = vec![SpreadMessage::default(); site.neighbours.len()];
-        Self {
-            heard: empty.clone(),
-            to_tell: empty,
-            own: Spread::default(),
-            told: Vec::new(),
-            withdrawn: Withdrawals::default(),
-            known: Withdrawals::default(),
-        }
-    }
-
-    /// No vote of a new session counts on any range yet.
-    pub fn begin_session(&mut self) {
-        (self.told, self.withdrawn) = Default::default();
-        self.heard.iter_mut().for_each(|heard| heard.withdrawals = Withdrawals::default());
-    }
-
-    /// The neighbour on `port` has restarted, and cannot know what ranges it had told of. So this bus withdraws them, and
-    /// takes a child's out of its `last` message.
-    pub fn withdraw_for(&mut self, site: &Site, port: Port, last: Option<&mut SpreadMessage>) {
-        if !self.heard[port].is_empty() {
-            self.withdrawn = self.withdrawn + Withdrawals::one_at(site.bus);
-        }
-        if site.child_ports().contains(&port) {
-            last.into_iter()
-                .chain([&mut self.heard[port]])
-                .for_each(|heard| *heard = SpreadMessage::default());
-        }
-    }
-
-    /// What this bus has withdrawn in this session.
-    pub fn withdrawn(&self) -> Withdrawals {
-        self.withdrawn
-    }
-
-    /// The withdrawals of the whole tree that [its spread](Self::own) takes account of.
-    pub fn known_withdrawals(&self) -> Withdrawals {
-        self.known
+        let unknown =
+            vec![SpreadMessage { is_partial: true, ..SpreadMessage::default() }; site.neighbours.len()];
+        Self { heard: unknown.clone(), to_tell: unknown, own: Spread::default(), ledger: Ledger::new(site) }
     }
 
     /// All that has been heard so far is of an earlier forecast. It still steers the search, but [earns no credit](Spread::up_to_date).
@@ -133,7 +97,9 @@ impl Spreads {
 
     /// Takes a neighbour's newest message.
     pub fn hear(&mut self, port: Port, message: &SpreadMessage) {
-        self.heard[port].clone_from(message);
+        if self.admit(port, message) {
+            self.heard[port].clone_from(message);
+        }
     }
 
     /// What the neighbour on `port` should be told.
@@ -154,24 +120,8 @@ impl Spreads {
         caution: f64,
         point: impl FnOnce() -> OperatingPoint,
     ) {
-        if self.told != ranges {
-            let stands = |(device, told): &(usize, InjectionRange)| {
-                ranges
-                    .iter()
-                    .any(|(own, new)| own == device && new.expected == told.expected && new.covers(told))
-            };
-            if !self.told.iter().all(stands) {
-                self.withdrawn = self.withdrawn + Withdrawals::one_at(site.bus);
-            }
-            self.told = ranges.to_vec();
-        }
         self.sum_up(site, ranges, caution, point);
-        let below =
-            self.heard[site.child_ports()].iter().fold(self.withdrawn, |sum, heard| sum + heard.withdrawals);
-        self.known = site.parent_port().map_or(below, |port| self.heard[port].withdrawals);
-        for (port, message) in self.to_tell.iter_mut().enumerate() {
-            message.withdrawals = if site.parent_port() == Some(port) { below } else { self.known };
-        }
+        self.tell_withdrawals(site, ranges);
     }
 
     fn sum_up(

@@ -240,7 +240,7 @@ impl Controller {
     }
 
     fn on_new_incarnation(&mut self, port: Port, now: Instant) {
-        self.iteration.on_new_incarnation(&self.site, port);
+        self.iteration.on_new_incarnation(port);
         self.voting.on_new_incarnation(port);
         self.tree_wide.on_new_incarnation(port, now);
         self.overloads.is_unsupplied &= self.site.parent_port() != Some(port);

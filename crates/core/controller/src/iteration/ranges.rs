@@ -3,7 +3,7 @@
 use super::Iteration;
 use crate::devices::{LeftOut, Pull};
 use crate::pace::Urgency;
-use crate::voting::RangeBasis;
+use crate::voting::{Known, RangeBasis};
 use feederwide_certificate::LATE;
 use feederwide_model::{Declaration, Device, InjectionRange, Instant, Power, Site, Spread};
 use std::time::Duration;
@@ -45,7 +45,11 @@ impl Iteration {
 
     /// Which of the tree's ranges a vote counts on.
     pub fn range_basis(&self) -> RangeBasis {
-        let known = (!self.solver.spread().is_none()).then(|| self.spreads.known_withdrawals());
+        let known = match self.solver.spread().is_none() {
+            _ if self.spreads.awaits_comparison() => Known::Unsure,
+            true => Known::Unmoved,
+            false => Known::These(self.spreads.known_withdrawals()),
+        };
         RangeBasis { known, made: self.spreads.withdrawn() }
     }
 

@@ -151,8 +151,8 @@ pub(super) fn assess(
     if solver.miss().is_some() {
         return Assessment::Blocked(Obstacle::Residual.into());
     }
-    let mut bases = request.heard.iter().map(|(_, (theirs, _))| theirs.ranges);
-    let ranges = bases.try_fold(iteration.range_basis(), RangeBasis::join);
+    let bases = request.heard.iter().map(|(_, (theirs, _))| theirs.ranges);
+    let ranges = bases.chain([iteration.range_basis()]).try_fold(RangeBasis::default(), RangeBasis::join);
     let Some(ranges) = ranges.filter(|all| request.towards.is_some() || all.is_current()) else {
         return Assessment::NotReady;
     };

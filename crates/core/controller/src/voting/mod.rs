@@ -10,7 +10,7 @@ mod withdrawals;
 pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
-pub(crate) use withdrawals::RangeBasis;
+pub(crate) use withdrawals::{Known, RangeBasis};
 
 use crate::devices::{Driving, LeftOut};
 use crate::pace::{Pace, Urgency};
@@ -23,12 +23,13 @@ use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
     Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Stance, Verdict, Versions,
-    VoteRef,
+    VoteId, VoteRef,
 };
 use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
 use feederwide_model::timings::LONGEST_SURE_DELAY;
 use feederwide_model::{Instant, Port, Position, SessionId, Setpoint, UnixTime, Violation};
+use std::borrow::Cow;
 use std::time::Duration;
 
 /// The lane that carries the agreement's messages.
@@ -101,6 +102,8 @@ pub(crate) struct Voting {
     certificate: Option<Certificate>,
     /// The newest session that has been seen to reach one of the [`STAGES`], and the age of the last such stage.
     stage: (SessionId, Duration),
+    /// The last vote that was sent to the disk.
+    drafted: Option<VoteId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -118,6 +121,8 @@ struct VotePeer {
     needs_telling: bool,
     urgent_part: Option<UrgentPart>,
     is_urgent: bool,
+    /// The votes that were on offer and being saved when the neighbour last restarted.
+    outdated: [Option<VoteId>; 2],
     /// The session of the last message.
     session: SessionId,
 }
@@ -169,6 +174,7 @@ impl Voting {
             released_at: None,
             applied_before_boot: applied_before_boot.unwrap_or_default(),
             certificate: None,
+            drafted: None,
             stage: (SessionId(0), Duration::ZERO),
         }
     }
@@ -196,7 +202,7 @@ impl Voting {
 
     /// The same for the message that a neighbour in this process has for this bus on `their_port`.
     pub fn hear_direct(&mut self, port: Port, theirs: &Self, their_port: Port, now: Instant) {
-        let message = theirs.agreement.message(their_port).clone();
+        let message = theirs.message(their_port).into_owned();
         self.peers[port].early = Some(Box::new((message, theirs.agreement.timing(their_port, now), now)));
     }
 
@@ -219,6 +225,21 @@ impl Voting {
         self.agreement.on_peer_restarted(port);
         self.peers[port].early = None;
         (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
+        let offered = self.agreement.message(port).offered_vote.as_ref();
+        self.peers[port].outdated = [offered.map(|offered| offered.vote.id), self.drafted];
+    }
+
+    /// The agreement's message. A vote from before the neighbour's restart may count on ranges that have gone with it.
+    fn message(&self, port: Port) -> Cow<'_, Message> {
+        let mut message = Cow::Borrowed(self.agreement.message(port));
+        let is_unsure = message.offered_vote.as_ref().is_some_and(|offered| {
+            offered.summary.0.ranges.known != Known::Unmoved
+                && self.peers[port].outdated.contains(&Some(offered.vote.id))
+        });
+        if is_unsure && let Some(offered) = &mut message.to_mut().offered_vote {
+            offered.summary.0.ranges.known = Known::Unsure;
+        }
+        message
     }
 
     fn measure(&mut self, port: Port, link: &Link) {
@@ -266,6 +287,9 @@ impl Voting {
             match output {
                 Output::Tell(port) => self.peers[port].needs_telling = true,
                 Output::Save { receipt, slot, mut record } => {
+                    if let Record::Vote(vote) = &record {
+                        self.drafted = Some(vote.id);
+                    }
                     // The summary is most of a record. After a restart, the whole block can vote anew in one wave.
                     // Nor is a vote offered again that counts on ranges, since their withdrawal may be forgotten by then.
                     if self.agreement.votes_within_process() || counts_on_ranges(&record) {
@@ -373,8 +397,8 @@ impl Voting {
                     were_sent && (peer.has_versions || link.unanswered_since(AGREEMENT_LANE).is_none());
                 let with_versions = !peer.has_versions;
                 let latency_budget = self.latency_budget(port, link);
-                let (timing, message) = (self.agreement.timing(port, now), self.agreement.message(port));
-                let write = |wire_version| encode(timing, message, with_versions, wire_version);
+                let (timing, message) = (self.agreement.timing(port, now), self.message(port));
+                let write = |wire_version| encode(timing, &message, with_versions, wire_version);
                 link.offer_in(AGREEMENT_LANE, write, latency_budget, now);
             }
         }

@@ -5,11 +5,21 @@
 
 use feederwide_solver::Withdrawals;
 
+/// What some buses know to be withdrawn in the whole tree.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Known {
+    /// No range moves any of them.
+    #[default]
+    Unmoved,
+    These(Withdrawals),
+    /// A neighbour has restarted, and may have withdrawn more. No vote may stand on this one.
+    Unsure,
+}
+
 /// Of all the buses behind a vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct RangeBasis {
-    /// What they know to be withdrawn in the whole tree. Nothing if no range moves any of them.
-    pub known: Option<Withdrawals>,
+    pub known: Known,
     /// What they have withdrawn themselves.
     pub made: Withdrawals,
 }
@@ -17,12 +27,16 @@ pub(crate) struct RangeBasis {
 impl RangeBasis {
     /// Of two sets of buses together, unless one knows more than the other.
     pub fn join(self, other: Self) -> Option<Self> {
-        let joint = Self { known: self.known.or(other.known), made: self.made + other.made };
-        other.known.is_none_or(|theirs| joint.known == Some(theirs)).then_some(joint)
+        let known = match (self.known, other.known) {
+            (Known::Unsure, _) | (_, Known::Unsure) => None,
+            (Known::Unmoved, any) | (any, Known::Unmoved) => Some(any),
+            (own, theirs) => (own == theirs).then_some(own),
+        };
+        Some(Self { known: known?, made: self.made + other.made })
     }
 
     /// For a whole tree: whether no vote counts on a range that is gone.
     pub fn is_current(self) -> bool {
-        self.known.is_none_or(|known| known == self.made)
+        [Known::Unmoved, Known::These(self.made)].contains(&self.known)
     }
 }

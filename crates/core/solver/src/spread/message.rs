@@ -1,8 +1,8 @@
 //! What neighbours tell each other of the ranges behind them.
 
-use feederwide_model::{BusId, Complex, Zonotope, padded};
+use super::Withdrawals;
+use feederwide_model::{Complex, Zonotope, padded};
 use serde::{Deserialize, Serialize};
-use std::ops::Add;
 
 /// A box that has changed by this share of its longest side is worth a message.
 const LEAST_CHANGE: f64 = 0.02;
@@ -21,16 +21,30 @@ pub struct SpreadMessage {
     pub(super) stale: Staleness,
     /// Those of the sender's subtree. Away from the source, those that the source had heard of.
     pub(super) withdrawals: Withdrawals,
+    /// Whether it may lack the ranges of a bus that has just started.
+    pub(super) is_partial: bool,
 }
 
 impl SpreadMessage {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        !self.has_ranges() && self.withdrawals == Withdrawals::default()
+        !self.has_ranges() && self.withdrawals == Withdrawals::default() && !self.is_partial
     }
 
     pub(super) fn has_ranges(&self) -> bool {
         !self.any.0.is_empty()
+    }
+
+    /// Whether it earns noticeably less credit than the `former`, in some direction. Both have boxes, unless they `are_cones`.
+    pub(super) fn is_less_than(&self, former: &Self, are_cones: bool) -> bool {
+        let [new, old] = [self, former].map(|message| match are_cones {
+            true => message.any.as_generators(1).extents(0, Complex::ONE).to_vec(),
+            false => message.any.all(),
+        });
+        let [new_share, old_share] = [self, former].map(|message| f64::from(message.stale.up_to_date()));
+        let least = LEAST_CHANGE * old.iter().copied().fold(0.0, f64::max);
+        let mut sides = old.iter().zip(new.into_iter().chain(std::iter::repeat(0.0)));
+        sides.any(|(old, new)| old * old_share - new * new_share > least)
     }
 
     /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
@@ -39,27 +53,10 @@ impl SpreadMessage {
             if self.stale.0 == 0 { 1.0 } else { (f64::from(last_sent.stale.0) / 2.0).max(LEAST_REFRESHED) };
         let change = self.any.change(&last_sent.any).max(self.held.change(&last_sent.held));
         (change / LEAST_CHANGE)
-            .max(f64::from(self.withdrawals != last_sent.withdrawals))
+            .max(f64::from(
+                (self.withdrawals, self.is_partial) != (last_sent.withdrawals, last_sent.is_partial),
+            ))
             .max((f64::from(self.stale.0.abs_diff(last_sent.stale.0)) / least_refreshed).min(1.0))
-    }
-}
-
-/// Names a set of occasions in one session on which a bus took back some of the ranges that it had told of. It is a sum of hashes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Withdrawals(u32);
-
-impl Withdrawals {
-    pub(super) fn one_at(bus: BusId) -> Self {
-        let mixed = bus.0.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Self(((mixed ^ mixed >> 29).wrapping_mul(mixed | 1) >> 32) as u32 | 1)
-    }
-}
-
-impl Add for Withdrawals {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self(self.0.wrapping_add(other.0))
     }
 }
 

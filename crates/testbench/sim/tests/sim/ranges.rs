@@ -6,7 +6,7 @@ use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::Policy;
 use feederwide_record::verify;
 use feederwide_sim::Verdict::{Applied, Failed};
-use feederwide_sim::{Faults, Options, Trial, small_failover_scenario, small_scenario};
+use feederwide_sim::{Faults, Options, Trial, as_shipped, small_failover_scenario, small_scenario};
 
 /// From the second session on.
 fn losing(share: f64) -> Options {
@@ -33,6 +33,28 @@ fn no_commit_is_credited_or_marked_for_a_range_that_was_withdrawn() {
         let (case, options) = small_failover_scenario(seed);
         (case, Options { faults: Faults::RandomWithSites, layout: LinkLayout::Real, ..options })
     });
+}
+
+/// The centre comes back with a narrower range, and its neighbours still offer their votes from before.
+#[test]
+fn nor_is_one_that_a_restarted_centre_makes() {
+    clean_sweep(472006224..472006225, |seed| {
+        let (case, options) = small_failover_scenario(seed);
+        let options = as_shipped(&case, options);
+        (case, options)
+    });
+}
+
+#[test]
+fn a_restart_that_withdraws_nothing_does_not_make_a_deep_tree_assume_its_devices() {
+    let faults = script("who = { share = 0.05 }; session = 1; after_s = 200", "'unreachable'")
+        + &script("who = { share = 0.01 }; session = 2; after_s = 5; for_s = 2", "'kill'");
+    let Trial { summary, record, .. } =
+        passed(&sunny(500, 300, 2).with_solar_fallback(0.0015), &with_script(&faults));
+    assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+    let ranges = Vec::from_iter(record.assumed.iter().flat_map(|row| row.range));
+    assert!(!ranges.is_empty() && ranges.iter().all(|range| !range.is_assumed));
+    assert!(summary.sessions[1].decided_s < Some(25.0), "{:?}", summary.sessions);
 }
 
 #[test]
