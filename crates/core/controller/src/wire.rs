@@ -18,7 +18,7 @@ use feederwide_agreement::{
     PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
 };
 use feederwide_certificate::{Obstacle, Summary};
-use feederwide_link::layout;
+use feederwide_link::{Layout, layout};
 use feederwide_model::{Policy, Violation};
 use feederwide_solver::{Method, SpreadMessage, Withdrawals};
 
@@ -94,13 +94,29 @@ layout! {
 
     struct VoteRef { id, onward };
 
-    struct Premises { digest, driving, ranges };
-
-    struct RangeBasis { known, made };
+    struct Premises { digest, ranges, driving };
 
     enum Known { 0 Unmoved, 1 These(withdrawals), 2 Unsure };
 
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
+}
+
+/// Begins a [`RangeBasis`]. The [`Driving`] that follows is never this, so a vote that no range bears on needs no byte for one.
+const RANGE_BASIS: u8 = 0xff;
+
+impl Layout<Lanes> for RangeBasis {
+    fn put(&self, out: &mut Writer) {
+        if *self != Self::default() {
+            out.bytes.push(RANGE_BASIS);
+            out.put(&(self.known, self.made));
+        }
+    }
+
+    fn take(input: &mut Reader) -> Option<Self> {
+        let Some(rest) = input.rest.strip_prefix(&[RANGE_BASIS]) else { return Some(Self::default()) };
+        input.rest = rest;
+        input.take().map(|(known, made)| Self { known, made })
+    }
 }
 
 // The tree-wide lane.
@@ -138,7 +154,6 @@ layout! {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_link::Layout;
 
     /// The bytes of a value in version 6, if all but its last are 1. It then has every optional part, but for a last one.
     fn length<T: Layout<Lanes>>() -> Option<usize> {
@@ -156,6 +171,6 @@ mod tests {
             length::<Announcement>(),
             length::<overloads::Message>(),
         ];
-        assert_eq!(lengths, [88, 13, 26, 41, 3].map(Some));
+        assert_eq!(lengths, [88, 13, 22, 41, 3].map(Some));
     }
 }
