@@ -13,3 +13,14 @@ S14.
 **Test.** `a_sector_that_cannot_be_read_is_damage_and_a_write_that_fails_is_not`.
 
 **Cost.** A read error that would have passed now costs the store, as a lost disk does. Its files are kept.
+
+## A file that ends too soon
+
+Found by the outside audit, in `gale 8461710 mtcpa 3 400`, which cuts both files of a store at random lengths. Its record is lost, so this is the likely cause of that exit, and not a traced one.
+
+**Cause.** SQLite usually reads past the end of a file as zeros, and then finds the store corrupt. But it can also pass on `SQLITE_IOERR_SHORT_READ`, which still counted as a disk that refuses.
+A test that cuts, tears and mixes the two files had `disk I/O error` in 61 of its seeds 0 to 9,999, and no other failure.
+
+**Fix.** That code is damage too. The kernel has answered such a read without an error, so no good store is thrown away for it. The first 1,000 seeds had 8 failures, and now have none.
+
+**Test.** `store::torn::a_node_starts_on_any_torn_store_and_keeps_what_it_then_saves`. An exclusive lock needs no `-shm` file, so there is none to tear.

@@ -73,8 +73,12 @@ impl From<rusqlite::Error> for StoreError {
         use ErrorCode::{DatabaseBusy, DatabaseCorrupt, DatabaseLocked, NotADatabase, Unknown};
         let code = error.sqlite_error().map(|error| error.extended_code.get());
         match error.sqlite_error_code() {
-            // A sector that cannot be read is damage. One that cannot be written says nothing of what is there.
-            _ if matches!(code, Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS)) => {
+            // A sector that cannot be read is damage, and so is a file that ends too soon. A write that fails says nothing of what is there.
+            _ if matches!(
+                code,
+                Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_SHORT_READ | ffi::SQLITE_IOERR_CORRUPTFS)
+            ) =>
+            {
                 Self::Damaged(error.to_string())
             }
             Some(DatabaseBusy | DatabaseLocked) => Self::InUse,

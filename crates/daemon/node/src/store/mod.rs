@@ -7,6 +7,8 @@ mod database;
 mod pack;
 #[cfg(test)]
 mod power_loss;
+#[cfg(test)]
+mod torn;
 mod upgrade;
 
 pub use database::{STORE_VERSION, StoreError, read_store};
