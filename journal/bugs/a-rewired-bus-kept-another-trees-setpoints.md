@@ -84,3 +84,24 @@ Of 8,000 random histories with old bundles and many lost disks, 26 joined two se
 **What is left.** The case above of two lost disks and two changes, and `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk_and_both_ends_have_lost_theirs`. The replies name only two commits, so a third can hide one that matters:
 `known_issue_a_third_commit_hides_that_old_bundles_join_two_sessions`. The test before it is the same without the third commit, and passes.
 No end releases, so the procedure keeps the real switch open.
+
+## A change that was undone before its host had it
+
+The outside audit counted the first fix's cost against promise 3. A change was undone, a session was committed on the old bundles, and the new ones then raised only the revision. Those buses restarted and released.
+In the simulator, some of them were also left without the session that was under way.
+
+**Cause.** A revision could reach a controller only through a restart, and a restarted bus cannot know where it has been. The running one knew.
+
+**Options.** Only the last was built.
+- *Ignore a revision whose site is the same.* Later commits would seem to be from before it, so the release would only move to the next restart.
+- *Restart, and tell the new controller that its site is the same.* That still costs the session under way, and a bus whose survivors are all beyond such a revision applies nothing again.
+- *Give the running controller the revision.* It saves it, and tells its neighbours as it does any other. To them it is a bus that has missed both bundles, which they must bear anyway.
+
+Only an incarnation that has itself ordered setpoints takes it, since one that has merely found them may have started on an old bundle. A bus whose device has been moved away and back still restarts.
+The model check has no undone change that leaves a bus running, so this rests on the argument and the simulator.
+
+**Tests.** `hosts::switching::a_bundle_that_only_undoes_a_missed_change_releases_nothing` and `nor_does_it_cost_the_session_under_way`. Both failed before.
+
+**What is left.** A controller that *starts* with such a bundle before any commit or its own disk has that revision (`known_issue_a_host_that_restarts_into_such_a_bundle_releases`).
+In another run its host did get the first change, its bus applied another tree's session, and it has come back with a disk from before that. Its neighbour has missed both changes.
+Disks, bundles and messages are the same, and that run needs the release for promise 2.

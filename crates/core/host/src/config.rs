@@ -189,11 +189,8 @@ impl<T: Tap> Host<T> {
 
 impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool, devices: &DeviceRecords) -> Self {
-        // A change and its undoing count too, or the next commit would seem to be from before them.
-        let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
         let has_new_neighbour =
             config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
-        self.has_new_site |= config.revision > self.config.revision && self.running.is_some();
         self.has_new_line |= has_new_neighbour
             && config.revision > self.config.revision
             && self.running.as_ref().is_some_and(|running| running.controller.is_applying());
@@ -202,7 +199,9 @@ impl Bus {
                 [self.config.serials.get(id), devices.get(id).and_then(|record| record.serial.as_ref())];
             !known.contains(&Some(named))
         });
-        if has_new_device || !(has_same_settings && has_same_site && config.home == self.config.home) {
+        let is_same = has_same_settings && config.site == self.config.site && config.home == self.config.home;
+        if has_new_device || !is_same || !self.follow_revision(&config) {
+            self.has_new_site |= config.revision > self.config.revision && self.running.is_some();
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
             self.stop();
@@ -213,5 +212,13 @@ impl Bus {
         }
         self.config = config;
         self
+    }
+
+    /// A change and its undoing raise only the revision. The controller must have that, or its next commit would seem to be
+    /// from before them. Returns whether it does. A device that has been moved away and back may have another host's setpoint.
+    fn follow_revision(&mut self, config: &BusConfig) -> bool {
+        let running = self.running.as_mut().filter(|_| config.moved_in == self.config.moved_in);
+        config.revision <= self.config.revision
+            || running.is_some_and(|running| running.controller.raise_revision(config.revision))
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! | evidence | the bus |
 //! | --- | --- |
-//! | its site is that of the newest commit | keeps its setpoints |
+//! | its site is that of the newest commit, or has only got a higher revision since this incarnation applied one | keeps its setpoints |
 //! | its host has seen the site change, or a survivor knows of no commit since | releases at once |
 //! | neither | keeps them, and waits for a forecast |
 //!
@@ -36,6 +36,18 @@ impl<P: Payload> Agreement<P> {
     /// Says, just after the boot, that the host ran this bus with an earlier revision of its site until now.
     pub fn on_site_changed(&mut self) {
         self.membership.has_seen_change = true;
+    }
+
+    /// Takes a higher `revision` of the very site that the bus has, as after a change that was undone before its host got it.
+    /// Returns whether it could: only an incarnation that has given the devices their setpoints knows that those are for this site.
+    pub fn raise_revision(&mut self, revision: u64) -> bool {
+        let has_ordered = self.switch.ordered() > SessionId(0);
+        if has_ordered {
+            self.membership.revision = revision;
+            self.commit_record.revision = self.commit_record.revision.max(revision);
+            (self.commit_record_unsaved, self.dirty) = (true, true);
+        }
+        has_ordered
     }
 
     /// Whether the bus keeps setpoints that may be for another network, until it can tell.

@@ -274,6 +274,11 @@ impl Controller {
         self.voting.agreement.on_site_changed();
     }
 
+    /// Takes a higher `revision` of the same site, and returns whether it could. If not, it must be restarted with that.
+    pub fn raise_revision(&mut self, revision: u64) -> bool {
+        self.voting.agreement.raise_revision(revision)
+    }
+
     /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
     pub fn set_hindrance(&mut self, hindrance: Option<Hindrance>) {
         if std::mem::replace(&mut self.hindrance, hindrance) != hindrance {
@@ -351,6 +356,11 @@ impl Controller {
     /// Asks the neighbour on `port` until it answers, so that a [`rival`](Self::rival) shows soon.
     pub fn inquire(&mut self, port: Port, now: Instant) {
         self.links[port].inquire(now);
+    }
+
+    /// When anything fresh last came from the neighbour on `port`, which then followed this incarnation.
+    pub fn heard_at(&self, port: Port) -> Option<Instant> {
+        self.links[port].heard_at()
     }
 
     /// Replaces one link's keys, without interrupting it.

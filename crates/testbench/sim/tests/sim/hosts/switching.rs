@@ -249,3 +249,61 @@ fn a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out() {
         assert_eq!(fleet.held(0..6), [Some(2)], "{cut_s}");
     }
 }
+
+/// Buses 2 to 4 have been rewired and put back, and session 2 is committed before any host has either bundle.
+fn behind_an_undone_change(has_standbys: bool) -> (Fleet, Vec<Config>) {
+    let mut fleet = Fleet::new(chains(&[6]), &[0, 1, 1, 1, 2, 2], has_standbys);
+    fleet.run_session(1);
+    fleet.run_session(2);
+    let mut configs = Vec::from_iter((0..3).map(|machine| fleet.config(machine, has_standbys)));
+    let buses = configs.iter_mut().flat_map(|config| &mut config.buses);
+    buses.filter(|bus| (2..5).contains(&bus.site.bus.0)).for_each(|bus| bus.revision = 2);
+    (fleet, configs)
+}
+
+fn assert_keeps(fleet: &mut Fleet, session: u32) {
+    for _ in 0..3000 {
+        fleet.step();
+        assert_eq!(fleet.held(0..6), [Some(session)], "the setpoints are kept");
+    }
+}
+
+/// The revision is saved at once, and the next commit has it.
+#[test]
+fn a_bundle_that_only_undoes_a_missed_change_releases_nothing() {
+    for has_standbys in [false, true] {
+        let (mut fleet, configs) = behind_an_undone_change(has_standbys);
+        configs.into_iter().enumerate().for_each(|(machine, config)| fleet.reload(machine, config));
+        assert_keeps(&mut fleet, 2);
+        assert!(fleet.statuses(1).iter().all(|status| status.phase == Phase::Applied));
+        fleet.start(1);
+        assert_keeps(&mut fleet, 2);
+        fleet.run_session(3);
+        fleet.kill(1);
+        fleet.wipe(1);
+        fleet.start(1);
+        assert_keeps(&mut fleet, 3);
+    }
+}
+
+#[test]
+fn nor_does_it_cost_the_session_under_way() {
+    for steps in (0..40).step_by(3) {
+        let (mut fleet, configs) = behind_an_undone_change(false);
+        fleet.publish(3, fleet.wall());
+        (0..steps).for_each(|_| fleet.step());
+        configs.into_iter().enumerate().for_each(|(machine, config)| fleet.reload(machine, config));
+        fleet.run_for(60);
+        assert_eq!(fleet.held(0..6), [Some(3)], "{steps}");
+    }
+}
+
+/// With an old disk, it could have been in another tree meanwhile.
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_host_that_restarts_into_such_a_bundle_releases() {
+    let (mut fleet, mut configs) = behind_an_undone_change(false);
+    fleet.machines[1].config = configs.remove(1);
+    fleet.start(1);
+    assert_keeps(&mut fleet, 2);
+}
