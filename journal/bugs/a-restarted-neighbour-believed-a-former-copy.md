@@ -36,7 +36,7 @@ Waiting for a higher epoch helps only while the successor is up, and in 81000316
 **Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, `a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark...`, `a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark`
 and `known_issue_a_former_copy_that_is_cut_off_from_its_devices_too...`.
 
-**Four more seeds, all open.** Each shrinks to a second running copy without standbys, which the fault model excludes. Their tests are in the simulator's `kept/two_copies.rs`.
+**Four more seeds.** Each shrinks to a second running copy without standbys, which the fault model excludes. Their tests are in the simulator's `kept/two_copies.rs`.
 This is read from their faults and events. None was traced through the code.
 
 | seed | faults | result |
@@ -47,3 +47,8 @@ This is read from their faults and events. None was traced through the code.
 | 471009157 | The centre's disk is full from its commit on, and its host is replaced twice. | A bus without devices releases session 1, and applies it again when the disk has room. |
 
 The first two look like what cannot be mended. The argument above does not cover the third, since the successor had driven the same battery, and its mark should have told.
+
+**The third is mended.** A witness that has forgotten the successor can grant the lease before the link has shown its restart. The former copy then marks the device as its own, which wipes out the evidence for giving way.
+A bus whose device has a successor's mark now changes nothing after a gap in its lease, until a link of its component has been answered. The rules above then decide.
+The first idea was to give way whenever a lease is regained beside such a mark. It was not built: a device that resets its timer during a cut would then displace a host that has no copy, and drop all its setpoints.
+The test is `kept::two_copies::a_former_copy_beside_a_replaced_witness_writes_no_old_setpoint`.

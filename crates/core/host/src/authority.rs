@@ -12,7 +12,7 @@ use feederwide_supervisor::Terms;
 pub(crate) enum Authority {
     /// It has the lease, and may change them.
     Holding(Tenure),
-    /// It keeps up the setpoints that it finds, until then. Its controller has yet to catch up, or no witness answers.
+    /// It keeps up the setpoints that it finds, until then. Its controller has yet to catch up, or no neighbour answers.
     Renewing { until: Instant },
     /// With standbys, its lease has ended and it knows of no successor. It keeps up what it finds with its own mark.
     HoldingOver { confirmed_at: Instant, until: Instant, rank: Option<usize> },
@@ -100,7 +100,7 @@ impl<T: Tap> Host<T> {
         };
         // A standby marks them at once, so that a paused predecessor finds them changed even if it never catches up.
         let is_ready = has_standbys || bus.running.as_ref().is_some_and(|running| running.is_caught_up);
-        let Some((lease, gained)) = lease.filter(|_| is_ready) else {
+        let Some((lease, gained)) = lease.filter(|_| is_ready && !self.may_be_succeeded(place)) else {
             return Authority::Renewing { until: renew_until };
         };
         let formers_ended = bus.since.map(|since| since.max(gained));

@@ -4,11 +4,12 @@
 //! connected within the host need only the hosts next to them, which they need for a session too.
 
 use crate::bus::Bus;
+use crate::shard::Guard;
 use crate::{Host, Output, Tap};
 use feederwide_failover::lease::Joint;
 use feederwide_failover::{Failover, Lease};
 use feederwide_model::timings::SILENCE;
-use feederwide_model::{BusId, Epoch, HostId, Instant};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Port};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What buses that no other host has a say in grant themselves.
@@ -84,14 +85,40 @@ impl<T: Tap> Host<T> {
     /// A component that has just lost its lease may have been replaced. It must learn that from its neighbours before it gains
     /// the lease again, or it would take the devices from the other copy and then leave them.
     pub(crate) fn inquire_if_lease_lost(&mut self, place: usize, now: Instant) {
-        let Bus { config, shard, component, .. } = &self.buses[place];
+        let Bus { shard, component, .. } = &self.buses[place];
         if self.shards[*shard].components[*component].lost_at == Some(now) {
-            let ports = config.site.neighbours.iter().enumerate();
-            let outward = ports.filter(|&(_, &other)| !self.is_in_shard(other, *shard));
-            for port in Vec::from_iter(outward.map(|(port, _)| port)) {
+            for port in Vec::from_iter(self.outward_ports(place)) {
                 self.tell_controller(place, |controller| controller.inquire(port, now));
             }
         }
+    }
+
+    /// Whether the bus at `place` has a device with a successor's mark, and no neighbour of its component has answered since the
+    /// lease was lost. A witness that has forgotten the successor can grant the lease before that. Marking the device would
+    /// then wipe out the evidence for [giving way](Self::give_way_to_forgotten).
+    pub(crate) fn may_be_succeeded(&self, place: usize) -> bool {
+        let Bus { config, shard, component, .. } = &self.buses[place];
+        let shard = &self.shards[*shard];
+        let lost_at = shard.components[*component].lost_at;
+        if lost_at.is_none()
+            || shard.guard != Guard::Witnesses
+            || !shard.marked_over.contains(&config.site.bus)
+        {
+            return false;
+        }
+        let own = shard.places.iter().filter(|&&own| self.buses[own].component == *component);
+        let heard_at = own.flat_map(|&own| {
+            self.outward_ports(own)
+                .map(move |port| self.buses[own].running.as_ref()?.controller.heard_at(port))
+        });
+        heard_at.max().is_some_and(|latest| latest < lost_at)
+    }
+
+    /// Those of the bus at `place` that lead out of its shard.
+    fn outward_ports(&self, place: usize) -> impl Iterator<Item = Port> {
+        let Bus { config, shard, .. } = &self.buses[place];
+        let ports = config.site.neighbours.iter().enumerate();
+        ports.filter(|&(_, &other)| !self.is_in_shard(other, *shard)).map(|(port, _)| port)
     }
 
     /// A shard learns of a successor from its neighbours, unless they have restarted and forgotten it. Then a device with the

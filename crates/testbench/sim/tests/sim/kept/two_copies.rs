@@ -19,8 +19,7 @@ fn known_issue_a_witness_with_an_old_disk_takes_a_former_copys_iterate() {
 
 /// The former copy of bus 4 misses session 2, and is heard again once its only witness has been replaced from an old disk.
 #[test]
-#[should_panic(expected = "had a device take a setpoint after its order for session 2")]
-fn known_issue_a_former_copy_beside_a_replaced_witness_writes_an_old_setpoint() {
+fn a_former_copy_beside_a_replaced_witness_writes_no_old_setpoint() {
     assert_recovers("former-copy-beside-a-replaced-witness", with_witnesses(300, Profile::Lan, 5, 471008247));
 }
 
