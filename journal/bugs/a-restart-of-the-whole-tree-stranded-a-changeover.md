@@ -22,3 +22,24 @@ moment with backups of the first run's disks. Disks, clocks and that bus's devic
 Only a lull rules out the second run, and one that is longer, or follows every commit, makes a prompt forecast miss its deadline.
 
 **Test.** `restarts::a_tree_that_restarts_in_a_changeover_changes_nothing_until_the_next_commit` in the simulator.
+
+## A second look
+
+The outside audit's `changeover_restart` still asks for this, and fails. Nothing was built or model checked: what follows is argument.
+
+**No rule that goes by disks, clocks, devices and messages can do it.** In run A, every host stops at time *t*, when a bus without devices has released for session 2 and its neighbour still holds session 1. All are back 3 s later.
+In run B the disks are copied at *t*, and the tree goes on. It applies session 2, and then session 3, which takes well under a second on a small tree. Its forecast is that of session 1, and so are its setpoints.
+The tree stops at the same point of the changeover to session 4, whose forecast is that of session 2. It is back at the same moment as in A, on the copies.
+
+The fault model allows both. Disks, clocks and setpoints are the same, and so every message is. A device's timer tells only when it was last renewed, which can be made to agree.
+So the buses do the same in both. If they apply session 2, they break promise 4 in B, where session 3 was reported as applied. A design must therefore forbid run B, or find evidence elsewhere.
+
+| design | verdict |
+| --- | --- |
+| Each forecast promises that no other is issued for a minute | It forbids B without a memory in the buses, which is what the lull lacked. But a second client or a corrected table breaks that promise, and wiped buses cannot hold it to it. Backups from when all clocks were ahead defeat it as they did the lull |
+| Put the session into the length of the revert timer | There are five lengths, and they are the fence against former holders. B needs only a few more sessions |
+| Take a repeated or retained forecast as the newest | A repeat may be of any session, and a broker's disk can be old too |
+| Solve the held forecast again, as a new session | In B that forecast is stale, and buses would use numbers that belong to the client |
+| Keep the newest vote in the machine's memory, outside the process | **The proof does not rule this out,** and it would pass the audit, which kills only processes. A host that finds it would speak as a survivor. But it is lost with the power, and says nothing of a standby or a second copy that has run meanwhile. It is the one left to try |
+
+Publishing a new session ends the gap, and needs no evidence.
