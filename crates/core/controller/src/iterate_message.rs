@@ -45,7 +45,7 @@ impl IterateMessage {
             Self::Unknown => Head::Unknown,
             Self::Cold => Head::Cold,
             Self::Paused => Head::Paused,
-            Self::Iterate(session, _, sample, ref spread) if !spread.is_empty() => {
+            Self::Iterate(session, _, sample, ref spread) if !spread.is_empty() || spread.shortfall > 0 => {
                 Head::SpreadIterate(session, sample.map(SunSample::to_bytes), spread.clone())
             }
             Self::Iterate(session, _, None, _) => Head::Iterate(session),

@@ -15,6 +15,7 @@
 
 mod peer;
 mod ranges;
+mod shortfall;
 mod sweep;
 mod warm_start;
 
@@ -32,6 +33,7 @@ use feederwide_link::{Lane, Link};
 use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver, Spreads};
 use peer::IteratePeer;
+use shortfall::Shortfall;
 use std::borrow::Cow;
 use std::time::Duration;
 pub use sweep::StepNeed;
@@ -85,6 +87,7 @@ pub(crate) struct Iteration {
     /// What the forecast and the devices' conditions make together.
     problem: Option<Problem>,
     spreads: Spreads,
+    shortfall: Shortfall,
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<SessionId>,
     peers: Vec<IteratePeer>,
@@ -140,6 +143,7 @@ impl Iteration {
             devices: Devices::new(site, has_changed),
             problem: None,
             spreads: Spreads::new(site),
+            shortfall: Shortfall::new(now),
             resumed: None,
             peers: links.iter_mut().map(|link| IteratePeer::new(link, now)).collect(),
             stepping: Stepping::Alone,
@@ -262,6 +266,7 @@ impl Iteration {
         let problem = self.problem.insert(self.devices.problem(site, &forecast));
         self.solver.set_forecast(&problem.narrowed_forecast(), now);
         self.time_scaler.set_forecast(now);
+        self.shortfall = Shortfall::new(now);
         self.spreads.set_forecast();
         (self.forecast, self.time_scale, self.has_switched) = (Some(forecast), 1, false);
         self.resume(now);
@@ -290,6 +295,7 @@ impl Iteration {
             && *theirs == self.session
         {
             *is_taken = true;
+            self.shortfall.hear(port, spread.shortfall);
             self.spreads.hear(port, spread);
             if self.has_switched && sample.is_some() {
                 return;
@@ -363,6 +369,7 @@ impl Iteration {
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let softening_at = self.soften_if_due(site, urgency, now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
+        self.needs_step |= urgency == Urgency::SessionOpen && self.shortfall.step_if_due(now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(site, links, urgency, now);

@@ -16,7 +16,7 @@
 use crate::corner::{Corner, Shape};
 use crate::scale::Scales;
 use crate::session::Task;
-use feederwide_model::{Power, Reach, Swing};
+use feederwide_model::{Power, Reach, Spread, Swing};
 
 /// The most that one limit's room may add to the prices at its bus, in typical prices...
 const PRICE: f64 = 3.0;
@@ -46,10 +46,11 @@ const HARMLESS: f64 = 0.5;
 /// By how many tolerances an estimate may be off when its bus votes. In a deep tree that is before most news has come.
 const DOUBT: f64 = 1.0;
 const DEEP_DOUBT: f64 = 4.0;
-/// Each [overdue](feederwide_model::Spread::overdue) step declares one more allowance, this share of the swing...
-const OVERDUE_SHARE: f64 = 0.07;
-/// ...and so many tolerances, for what merged conditions give away.
-const OVERDUE_TOLERANCES: f64 = 3.0;
+/// At the greatest [shortfall](Spread::shortfall), a limit is taken to need so many allowances, and declares them. It adds this
+/// share of its swing, and so many tolerances for what merged conditions give away.
+const SHORTFALL_ALLOWANCES: f64 = 3.0;
+const SHORTFALL_SHARE: f64 = 0.28;
+const SHORTFALL_TOLERANCES: f64 = 12.0;
 
 /// What a limit keeps room for. It goes down this list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -150,17 +151,18 @@ impl Room {
         beyond: impl Fn(f64) -> f64,
         task: Task,
     ) -> Reach {
-        let overdue = f64::from(task.spread.overdue);
+        let short = f64::from(task.spread.shortfall) / f64::from(Spread::MOST_SHORTFALL);
         let beyond_with = |allowances: f64| {
-            let further = overdue * OVERDUE_SHARE * f64::from(swing.linear.max(0.0));
-            beyond(swing.with_allowance(allowances + overdue) + further) + overdue * OVERDUE_TOLERANCES
+            let allowances = allowances + short * (SHORTFALL_ALLOWANCES - allowances);
+            let further = short * SHORTFALL_SHARE * f64::from(swing.linear.max(0.0));
+            beyond(swing.with_allowance(allowances) + further) + short * SHORTFALL_TOLERANCES
         };
         let excess = beyond_with(DECLARED_ALLOWANCES);
         // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
         let has = |room: f64| task.spread.is_hurried || beyond(room) < HARMLESS;
         let lacks_room = match self.aim {
-            Aim::Ranges => (lacks_allowance || overdue > 0.0) && has(swing.linear.into()),
-            Aim::HeldSetpoints => has(self.wanted(swing, 0.0, 0.0)),
+            Aim::Ranges if short < 1.0 => (lacks_allowance || short > 0.0) && has(swing.linear.into()),
+            Aim::Ranges | Aim::HeldSetpoints => has(swing.when_held.min(swing.linear).into()),
             Aim::Part => true,
         };
         match lacks_room && swing.allowance > 0.0 && beyond_with(1.0) > HARMLESS {

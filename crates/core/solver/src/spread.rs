@@ -107,6 +107,11 @@ impl Spreads {
         &self.to_tell[port]
     }
 
+    /// Adds a [shortfall](Spread::shortfall) to that, until the next update.
+    pub fn tell_shortfall(&mut self, port: Port, steps: u8) {
+        self.to_tell[port].shortfall = steps;
+    }
+
     /// How far the bus itself may be moved.
     pub fn own(&self) -> &Spread {
         &self.own

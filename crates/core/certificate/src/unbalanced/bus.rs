@@ -59,11 +59,14 @@ impl<'a> Bus<'a> {
     /// Fails if the summary does not fit the branch on that port.
     fn hear(&mut self, port: Port, summary: &Summary) -> Option<()> {
         match self.wiring.branch.as_ref().filter(|_| self.own.site.parent_port() == Some(port)) {
-            Some(branch) => self.upstream = Some(Contents::of(summary, false, branch.parent_phases.count())?),
+            Some(branch) => {
+                self.upstream =
+                    Some(Contents::of(summary, false, branch.parent_phases.count())?.heard_on(port))
+            }
             None => {
                 let selection = self.outlet(Some(port)).selection;
                 let contents = Contents::of(summary, true, selection.nrows())?;
-                self.children.push((selection, contents));
+                self.children.push((selection, contents.heard_on(port)));
             }
         }
         Some(())

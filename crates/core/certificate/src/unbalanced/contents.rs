@@ -4,7 +4,7 @@ use super::dual::Form;
 use super::primal::Side;
 use crate::Summary;
 use crate::wire::{Reader, Writer};
-use feederwide_model::MOST_PHASES;
+use feederwide_model::{MOST_PHASES, Port};
 
 pub struct Contents {
     pub is_towards_source: bool,
@@ -32,6 +32,12 @@ impl Contents {
     pub fn of(summary: &Summary, is_towards_source: bool, phases: usize) -> Option<Self> {
         Self::read(&mut Reader(summary.as_bytes()))
             .filter(|own| own.is_towards_source == is_towards_source && own.primal.phases() == phases)
+    }
+
+    /// The same, with its conditions traced to this `port`.
+    pub fn heard_on(mut self, port: Port) -> Self {
+        self.primal.trace_to(port);
+        self
     }
 
     pub fn write(&self, out: &mut Writer, size_mva: f64) {

@@ -27,14 +27,30 @@ pub fn summarise(own: &Frozen, heard: &[(Port, Summary)], towards: Port) -> Resu
     let bus = Bus::gather(own, heard, Some(towards))?;
     let is_towards_source = own.site.parent_port() == Some(towards);
     let (primal, dual) = match bus.wiring.branch.as_ref().filter(|_| is_towards_source) {
-        Some(branch) => (primal::downstream(&bus, branch)?, dual::downstream(&bus, branch)),
+        Some(branch) => (primal::downstream(&bus, branch)?.condensed()?, dual::downstream(&bus, branch)),
         None => {
             let outlet = bus.outlet(Some(towards));
-            (primal::upstream(&bus, &outlet)?, dual::upstream(&bus, &outlet))
+            (primal::upstream(&bus, &outlet)?.condensed()?, dual::upstream(&bus, &outlet))
         }
     };
     let contents = Contents { is_towards_source, primal, dual };
     Summary::written(Summary::MAX_BYTES, |out| contents.write(out, own.estimate.size_mva))
+}
+
+/// Where the conditions on the ranges come from that keep a bus from voting `towards` a port, or from concluding.
+/// Each is a port that it has `heard`, or nothing for its own limits.
+pub fn failing_for_ranges(
+    own: &Frozen,
+    heard: &[(Port, Summary)],
+    towards: Option<Port>,
+) -> Vec<Option<Port>> {
+    let side = Bus::gather(own, heard, towards).and_then(|bus| {
+        match bus.wiring.branch.as_ref().filter(|_| own.site.parent_port() == towards) {
+            Some(branch) => primal::downstream(&bus, branch),
+            None => primal::upstream(&bus, &bus.outlet(towards)),
+        }
+    });
+    side.map(|side| side.failing_for_ranges()).unwrap_or_default()
 }
 
 /// Judges the whole tree from a bus's own setpoints and what it `heard` on every port.
@@ -46,7 +62,7 @@ pub fn conclude(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, 
 pub fn bound_cost(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
     let bus = Bus::gather(own, heard, None)?;
     let outlet = bus.outlet(None);
-    let whole = primal::upstream(&bus, &outlet)?;
+    let whole = primal::upstream(&bus, &outlet)?.condensed()?;
     let bound = dual::upstream(&bus, &outlet).map_or(f64::NEG_INFINITY, |form| form.constant());
     Ok(Certificate::new(whole.cost(), bound, whole.fixed_load()))
 }

@@ -433,7 +433,11 @@ impl Controller {
             slopes: self.tree_wide.slopes(),
             hindrance: self.hindrance,
         };
-        self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)
+        let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
+        if let Some(origins) = self.voting.failing.take() {
+            self.iteration.set_failing(origins);
+        }
+        wake.into_iter().chain(self.iteration.shortfall_due(self.voting.urgency())).min()
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {

@@ -5,11 +5,12 @@ use crate::devices::{LeftOut, Pull};
 use crate::pace::Urgency;
 use crate::voting::{Known, RangeBasis};
 use feederwide_certificate::LATE;
-use feederwide_model::{Declaration, Device, InjectionRange, Instant, Power, Site, Spread};
+use feederwide_model::{Declaration, Device, InjectionRange, Instant, Port, Power, Site, Spread};
 use std::time::Duration;
 
 /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. So a session that stays
 /// open tries each of these multiples of the estimate from its age on. At the last it keeps only cheap room.
+/// Each change unsettles an unbalanced iterate, so that keeps the first, and declares its [shortfall](super::shortfall).
 const CAUTIONS: [(Duration, f64); 5] = [
     (Duration::ZERO, 1.0),
     (Duration::from_secs(5), 1.0),
@@ -17,9 +18,6 @@ const CAUTIONS: [(Duration, f64); 5] = [
     (LATE, 2.0),
     (Duration::from_secs(22), 3.0),
 ];
-/// On an unbalanced feeder the proof can lack more than the 1% pays for, and each change of the room unsettles the iterate.
-/// So at those ages its limits keep the room that they have, and [declare](Spread::overdue) so many steps more.
-const OVERDUE: [u8; CAUTIONS.len()] = [0, 0, 2, 4, 4];
 /// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
 const CROSSINGS_FOR_CAUTION: u32 = 12;
 
@@ -69,19 +67,22 @@ impl Iteration {
         self.needs_step |= !self.spreads.own().is_none();
     }
 
+    /// Takes the origins of the conditions that failed the last attempt to vote.
+    pub fn set_failing(&mut self, origins: Vec<Option<Port>>) {
+        self.shortfall.set_failing(origins);
+    }
+
+    /// When it next acts on those.
+    pub fn shortfall_due(&self, urgency: Urgency) -> Option<Instant> {
+        self.shortfall.due().filter(|_| urgency == Urgency::SessionOpen)
+    }
+
     /// Gives the solver its spread. The neighbours are told of the ranges even once those are given up, for the next session.
     pub(super) fn update_spread(&mut self, site: &Site) {
         let Some(problem) = &self.problem else { return };
         let (age, caution) = CAUTIONS[self.range_reviews];
         let has_had_time = self.has_had_time(age);
-        let is_last = self.range_reviews + 1 == CAUTIONS.len();
-        let (caution, overdue) = match site.wiring {
-            None if has_had_time => (caution, 0),
-            Some(_) if has_had_time || !self.is_deep || is_last => {
-                (CAUTIONS[0].1, OVERDUE[self.range_reviews])
-            }
-            _ => (CAUTIONS[0].1, 0),
-        };
+        let caution = if has_had_time && site.wiring.is_none() { caution } else { CAUTIONS[0].1 };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
         if !ranges.is_empty() && self.are_ranges_too_wide(site) {
@@ -89,10 +90,14 @@ impl Iteration {
             self.pose_again(site);
             return self.update_spread(site);
         }
+        for port in 0..self.peers.len() {
+            self.spreads.tell_shortfall(port, self.shortfall.steps(Some(port)));
+        }
+        let shortfall = self.shortfall.steps(None);
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {
-            Spread { is_hurried: has_had_time && age > LATE, overdue, ..*self.spreads.own() }
+            Spread { is_hurried: has_had_time && age > LATE, shortfall, ..*self.spreads.own() }
         });
     }
 

@@ -7,7 +7,7 @@ use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
 use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics, widening_pu};
-use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
+use feederwide_model::{Limit, Policy, Port, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
 use std::ops::Range;
 use std::time::Duration;
@@ -132,6 +132,7 @@ pub(super) fn assess(
     basis: Basis,
     request: Request<(Premises, Summary)>,
     certificate: &mut Option<Certificate>,
+    failing: &mut Vec<Option<Port>>,
 ) -> Assessment<Dispatch> {
     let Basis { iteration, digest, policy, is_provisional, slopes, .. } = basis;
     let Some(problem) = iteration.solved_problem().filter(|_| iteration.session() == request.session) else {
@@ -206,6 +207,9 @@ pub(super) fn assess(
         keeps_current_margin: problem.site.softness.current.margin > 0.0
             && own.estimate.declared().of(Limit::Current) == Reach::Kept,
     };
+    if matches!(verdict, Err(Obstacle::VoltageHigh | Obstacle::VoltageLow | Obstacle::Current)) {
+        *failing = own.failing_for_ranges(request.towards);
+    }
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
         Err(obstacle) => Objection::from(obstacle),

@@ -58,6 +58,11 @@ impl Vote<'_> {
         self.either(balanced::bound_cost, unbalanced::bound_cost)
     }
 
+    /// As [`unbalanced::failing_for_ranges`]. A balanced tree makes more room instead.
+    pub fn failing_for_ranges(&self, towards: Option<Port>) -> Vec<Option<Port>> {
+        self.either(|_, _| Vec::new(), |own, heard| unbalanced::failing_for_ranges(own, heard, towards))
+    }
+
     fn either<T>(
         &self,
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,

@@ -90,6 +90,8 @@ pub(crate) type Record = agreement::Record<(Premises, Summary), Plan, Objection>
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
+    /// Left by each attempt to vote: where the conditions on the ranges came from that failed it.
+    pub failing: Option<Vec<Option<Port>>>,
     peers: Vec<VotePeer>,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
@@ -169,6 +171,7 @@ impl Voting {
         Self {
             peers: vec![VotePeer::default(); boot.neighbours.len()],
             agreement: Agreement::boot(boot, now),
+            failing: None,
             booted_at: now,
             applied_at: now,
             released_at: None,
@@ -281,7 +284,9 @@ impl Voting {
             }
         }
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(basis, request, &mut self.certificate);
+        let certify = |request: Request<_>| {
+            assess(basis, request, &mut self.certificate, self.failing.insert(Vec::new()))
+        };
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {

@@ -23,6 +23,8 @@ pub struct SpreadMessage {
     pub(super) withdrawals: Withdrawals,
     /// Whether it may lack the ranges of a bus that has just started.
     pub(super) is_partial: bool,
+    /// The [shortfall](feederwide_model::Spread::shortfall) of the receiver, and of all beyond it.
+    pub shortfall: u8,
 }
 
 impl SpreadMessage {
@@ -56,6 +58,7 @@ impl SpreadMessage {
             .max(f64::from(
                 (self.withdrawals, self.is_partial) != (last_sent.withdrawals, last_sent.is_partial),
             ))
+            .max(f64::from(self.shortfall != last_sent.shortfall))
             .max((f64::from(self.stale.0.abs_diff(last_sent.stale.0)) / least_refreshed).min(1.0))
     }
 }

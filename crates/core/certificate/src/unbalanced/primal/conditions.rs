@@ -10,7 +10,7 @@ use crate::Obstacle;
 use crate::tuning::LIKELY_OFFSET;
 use crate::wire::{Reader, Writer};
 use feederwide_model::padded::{PerPhasor, Vector, magnitudes};
-use feederwide_model::{FlowBound, Limit, MOST_PHASES};
+use feederwide_model::{FlowBound, Limit, MOST_PHASES, Port};
 
 /// Enough for an upper and a lower limit on each of three phases, and one more. With ranges a merge gives
 /// away far more, so there is room for those between the phases too, as they are behind a delta winding.
@@ -33,6 +33,8 @@ pub struct Condition {
     obstacle: Obstacle,
     /// Only the edge of a margin and an exposed limit need not hold for the ranges.
     pub scope: Scope,
+    /// The port on which this bus heard it, unless it is its own. That does not travel.
+    pub origin: Option<Port>,
 }
 
 impl Condition {
@@ -58,7 +60,7 @@ impl Condition {
                 )
             }
         };
-        Self { excess, obstacle, scope }.after(&Substitution::new(phasor, region, scope))
+        Self { excess, obstacle, scope, origin: None }.after(&Substitution::new(phasor, region, scope))
     }
 
     /// Keeps the real power `voltage · current` within a `bound`.
@@ -79,12 +81,16 @@ impl Condition {
             };
             excess += term.after(&Substitution::new(&own.less(&own.value), region, scope));
         }
-        Self { excess, obstacle: Obstacle::Current, scope }
+        Self { excess, obstacle: Obstacle::Current, scope, origin: None }
     }
 
     /// The `substitution` must be for its scope.
     pub fn after(&self, substitution: &Substitution) -> Self {
         Self { excess: self.excess.after(substitution), ..*self }
+    }
+
+    pub fn holds_nowhere(&self, region: &Region) -> bool {
+        self.excess.range(region.radii_for(self.scope)).0 > 0.0
     }
 
     /// The same condition, scaled so that its value is about the distance to its boundary.
@@ -135,7 +141,12 @@ impl Condition {
         let obstacle = Obstacle::from_code(first & !ONLY_EXPECTED)?;
         let slope = read_vector(input, 2 * phases, |input| input.fraction_in(slope_bytes))?;
         let curvature = read_vector(input, phases, Reader::rough_size)?;
-        Some(Self { obstacle, scope, excess: Paraboloid { slope, curvature, value: input.short()? } })
+        Some(Self {
+            obstacle,
+            scope,
+            origin: None,
+            excess: Paraboloid { slope, curvature, value: input.short()? },
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::wire::{GREATEST_SCALE, Reader, Writer, nearest, scale_above};
 use feederwide_model::padded::{Matrix, Vector, phasors};
-use feederwide_model::{Complex, MOST_PHASES, Phasors, Zonotope};
+use feederwide_model::{Complex, MOST_PHASES, Phasors, Port, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
 /// can have: every bus on this side is near its estimate and within its limits, and the side answers with `output` at
@@ -52,13 +52,26 @@ impl Side {
     }
 
     /// Leaves few enough conditions for the wire. Where the input has no phases they are numbers, and are all checked.
-    pub(super) fn condensed(mut self) -> Result<Self, Obstacle> {
+    pub fn condensed(mut self) -> Result<Self, Obstacle> {
         if !self.output.spread.reach().iter().all(|reach| *reach < GREATEST_SCALE.sqrt()) {
             return Err(Obstacle::Residual);
         }
         let most = most_conditions(self.has_ranges());
         self.conditions = condense(self.conditions, &self.region, most)?;
         Ok(self)
+    }
+
+    pub fn trace_to(&mut self, port: Port) {
+        self.conditions.iter_mut().for_each(|condition| condition.origin = Some(port));
+    }
+
+    /// Before it is [condensed](Self::condensed): the origins of the conditions on the ranges that hold nowhere, each once.
+    pub fn failing_for_ranges(&self) -> Vec<Option<Port>> {
+        let fails = |one: &&Condition| one.scope == Scope::Ranges && one.holds_nowhere(&self.region);
+        let mut origins = Vec::from_iter(self.conditions.iter().filter(fails).map(|one| one.origin));
+        origins.sort_unstable();
+        origins.dedup();
+        origins
     }
 
     /// Whether it says anything else of the ranges than of the expected point.
