@@ -230,7 +230,7 @@ impl<S: Clone, V> Votes<S, V> {
         if self.change == Change::None || self.turn == Turn::Waiting || slot >= SLOTS {
             return None;
         }
-        let affordable = start.after(self.rate.refill * slot.saturating_sub(self.rate.burst).into());
+        let affordable = self.affordable_at(session, start, 0);
         let Some((tried, voted)) = self.attempt else { return Some(affordable) };
         let wait = match (self.change, voted && self.standing) {
             (Change::Tallest, _) | (Change::Lateral, false) => Duration::ZERO,
@@ -241,6 +241,12 @@ impl<S: Clone, V> Votes<S, V> {
             (_, true) => self.rate.interval(start.age(tried), spare) * 3 / 2,
         };
         Some(affordable.max(tried + wait))
+    }
+
+    /// From when the [refill](VoteRate::refill) covers the next vote in `session`, and so many `more`.
+    pub fn affordable_at(&self, session: SessionId, start: Start, more: u16) -> Instant {
+        let slot = self.next_slot(session).saturating_add(more);
+        start.after(self.rate.refill * slot.saturating_sub(self.rate.burst).into())
     }
 
     /// Ends its turn, unless it has yet to put a vote on offer in `session`, or a change in a vote.

@@ -110,7 +110,8 @@ impl<T: Tap> Host<T> {
         if work_due <= now {
             block.worked_at = now;
         }
-        let wave_due = self.wave_due(index, border, now).unwrap_or(Instant::NEVER);
+        // Buses that waited for their slots would vote out of order, and each wave would take news only one bus further.
+        let wave_due = self.wave_due(index, border, now).unwrap_or(Instant::NEVER).max(border.affordable_at);
         if sweep_due <= now {
             self.sweep(index, now);
         } else if wave_due <= now {
@@ -212,6 +213,7 @@ fn joined(one: Border, other: Border) -> Border {
     let least = |one: Option<u16>, other| one.into_iter().chain(other).min();
     Border {
         slow_hop: one.slow_hop.max(other.slow_hop),
+        affordable_at: one.affordable_at.max(other.affordable_at),
         waits: one.waits || other.waits,
         slack: least(one.slack, other.slack),
         entering_slack: least(one.entering_slack, other.entering_slack),

@@ -19,6 +19,11 @@ impl<P: Payload> Agreement<P> {
         self.votes.turn == Turn::Waiting && self.votes.change != Change::None && !self.is_session_over()
     }
 
+    /// From when the slots allow its next vote with one to spare, which is for buses that date the session a little later.
+    pub fn can_afford_turn_at(&self) -> Instant {
+        self.start.map(|start| self.votes.affordable_at(self.session, start, 1)).unwrap_or_default()
+    }
+
     /// Lets it vote once, as soon as it can, if it [wants to](Self::wants_turn). Returns whether it does.
     pub fn give_turn(&mut self) -> bool {
         let is_wanted = self.wants_turn();

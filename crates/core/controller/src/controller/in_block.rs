@@ -32,6 +32,8 @@ pub struct Border {
     pub slow_hop: Duration,
     /// Whether the block can cast no vote yet, for want of a word from outside.
     pub waits: bool,
+    /// From when it has a slot for another vote.
+    pub affordable_at: Instant,
     /// If the block's votes leave here, or end here, their slack.
     pub slack: Option<u16>,
     /// The least slack of the votes that enter here.
@@ -169,6 +171,7 @@ impl Controller {
         Border {
             slow_hop: ports().filter_map(|port| self.links[port].min_delay()).max().unwrap_or_default(),
             waits: ports().any(|port| agreement.waits_for(port)),
+            affordable_at: agreement.can_afford_turn_at(),
             slack: if agreement.is_centre() { Some(0) } else { leaving.map(slack) },
             entering_slack: entering().map(slack).min(),
             held_up_slack: entering().filter(|&port| agreement.holds_up_vote_from(port)).map(slack).min(),
