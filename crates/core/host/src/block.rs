@@ -165,17 +165,20 @@ impl<T: Tap> Host<T> {
     }
 
     /// A vote on the block's longest path sets off a wave at once, so that it crosses the tree without waiting.
+    ///
+    /// But many paths can be equally long, and their votes would add up at each block until its slots are spent. So waves are
+    /// at least half an interval apart.
     fn wave_due(&self, index: usize, border: Border, now: Instant) -> Option<Instant> {
         let block = &self.blocks[index];
         let voter = &self.buses[block.voter.filter(|_| !border.waits)?].running;
-        if border.held_up_slack.is_some() && border.held_up_slack <= border.slack {
-            return Some(now);
-        }
         let age = voter.as_ref().and_then(|running| running.controller.session_age(now)).unwrap_or_default();
         let Some(age_at_wave) = age.checked_sub(now - block.voted_at) else {
             return Some(now);
         };
         let interval = block.pace.vote_interval(age_at_wave, border.slack.unwrap_or(0));
+        if border.held_up_slack.is_some() && border.held_up_slack <= border.slack {
+            return Some(block.voted_at + block.pace.vote_interval(age_at_wave, 0) / 2);
+        }
         // Longer than at the end of that path, so that its votes are not doubled by waves just ahead of them.
         let is_relay = border.entering_slack.is_some() && border.entering_slack <= border.slack;
         Some(block.voted_at + if is_relay { interval * 3 / 2 } else { interval })
