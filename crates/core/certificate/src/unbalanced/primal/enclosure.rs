@@ -16,8 +16,6 @@ pub struct Region {
     pub radii: PerPhasor,
     /// Those that it must keep to whatever the devices do within their ranges.
     pub range_radii: PerPhasor,
-    /// What this bus added to those for the ranges, before any side shrank them. That does not travel.
-    pub widening: PerPhasor,
 }
 
 /// What a statement holds for.
@@ -33,14 +31,12 @@ impl Region {
     /// Discs of one radius, whose centres are as near to `estimate` as the wire can say.
     pub fn around(estimate: &[Complex], radius: f64) -> Self {
         let (phases, centre) = (estimate.len(), padded::vector(estimate).map(crate::wire::nearest));
-        let radii = on_each(phases, radius);
-        Self { phases, centre, radii, range_radii: radii, widening: PerPhasor::zeros() }
+        Self { phases, centre, radii: on_each(phases, radius), range_radii: on_each(phases, radius) }
     }
 
     /// The same discs, with so much more room for the ranges.
     pub fn widened(self, more: f64) -> Self {
-        let widening = on_each(self.phases, more);
-        Self { range_radii: self.radii + widening, widening, ..self }
+        Self { range_radii: self.radii + on_each(self.phases, more), ..self }
     }
 
     pub fn radii_for(&self, scope: Scope) -> &PerPhasor {

@@ -38,8 +38,7 @@ impl<'a> Substitution<'a> {
         let squared_gains = Matrix3::from_diagonal(&gains.column_sum()) * gains;
         let reach = gains * region.radii_for(scope);
         let likely_beside_spread = (scope == Scope::Ranges && !offset.spread.is_zero()).then(|| {
-            // Too little here multiplies the curvature at every hop. So it is not taken from the radii, which one wide lateral uses up.
-            let for_ranges = gains * region.widening / DISC_SPREADS;
+            let for_ranges = (reach - gains * region.radii) / DISC_SPREADS;
             for_ranges.sup(&(LEAST_SPREAD_OFFSET * reach)).sup(&offset.spread.radii().inf(&reach))
                 + offset.error
         });

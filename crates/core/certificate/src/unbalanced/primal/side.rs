@@ -5,7 +5,7 @@ use super::enclosure::{Enclosure, Region, Scope};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
 use crate::wire::{GREATEST_SCALE, Reader, Writer, nearest, scale_above};
-use feederwide_model::padded::{Matrix, PerPhasor, Vector, phasors};
+use feederwide_model::padded::{Matrix, Vector, phasors};
 use feederwide_model::{Complex, MOST_PHASES, Phasors, Port, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
@@ -135,7 +135,7 @@ impl Side {
         let size = 2 * phases;
         let (centre, radii) =
             (read_vector(input, size, Reader::finite)?, read_vector(input, phases, Reader::short_size)?);
-        let mut region = Region { phases, centre, radii, range_radii: radii, widening: PerPhasor::zeros() };
+        let mut region = Region { phases, centre, radii, range_radii: radii };
         let (mut slope, scale) = (Matrix::zeros(), input.scale()?);
         for row in 0..size {
             let entries: Vector = read_vector(input, size, Reader::fraction)?;
