@@ -171,3 +171,33 @@ impl Room {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{BusId, Forecast, Site};
+
+    /// `verify` permits half a swing more, twelve swings for each pu of the voltage's spread, and twenty tolerances.
+    #[test]
+    fn the_greatest_shortfall_overstates_no_excess() {
+        let (voltage_pu, linear) = (0.1, 200.0);
+        let swing = Swing { linear, when_held: 0.0, allowance: (0.03 + 3.5 * voltage_pu) * linear };
+        let task = Task {
+            site: &Site::new(BusId(1)),
+            forecast: &Forecast::default(),
+            is_deep: true,
+            is_last_call: false,
+            spread: &Spread { shortfall: Spread::MOST_SHORTFALL, ..Spread::default() },
+            edge_share: 1.0,
+            cold_widening: 0.0,
+        };
+        let room = Room { aim: Aim::HeldSetpoints, ..Room::default() };
+        let permitted = Reach::Beyond(((1.5 + 12.0 * voltage_pu) * linear + 20.0) as u16);
+        assert!((Reach::Beyond(linear as u16)..=permitted).contains(&room.exposure(
+            swing,
+            false,
+            |by| by,
+            task
+        )));
+    }
+}

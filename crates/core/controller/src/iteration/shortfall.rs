@@ -66,3 +66,31 @@ impl Shortfall {
         own.max(passed_on.into()).min(Spread::MOST_SHORTFALL.into()) as u8
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn steps(shortfall: &Shortfall) -> [u8; 3] {
+        [None, Some(0), Some(1)].map(|origin| shortfall.steps(origin))
+    }
+
+    #[test]
+    fn only_the_failing_branch_is_asked_and_only_while_it_fails() {
+        let start = Instant::default();
+        let mut shortfall = Shortfall::new(start);
+        shortfall.set_failing(vec![Some(1)]);
+        for age in [Duration::ZERO, SETTLING, SETTLING + ANSWERING / 2, SETTLING + ANSWERING] {
+            shortfall.step_if_due(start + age);
+        }
+        shortfall.set_failing(Vec::new());
+        assert_eq!((steps(&shortfall), shortfall.due()), ([0, 0, 2], None));
+    }
+
+    #[test]
+    fn what_is_heard_goes_on_outwards_but_never_back_nor_beyond_the_most() {
+        let mut shortfall = Shortfall::new(Instant::default());
+        shortfall.hear(0, u8::MAX);
+        assert_eq!(steps(&shortfall), [Spread::MOST_SHORTFALL, 0, Spread::MOST_SHORTFALL]);
+    }
+}
