@@ -92,8 +92,9 @@ impl<'a> Bus<'a> {
         let mut changes = vec![0.0; self.legs.all.len()];
         for (device, range) in self.own.ranges {
             let legs = &self.legs.of_device[*device];
-            let greatest: f64 =
-                range.steps_from(self.own.setpoints[*device]).map(|step| Complex::from(step).norm()).sum();
+            let distance =
+                |corner| (Complex::from(corner) - Complex::from(self.own.setpoints[*device])).norm();
+            let greatest = range.corners().into_iter().map(distance).fold(0.0, f64::max);
             legs.iter().for_each(|&leg| changes[leg] += greatest / legs.len() as f64);
         }
         changes
