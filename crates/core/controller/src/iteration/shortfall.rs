@@ -60,10 +60,12 @@ impl Shortfall {
     }
 
     /// The steps for the branch on a port, or for the bus's own limits.
+    ///
+    /// They add up, since a condition that only just passes one bus fails again a few hops further in.
     pub fn steps(&self, origin: Option<Port>) -> u8 {
         let passed_on = self.heard.filter(|&(port, _)| Some(port) != origin).map_or(0, |(_, steps)| steps);
         let own = self.asked.iter().filter(|&&asked| asked == origin).count();
-        own.max(passed_on.into()).min(Spread::MOST_SHORTFALL.into()) as u8
+        (own + usize::from(passed_on)).min(Spread::MOST_SHORTFALL.into()) as u8
     }
 }
 
