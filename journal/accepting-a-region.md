@@ -148,3 +148,27 @@ The first is no measured gain over 83.2%, which was of two sessions on another s
 - **With every link slow, all three sessions failed.** Declaring from 22 s in such a tree had not been measured before it was merged, and has shown no gain.
 - **The declarations can be too generous.** `verify` rejects two commits of the area outage, which declare one current 246 and 257% over its rating. The steps grow with the allowance, which grows faster with the spread than `verify` permits.
   The draws that the constants were chosen on had all passed. That cause is inferred, and not traced. Next would be to cap each step's allowance at a share of the swing.
+
+## Three causes, traced
+A build that printed each refusal, and then each vote's conditions, was run on seeds 570101 to 570103. So those are now development seeds. Every figure is a single run.
+
+1. **News moved one bus in 300 ms.** The source went on refusing a condition that had been mended 4 s before, 40 buses away on the same host. Many branches of a block are equally long, and each one's vote set off a wave.
+   So a trunk's block voted 20 times in 50 ms, and had spent its 55 slots after 2 s. Each bus then waited for its own next slot, the inner ones a moment sooner than the outer. That explains why large trees were slow to answer any change.
+2. **The proof counted a range up to four times.** The error of a leg's tangent grows with how far its power can change, and that was bounded by the sum of the range's steps. The farthest corner is enough. Whole ratings have the most steps, which is why they looked like the cause.
+3. **Declaring by the clock** marked every feeder, and six allowances were more than `verify` permits. Now the bus that refuses tells the branch from which the condition came, and the most is three.
+
+| 12,000 buses, seed 570103, `area-sites`, session | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before: decided after, s | 11.4 | 17.6 | 13.0 | 13.0 | 12.4 | failed | 17.0 | 21.4 | 47.8 |
+| its exposed limits | 478 | 3,192 | 1,706 | 881 | 1,129 | | 4,373 | 4,482 | 4,131 |
+| only `Declare more only on the branch whose proof falls short` | 8 to 12 | 12 to 16 | 16 to 20 | 12 to 16 | 12 to 16 | not run | | | |
+| also `Begin a wave only when its buses have slots for it` | 4.6 | 10.0 | 7.6 | 9.7 | 8.8 | 8.2 | 19.1 | 9.1 | 20.5 |
+| its exposed limits | 4 | 243 | 202 | 346 | 380 | 253 | 1,053 | 811 | 1,550 |
+
+Sessions 9 and 11 had their limits proved by 12 s, and waited for the lower bound's tactic of 19 s. `Keep a block's waves half an interval apart` saves the slots in the first place. Its own gain was not measured.
+
+- **The shortfall alone made the largest tree of 570101 worse:** about 35 s, against 16 to 20 in a run of that tree without the other nine. A condition fails only where it holds nowhere in the region. So each bus asked until it just passed,
+  and the next began again from one step. The steps of a path now add up. With that and the farthest corner, the feeder with the cut-off site, run alone, decided after 4.6 and 8.7 s. The two were not measured apart.
+- **Curvature was a wrong guess.** A product of a spread and an offset is bounded for a likely offset, which one wide lateral can use up. Taking it from the bus's own spread changed no exposed limit in four draws
+  (`Bound a spread's product with the offset that is likely`, reverted).
+- **Wider regions hurt.** With 2 spreads and 0.003 pu in place of 1.6, more currents failed in all four draws. Merging each scope for its own offset again gained nothing clear. Both were scratch switches.
