@@ -434,10 +434,12 @@ impl Controller {
             hindrance: self.hindrance,
         };
         let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
+        let has_tried = self.voting.failing.is_some();
         if let Some(origins) = self.voting.failing.take() {
             self.iteration.set_failing(origins);
         }
-        wake.into_iter().chain(self.iteration.shortfall_due(self.voting.urgency())).min()
+        let step_at = self.iteration.shortfall_due(self.voting.urgency());
+        wake.into_iter().chain(step_at.filter(|&at| has_tried || at > now).map(|at| at.max(now))).min()
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
