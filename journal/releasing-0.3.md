@@ -68,6 +68,9 @@ Three alternating runs on an idle machine of 32 cores, with release builds. The 
 | processor time, s | 723, 666, 685 | 1,387, 1,361, 1,257 |
 | memory of a node, MB | 21.5 | 49 to 52 |
 
-So with every link slow, three releases have bought a quicker cold session, for twice the processor time and memory.
+So with every link slow, all the work since has bought a quicker cold session, for twice the processor time and memory.
 The failed session said that its cost was not proved, and `verify` counted one broken promise in that run. The command kept only its last line, so we do not know which.
 Failing sessions on 700 simulated and 1,500 real buses, as deep and with the same period, broke none.
+
+Against `f51b563a`, which generated its own case from that seed, a build with the withdrawals of ranges took 1,292, 1,318 and 1,261 s of processor time, against 1,213, 1,180 and 1,203.
+Its cold sessions took 40.6 to 40.8 s against 41.1 to 42.4, so the withdrawals cost a deep tree no time. The failure did not come again.
