@@ -34,7 +34,15 @@ pub struct FleetAccess {
 impl FleetAccess {
     /// Reads the roster. With a broker, the route has clients only if it `asks_hosts` directly too.
     pub fn open(&self, asks_hosts: bool) -> Result<(Fleet, Route)> {
-        let fleet = Fleet::read(&self.roster)?;
+        self.with_route(Fleet::read(&self.roster)?, asks_hosts)
+    }
+
+    /// The same for orders, which also go to hosts whose buses are all switched out.
+    pub fn open_for_orders(&self) -> Result<(Fleet, Route)> {
+        self.with_route(Fleet::read_with_idle_hosts(&self.roster)?, false)
+    }
+
+    fn with_route(&self, fleet: Fleet, asks_hosts: bool) -> Result<(Fleet, Route)> {
         self.broker.as_deref().map(PublisherLogin::read).transpose()?;
         let mut route = Route { clients: Vec::new(), broker: self.broker.clone() };
         if asks_hosts || self.broker.is_none() {

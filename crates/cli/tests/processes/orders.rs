@@ -307,6 +307,25 @@ fn a_device_that_is_added_is_under_the_orders_for_its_fleet_tree_and_subtree() {
 }
 
 #[test]
+fn a_section_that_was_switched_out_returns_under_the_orders_that_were_given_meanwhile() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"; 3].into_iter());
+    bench.write("case/switches.csv", "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n");
+    let hosts = bench.provision_buses(&["0 1", "2", "3"].map(String::from), "--links lan");
+    bench.succeed("change case --bundles bundles --open 1");
+    hosts[1..].iter().for_each(Host::start);
+    wait_until("they answer", || hosts[1..].iter().all(|host| host.status().is_object()));
+    for scope in ["", " --below 1 --case case"] {
+        bench.exits(&format!("order cap bundles --kw 0 --wait-s 5{scope}"), 1);
+    }
+    bench.succeed("change case --bundles bundles --close 1");
+    for host in &hosts[1..] {
+        host.restart();
+        wait_until("its device is under both", || host.get("/v1/orders")["devices"][0]["orders"][1].is_u64());
+    }
+}
+
+#[test]
 fn the_devices_of_a_silent_host_are_counted_and_listed() {
     let bench = Bench::new(3);
     write_case(&bench, ["solar", "battery", "solar"].into_iter());

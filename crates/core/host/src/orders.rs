@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Orders {
     /// By the shards' homes.
     books: BTreeMap<HostId, OrderBook>,
-    /// The buses that have one of those on the disk.
+    /// The buses under which those are saved.
     keepers: BTreeSet<BusId>,
     /// The shards whose standbys may lack the records that go with the book, each since when.
     uncopied: BTreeMap<HostId, Instant>,
@@ -41,6 +41,12 @@ impl Orders {
             }
         }
         orders
+    }
+
+    fn all(&self) -> OrderBook {
+        let mut all = OrderBook::default();
+        self.books.values().for_each(|book| all.merge(book, StandingOrder::LIFTED));
+        all
     }
 
     fn of(&self, device: DeviceId) -> Option<(&OrderBook, BusId, &Device)> {
@@ -90,7 +96,24 @@ impl<T: Tap> Host<T> {
         for shard in 0..self.shards.len() {
             self.amend_book(shard, |book| book.enter(number, order, time), now.instant, out);
         }
+        if self.shards.is_empty() {
+            self.keep_for_later(number, order, now.instant, out);
+        }
         Ok(self.devices_under(number).abs_diff(before))
+    }
+
+    /// A host whose buses are all switched out keeps one book, which each shard gets as it returns.
+    fn keep_for_later(&mut self, number: u64, order: &StandingOrder, now: Instant, out: &mut Vec<Output>) {
+        let mut book = self.orders.all();
+        book.enter(number, order, self.order_time());
+        if book == self.orders.all() {
+            return;
+        }
+        for &bus in &self.orders.keepers {
+            let record = Records::of_bus(bus).seal(Slot::Orders, &(self.number, book.clone()));
+            self.disk.write(bus, Slot::Orders, record.into(), now, out);
+        }
+        self.orders.books = [(self.number, book)].into();
     }
 
     fn devices_under(&self, number: u64) -> usize {
@@ -270,20 +293,20 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) {
         self.orders.devices.clear();
+        if self.shards.is_empty() {
+            self.orders.keepers.extend(former_sites.first().map(|former| former.site.bus));
+            return self.list_devices(former_sites);
+        }
         if self.orders.books.is_empty() {
             return;
         }
         self.list_devices(former_sites);
-        let (mut all, children) = (OrderBook::default(), self.children());
-        self.orders.books.values().for_each(|book| all.merge(book, StandingOrder::LIFTED));
+        let (all, children) = (self.orders.all(), self.children());
         let former_keepers = std::mem::take(&mut self.orders.keepers);
         for shard in 0..self.shards.len() {
             let book = self.orders.books.entry(self.shards[shard].home).or_insert_with(|| all.clone());
             book.grow_subtrees(&children);
             self.put_book_in_force(shard, now, out);
-        }
-        if self.shards.is_empty() {
-            return self.orders.keepers = former_keepers;
         }
         // A book that no shard keeps up would miss the liftings.
         self.orders.books.retain(|&home, _| self.shards.iter().any(|shard| shard.home == home));

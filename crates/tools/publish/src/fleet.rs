@@ -38,8 +38,17 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
+        Self::read_hosts(dir, |host| !host.buses.is_empty())
+    }
+
+    /// Likewise, with the hosts whose buses are all switched out. They want no forecast, but must know the orders.
+    pub fn read_with_idle_hosts(dir: &Path) -> Result<Self> {
+        Self::read_hosts(dir, |_| true)
+    }
+
+    fn read_hosts(dir: &Path, is_wanted: fn(&Recipient) -> bool) -> Result<Self> {
         let Roster { hosts, buses, unsupplied, batteries, solar, flex } = Roster::read(dir)?;
-        let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
+        let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(is_wanted));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
         Ok(Self { places, hosts, buses, unsupplied, batteries, solar, flex })
     }

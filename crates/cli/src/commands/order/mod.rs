@@ -86,7 +86,7 @@ pub fn run(command: &Command) -> Result<Exit> {
     | Command::HandBack { delivery, .. }
     | Command::Lift { delivery, .. }
     | Command::Status { delivery }) = command;
-    let (fleet, route) = delivery.hosts.open(false).map_err(bad_input)?;
+    let (fleet, route) = delivery.hosts.open_for_orders().map_err(bad_input)?;
     let (book, mut courier) = (Book::in_folder(&delivery.hosts.memory_dir()), Courier::new(&fleet, &route));
     let known = or_warn(book.orders());
     let user =

@@ -107,6 +107,13 @@ impl Scope {
                 );
             }
         }
+        // A section that is switched out comes back under the order.
+        let parents = case.unsupplied_parents();
+        for &bus in parents.keys() {
+            if successors(Some(&bus), |bus| parents.get(bus)).any(|above| buses.contains(above)) {
+                buses.insert(bus);
+            }
+        }
         Ok(buses)
     }
 }

@@ -159,7 +159,7 @@ impl<'a> Courier<'a> {
     /// A host learns only of its own buses and devices, and of the buses that feed those.
     fn ask(&self, host: usize, broker: Option<&AsyncClient>, tell: &UnboundedSender<News>) {
         let recipient = &self.fleet.hosts[host];
-        let known = &recipient.buses | &recipient.fed_from;
+        let known = &(&recipient.buses | &recipient.own_buses) | &recipient.fed_from;
         let cut = |order: &Order| Order {
             buses: order.buses.as_ref().map(|buses| buses & &known),
             devices: order.devices.as_ref().map(|devices| devices & &self.devices[host]),
