@@ -55,6 +55,10 @@ pub struct Args {
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,
+    /// Have an operator cap some devices, and perhaps lift that again, as the seed draws it.
+    // For its gain and when to give it, see `Options::orders` and journal/orders.md.
+    #[arg(long)]
+    orders: bool,
     /// Run as many trees together as have this many buses, and the others afterwards, to bound the memory. Each such part
     /// has failover groups of its own.
     #[arg(long, value_name = "N", default_value_t = Options::default().buses_at_once)]
@@ -79,7 +83,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         meters: args.meters,
         ..shared
     };
-    options.upgrades = args.upgrades;
+    (options.upgrades, options.orders) = (args.upgrades, args.orders);
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }

@@ -77,6 +77,10 @@ pub struct Args {
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,
+    /// Have an operator cap some devices, and perhaps lift that again, as the seed draws it.
+    // For its gain and when to give it, see `Options::orders` and journal/orders.md.
+    #[arg(long)]
+    orders: bool,
     /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
     // Covers the supervisor: see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
@@ -138,7 +142,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         if let Some(poll_s) = args.poll_s {
             options.devices.set_poll(Duration::from_secs(poll_s));
         }
-        (options.upgrades, options.layout) = (args.upgrades, args.layout);
+        (options.upgrades, options.orders, options.layout) = (args.upgrades, args.orders, args.layout);
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
             let lines: String =
@@ -194,6 +198,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
             + &poll_flag(options.devices.poll.map(|poll| poll.as_secs()))
             + layout_flag(options.layout)
             + if options.upgrades { " --upgrades" } else { "" }
+            + if options.orders { " --orders" } else { "" }
     );
     Ok(())
 }
@@ -204,7 +209,9 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let caps = if args.caps { " --caps" } else { "" };
     let caps = caps.to_owned() + if args.untimed { " --untimed" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
-    let meters = meters.to_owned() + if args.upgrades { " --upgrades" } else { "" };
+    let meters = meters.to_owned()
+        + if args.upgrades { " --upgrades" } else { "" }
+        + if args.orders { " --orders" } else { "" };
     let loads = if args.zip { " --zip" } else { "" };
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));

@@ -92,6 +92,7 @@ impl Circumstances {
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
             stopped_clocks: recorded.stopped_clocks,
             clock_leaps: recorded.clock_leaps,
+            order: recorded.order,
         })
     }
 }

@@ -87,6 +87,11 @@ impl Registers {
         self.expiry.and(self.shed_mw).filter(|_| self.bridge.is_none())
     }
 
+    /// The real power that a setpoint in force holds it at or under.
+    pub fn bound_mw(&self) -> Option<f64> {
+        matches!(self.mode(), Mode::Setpoint(..)).then(|| self.shed_mw.unwrap_or(self.written.1.told_p()))
+    }
+
     /// When the timer runs out. Call [`take_changes`](Self::take_changes) then.
     pub fn expiry(&self) -> Option<Instant> {
         self.expiry.filter(|&expiry| expiry < Instant::NEVER)

@@ -28,7 +28,7 @@ pub struct Allowances {
     /// The policy is known to have been strict, so even a commit that is marked as unproved is within the floor.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub strict: bool,
-    /// Weather or erratic meters moved the plant away from the proved points, so its excursions break no promise.
+    /// Weather, erratic meters or an order moved the plant away from the proved points, so its excursions break no promise.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub disturbed: bool,
     /// The least delay of a link, which no news can have beaten.
@@ -59,6 +59,9 @@ pub struct Allowances {
     /// When they jumped forward, which can cut short the wait of a bus that is out of touch.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clock_leaps: Vec<ClockLeap>,
+    /// The cap that an operator ordered, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order: Option<crate::OrderedCap>,
 }
 
 /// What holds in one tree, and excuses nothing in another.
@@ -218,6 +221,7 @@ impl Default for Allowances {
             undatable: Vec::new(),
             stopped_clocks: Vec::new(),
             clock_leaps: Vec::new(),
+            order: None,
         }
     }
 }

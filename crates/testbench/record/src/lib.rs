@@ -12,6 +12,7 @@ mod buffers;
 mod entry;
 mod fallbacks;
 mod files;
+mod order;
 mod recorder;
 pub mod report;
 mod rows;
@@ -25,6 +26,7 @@ pub use allowances::{
 pub use buffers::is_buffer;
 pub use entry::{Entry, What};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
+pub use order::OrderedCap;
 pub use recorder::Recorder;
 pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,

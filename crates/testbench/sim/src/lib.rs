@@ -23,6 +23,7 @@ mod machine;
 mod meters;
 mod observer;
 mod options;
+mod orders;
 mod outcome;
 mod parts;
 mod placement;

@@ -33,6 +33,10 @@ pub(crate) enum HostEvent {
     Device(usize, Mode),
     /// It is held to this real power in place of its setpoint's, or no longer.
     Shed(usize, Option<f64>),
+    /// Under an order: its registers hold its real power at or under this, or leave it free.
+    Bound(usize, Option<f64>),
+    /// A host that has confirmed an operator's cap wrote this to a device.
+    WroteUnderOrder(DeviceId, Box<feederwide_supervisor::Change>),
     /// A stepper took a step for this session, and now stands here.
     Moved(DeviceId, Session, Position),
     /// A battery gave its state of charge for a forecast.
@@ -109,6 +113,8 @@ impl Entry {
             HostEvent::Told(_)
             | HostEvent::Replaced(_)
             | HostEvent::Shed(..)
+            | HostEvent::Bound(..)
+            | HostEvent::WroteUnderOrder(..)
             | HostEvent::Refused(..)
             | HostEvent::ClockStopped(_)
             | HostEvent::ClockLeapt(_)

@@ -56,7 +56,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             recorder: Recorder::new(case.network(), (ServedCounter::new(case.network()), sink)),
             options: options.clone(),
             tally: OutcomeCounter::new(case, options),
-            watch: Watch::new(case),
+            watch: Watch::new(case, crate::orders::drawn(case, options)),
             sections: SectionWatch::new(&faults, options.period),
             takeovers: TakeoverLog::new(groups.len()),
             deliveries: Deliveries::new(
@@ -77,7 +77,8 @@ impl<'a, S: Sink> Observer<'a, S> {
     pub fn see(&mut self, mut entry: Entry) -> io::Result<()> {
         let Some(standing) = self.holders[entry.bus].see(&entry) else { return Ok(()) };
         self.tally.count(&entry);
-        self.watch.see(&entry, standing, self.sections.is_switched_out(&entry));
+        let is_switched_out = self.sections.is_switched_out(&entry);
+        self.watch.see(&mut entry, standing, is_switched_out);
         self.sections.see(&entry);
         self.takeovers.see(&entry);
         if !self.holders[entry.bus].is_of_former_copy(&entry) {
@@ -150,6 +151,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             clock_leaps: self.clock_leaps,
+            order: self.watch.order.map(|order| order.finish(run.now().as_secs_f64())),
             ..Summary::default()
         };
         let (counter, sink) = self.recorder.finish()?;

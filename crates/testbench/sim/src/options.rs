@@ -38,6 +38,10 @@ pub struct Options {
     // Gains a test of fleets that mix two wire formats. Off since no release speaks the further one. Turn it on after a
     // change of the wire. See journal/formats.md.
     pub upgrades: bool,
+    /// Whether an operator caps some devices, as the seed draws it.
+    // Gains a test of orders under every fault, and of the sessions that are solved within them. Off so that seeds draw
+    // what they always have. Turn it on after a change to the supervisor or the host. See journal/orders.md.
+    pub orders: bool,
     /// What goes wrong.
     // Gains a test of the promises under faults: 16 of the first 100 random seeds failed. Off so that a run shows the
     // times of a healthy fleet. Turn it on to test recovery. See journal/faults.md.
@@ -154,6 +158,7 @@ impl Default for Options {
             devices: DeviceOptions::default(),
             meters: Meters::default(),
             upgrades: false,
+            orders: false,
             faults: Faults::None,
             machines: None,
             hosts: Vec::new(),

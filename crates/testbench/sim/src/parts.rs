@@ -147,6 +147,13 @@ impl Part<'_> {
         all.started_s = all.started_s.min(own.started_s);
         all.stopped_clocks.extend(own.stopped_clocks);
         all.clock_leaps.extend(own.clock_leaps);
+        if let Some(mut order) = own.order {
+            if let Some(earlier) = all.order.take() {
+                order.devices.extend(earlier.devices);
+                order.lapses.extend(earlier.lapses);
+            }
+            all.order = Some(order);
+        }
         all.spells.extend(own.spells);
         all.fault_times.extend(own.fault_times);
         all.digests.append(&own.digests);

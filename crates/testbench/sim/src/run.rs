@@ -7,7 +7,7 @@ use crate::log::{Entry, HostEvent};
 use crate::machine::Link;
 use crate::meters::Erratic;
 use crate::view::{self, Viewer};
-use crate::{Error, HostCost, Options, Traffic, Work, placement};
+use crate::{Error, HostCost, Options, Traffic, Work, orders, placement};
 use feederwide_controller::{EventKind, Phase};
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
@@ -86,6 +86,13 @@ impl<'a> Run<'a> {
                 queue.schedule(*at, Input::Install(Box::new(bundle.clone())));
             }
         });
+        for (after, order) in orders::drawn(case, options).iter().flat_map(orders::messages) {
+            engine.visit(|machine, queue| {
+                if !machine.is_spare {
+                    queue.schedule(queue.now + after, Input::Operator(Some(Box::new(order.clone()))));
+                }
+            });
+        }
         Ok(Self {
             posed: Cow::Borrowed(case),
             costs: Vec::new(),

@@ -38,6 +38,9 @@ pub struct Summary {
     /// When they had it jump forward.
     #[serde(skip)]
     pub clock_leaps: Vec<ClockLeap>,
+    /// The operator's cap, if there was one.
+    #[serde(skip)]
+    pub order: Option<feederwide_record::OrderedCap>,
     /// Each fault that came about.
     #[serde(skip)]
     pub spells: Vec<crate::Spell>,
@@ -63,7 +66,7 @@ impl Summary {
             undatable: Vec::new(),
             best_effort: options.policy == Policy::BestEffort,
             strict: options.policy == Policy::Strict,
-            disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
+            disturbed: options.weather.is_some() || options.meters == Meters::Erratic || options.orders,
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
             min_delay_s: options.min_delay().as_secs_f64(),
@@ -76,6 +79,7 @@ impl Summary {
             by_tree: self.by_tree.clone(),
             stopped_clocks: self.stopped_clocks.clone(),
             clock_leaps: self.clock_leaps.clone(),
+            order: self.order.clone(),
         }
     }
 

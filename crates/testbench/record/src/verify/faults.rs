@@ -11,7 +11,7 @@ use std::ops::Range;
 /// Buses are the tree's own indices, and times are the record's.
 pub struct Faults<'a> {
     history: &'a History<'a>,
-    allowances: &'a Allowances,
+    pub allowances: &'a Allowances,
     first_issue_s: f64,
     /// With standbys, the shard of each bus, and the faults of each machine.
     shards: Vec<Option<&'a Shard>>,

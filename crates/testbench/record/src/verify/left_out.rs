@@ -37,7 +37,7 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
     in_sessions.chain(unexplained).collect()
 }
 
-/// A fault has hidden the device, or another that lingers at an adjacent bus.
+/// A fault has hidden the device, or another that lingers at an adjacent bus. Or an order leaves it no setpoint.
 fn may_leave_out(history: &History, faults: &Faults, session: Session, device: usize) -> bool {
     let (bus, span_s) = (history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()));
     let is_hit = |bus| faults.hit_devices(bus, span_s.clone());
@@ -46,7 +46,9 @@ fn may_leave_out(history: &History, faults: &Faults, session: Session, device: u
             && may_linger(history, session, other, &span_s)
             && (faults.hit_host(bus, span_s.clone()) || !is_waited_out(history, faults, session, other))
     };
-    is_hit(bus) || history.neighbours(bus).any(needs_buffer)
+    is_hit(bus)
+        || history.neighbours(bus).any(needs_buffer)
+        || super::orders::shuts_out(history, faults, session, device)
 }
 
 /// Whether the controller of `bus` knew, when `session` was issued, that its neighbours could wait for its lost devices.

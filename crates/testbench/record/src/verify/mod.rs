@@ -8,6 +8,7 @@ mod applied;
 mod completion;
 mod faults;
 mod left_out;
+mod orders;
 mod ranges;
 mod recovery;
 mod room;
@@ -173,6 +174,9 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
         let (breaches, longest_changeover_s) = switching::check(history, allowances);
         verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances, faults)));
         verdict.breaches.extend(steps::check(history, allowances, faults));
+        verdict
+            .breaches
+            .extend(allowances.order.iter().filter_map(|order| orders::check(history, order, faults)));
         verdict.breaches.extend(applied::check(history, allowances));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }

@@ -36,7 +36,10 @@ pub fn judge(
     let real = Conditions { positions: positions.clone(), ..history.case.conditions(session).clone() };
     let whole = Problem::new(history.case.network(), history.tree, &real);
     let buses = own.provisional.iter().map(|bus| history.tree.buses.start + bus);
-    let assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
+    let mut assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
+    if let Some(order) = &allowances.order {
+        super::orders::pose(history, session, order, faults, &mut assumed);
+    }
     let as_given = Problem::new(history.case.network(), history.tree, &assumed);
     let capped = as_given.with_caps(&own.other_caps);
     let at_fallbacks = capped.problem().without(own.left_out.iter().copied());

@@ -6,7 +6,7 @@ use feederwide_model::{BusId, Session, tolerance};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// The five promises, by their numbers.
+/// The five promises, by their numbers, and that of an operator's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -20,6 +20,8 @@ pub enum Promise {
     Recovery = 4,
     /// The cost is within 1% of the central optimum, unless the commit is marked as unproved.
     Cost = 5,
+    /// A device keeps to an operator's cap.
+    Order,
 }
 
 /// A broken promise.
@@ -38,7 +40,10 @@ pub struct Breach {
 impl fmt::Display for Breach {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { promise, source, session, detail } = self;
-        write!(f, "promise {}, source {source}, session {session}: {detail}", *promise as u8)
+        match promise {
+            Promise::Order => write!(f, "an order, source {source}: {detail}"),
+            _ => write!(f, "promise {}, source {source}, session {session}: {detail}", *promise as u8),
+        }
     }
 }
 

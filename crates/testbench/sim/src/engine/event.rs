@@ -2,7 +2,7 @@
 
 use crate::machine::{Exchange, FormerCopy, Link, Question, Reply};
 use feederwide_controller::ForecastRecord;
-use feederwide_host::{Asker, Config};
+use feederwide_host::{Asker, Config, StandingOrder};
 use feederwide_model::{BusId, DeviceId, HostId, Instant, Measurement};
 use std::cmp::Ordering;
 
@@ -24,6 +24,8 @@ pub(crate) enum Input {
     Forecast(BusId, Box<ForecastRecord>),
     /// A reading of that bus's meter.
     Measurement(BusId, Box<Measurement>),
+    /// The operator gives or lifts an order, or may offer the last one again.
+    Operator(Option<Box<StandingOrder>>),
     /// A timer of the host may be due.
     Wake,
     /// The revert timer of a device may have run out, at the bus with this place.

@@ -36,6 +36,8 @@ pub(crate) struct Equipment {
     first: usize,
     /// What the log last said that each sheds to.
     shed_mw: Vec<Option<f64>>,
+    /// Likewise what bounds each, once there has been an order.
+    bound_mw: BTreeMap<usize, Option<f64>>,
     meter: Meter,
     /// The earliest [`Input::Revert`] in the event queue.
     alarm: Option<Instant>,
@@ -60,6 +62,7 @@ impl Equipment {
             last_read,
             first,
             shed_mw,
+            bound_mw: BTreeMap::new(),
             meter,
             alarm: None,
             tree,
@@ -214,7 +217,8 @@ impl Machine {
     /// Logs what a bus's devices have done, and sees to it that their timers are noticed.
     pub(super) fn note_device_changes(&mut self, place: usize, queue: &mut EventQueue) {
         let (bus, now) = (&mut self.buses[place], queue.now);
-        let Some(Equipment { devices, maps, ids, first, shed_mw, meter, alarm, .. }) = &mut bus.equipment
+        let Some(Equipment { devices, maps, ids, first, shed_mw, bound_mw, meter, alarm, .. }) =
+            &mut bus.equipment
         else {
             return;
         };
@@ -235,6 +239,12 @@ impl Machine {
             }
             if std::mem::replace(&mut shed_mw[position], shed) != shed {
                 queue.log_at_device(bus.index, HostEvent::Shed(*first + position, shed));
+            }
+            if self.operator.has_ordered() {
+                let bound = maps.get(position).map_or(device.bound_mw(), RegisterMap::bound_mw);
+                if bound_mw.insert(position, bound).flatten() != bound {
+                    queue.log_at_device(bus.index, HostEvent::Bound(*first + position, bound));
+                }
             }
         }
         if let Some(expiry) = devices

@@ -290,6 +290,7 @@ impl Machine {
 
     pub(super) fn crash(&mut self, disk: DiskDamage) {
         (self.process, self.incarnation, self.deaths) = (None, self.incarnation + 1, self.deaths + 1);
+        self.operator.on_crash(disk);
         for bus in &mut self.buses {
             bus.disk.crash(disk, &mut self.random);
             bus.client.on_crash(disk);

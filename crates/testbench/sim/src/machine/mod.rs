@@ -10,6 +10,7 @@ mod disk;
 mod driver;
 mod faults;
 mod inspector;
+mod operator;
 mod outages;
 mod outputs;
 mod polling;
@@ -87,6 +88,7 @@ pub(crate) struct Machine {
     faults: Faults,
     /// In a rig, what takes the place of those.
     plight: Plight,
+    operator: operator::Operator,
     clients: BTreeMap<DeviceId, polling::PollingClient>,
     random: Pcg64Mcg,
 }
@@ -243,6 +245,7 @@ impl Machine {
             clock: Clock::showing(Instant::default(), Instant::default()),
             alarm: None,
             plight: Plight::default(),
+            operator: Default::default(),
             clients: BTreeMap::new(),
             faults: Faults::new(scheduled_faults),
             random,
@@ -388,6 +391,7 @@ impl Machine {
                 self.faults.is_isolated &= incarnation != self.incarnation;
                 self.fit_wires();
             }
+            Input::Operator(newer) => self.hear_operator(newer, queue),
             Input::Revert(place) => self.note_device_changes(place, queue),
             Input::Request { from, incarnation, call } => self.serve(from, incarnation, *call, queue),
             Input::Polling(device, exchange) => self.exchange(device, *exchange, queue),

@@ -60,6 +60,14 @@ impl Machine {
                 // A former supervisor's request is forgotten.
                 open.retain(|(other, _)| (other.bus, other.position) != (asker.bus, asker.position));
                 open.push((asker, request));
+                // A bus that is switched out releases its devices, whatever their orders.
+                if let feederwide_supervisor::Request::Write { change, .. } = request
+                    && self.operator.binds()
+                    && self.process.iter().any(|process| process.buses.contains(&asker.bus))
+                {
+                    let bus = self.buses[self.place_of(asker.bus)].index;
+                    queue.log(bus, HostEvent::WroteUnderOrder(device, Box::new(change)));
+                }
                 if !self.intercepts(asker, device, request, queue)
                     && !self.ask_server(asker, device, request, queue)
                 {

@@ -482,6 +482,13 @@ impl RegisterMap {
         self.value_of(Role::Real).filter(|_| self.is_shedding).filter(is_other)
     }
 
+    /// As [`Registers::bound_mw`](feederwide_plant::Registers::bound_mw). A limit that rests at a fallback cap counts.
+    pub fn bound_mw(&self) -> Option<f64> {
+        let enabled =
+            self.functions.iter().filter(|one| one.role != Role::Reactive && self.words[one.enable] == 1);
+        enabled.map(|one| f64::from(self.get(&one.value)) * one.step).reduce(f64::min)
+    }
+
     /// When the next timer runs out. Call [`take_changes`](Self::take_changes) then.
     pub fn expiry(&self) -> Option<Instant> {
         self.functions.iter().filter_map(|one| one.expiry).min()

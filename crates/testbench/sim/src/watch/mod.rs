@@ -2,6 +2,7 @@
 
 mod devices;
 mod iterates;
+mod orders;
 mod sections;
 
 pub(crate) use sections::SectionWatch;
@@ -12,8 +13,9 @@ use devices::Devices;
 use feederwide_controller::Order;
 use feederwide_grid::Case;
 use feederwide_model::Session;
-use feederwide_record::{Breach, Promise};
+use feederwide_record::{Breach, OrderedCap, Promise};
 use iterates::Iterates;
+use orders::OrderWatch;
 
 /// One breach tends to bring many more, which tell nothing new.
 const BREACHES_KEPT: usize = 20;
@@ -25,16 +27,25 @@ pub(crate) struct Watch<'a> {
     case: &'a Case,
     devices: Devices<'a>,
     iterates: Iterates<'a>,
+    pub order: Option<OrderWatch<'a>>,
     pub breaches: Vec<Breach>,
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(case: &'a Case) -> Self {
+    pub fn new(case: &'a Case, order: Option<OrderedCap>) -> Self {
         let network = case.network();
-        Self { case, devices: Devices::new(network), iterates: Iterates::new(network), breaches: Vec::new() }
+        let order = order.map(|order| OrderWatch::new(network, order));
+        Self {
+            case,
+            order,
+            devices: Devices::new(network),
+            iterates: Iterates::new(network),
+            breaches: Vec::new(),
+        }
     }
 
-    pub fn see(&mut self, entry: &Entry, standing: Standing, is_switched_out: bool) {
+    pub fn see(&mut self, entry: &mut Entry, standing: Standing, is_switched_out: bool) {
+        let obeyed = self.order.as_mut().map_or(Ok(()), |order| order.see(entry));
         let is_succeeded = standing != Standing::Holder;
         let checked = match &entry.what {
             &HostEvent::Observation(Observation::Said(port, said)) if is_succeeded => {
@@ -51,9 +62,14 @@ impl<'a> Watch<'a> {
                 self.devices.let_go(entry.bus);
                 Ok(())
             }
+            &HostEvent::Shed(device, Some(mw))
+                if self.order.iter().any(|order| order.explains(device, mw)) =>
+            {
+                Ok(())
+            }
             other => self.devices.see(entry.bus, other, is_succeeded),
         };
-        if let Err((promise, session, what)) = checked
+        if let Err((promise, session, what)) = checked.and(obeyed)
             && self.breaches.len() < BREACHES_KEPT
         {
             let (network, sites) = (self.case.network(), self.case.sites());

@@ -22,6 +22,7 @@ mod kept;
 mod lookahead;
 mod meters;
 mod obedience;
+mod orders;
 mod parts;
 mod planted_bugs;
 mod policy;

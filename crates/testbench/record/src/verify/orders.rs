@@ -1,0 +1,64 @@
+//! An operator's cap: devices keep to it, and sessions are solved within it.
+
+use super::{Breach, Faults, History, Promise};
+use crate::OrderedCap;
+use feederwide_grid::Conditions;
+use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
+use std::ops::Range;
+
+/// The first lapse in this tree with a second that no fault explains.
+pub fn check(history: &History, order: &OrderedCap, faults: &Faults) -> Option<Breach> {
+    order.lapses.iter().find_map(|(id, span_s)| {
+        let index =
+            history.case.network().device_index(*id).filter(|at| history.tree.devices.contains(at))?;
+        let (_, bus) = history.device(index - history.tree.devices.start);
+        let seconds = (0..).map(|nth| span_s.start + f64::from(nth));
+        let at_s = seconds
+            .take_while(|at_s| span_s.contains(at_s))
+            .find(|&at_s| !faults.hit_devices(bus, at_s..at_s))?;
+        let detail =
+            format!("device {id} was not held to its cap at {at_s:.3} s, although nothing had failed");
+        Some(history.breach(Promise::Order, Session(0), detail))
+    })
+}
+
+/// Narrows each range that `session` had to be solved within. If its bus may have voted without the order, its setpoint decides.
+pub fn pose(
+    history: &History,
+    session: Session,
+    order: &OrderedCap,
+    faults: &Faults,
+    posed: &mut Conditions,
+) {
+    for told in &history.sessions[&session].orders {
+        let index = history.tree.devices.start + told.device;
+        let (device, range) = (&history.case.network().devices()[index].1, &mut posed.ranges[index]);
+        let is_known = is_known(order, faults, session, history.device(told.device).1);
+        if is_known.unwrap_or(order.allows(device, told.setpoint.p)) {
+            (range.p_min, range.p_max) = (order.clamp(device, range.p_min), order.clamp(device, range.p_max));
+        }
+    }
+}
+
+/// Whether a cap that its bus may have known excludes the whole of a device's range, as with a load that must run.
+pub fn shuts_out(history: &History, faults: &Faults, session: Session, device: usize) -> bool {
+    let Some(order) = &faults.allowances.order else { return false };
+    let (index, (_, bus)) = (history.tree.devices.start + device, history.device(device));
+    let provisional = history.sessions[&session].provisional.iter().map(|bus| history.tree.buses.start + bus);
+    let range = history.case.conditions_assuming(session, provisional).ranges[index];
+    let nearest_mw = 0.0_f64.min(range.p_max).max(range.p_min);
+    order.clamp(&history.case.network().devices()[index].1, nearest_mw) != nearest_mw
+        && is_known(order, faults, session, bus) != Some(false)
+}
+
+/// Whether `bus` had the order as it voted in `session`, if that can be told.
+fn is_known(order: &OrderedCap, faults: &Faults, session: Session, bus: usize) -> Option<bool> {
+    let Range { start: issued_s, end: deadline_s } = faults.since_issue(session, DEADLINE.as_secs_f64());
+    if deadline_s < order.given_s {
+        return Some(false);
+    }
+    let is_over = order.end_s() + (order.due_s - order.given_s) <= issued_s;
+    let is_throughout = order.due_s <= issued_s && deadline_s <= order.end_s();
+    ((is_over || is_throughout) && !faults.hit_devices(bus, issued_s..deadline_s)).then_some(is_throughout)
+}

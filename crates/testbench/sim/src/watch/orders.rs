@@ -1,0 +1,93 @@
+//! Follows an operator's cap in the hosts' writes, and in the devices' registers.
+
+use super::Violation;
+use crate::log::{Entry, HostEvent};
+use feederwide_grid::Network;
+use feederwide_model::{Session, Setpoint};
+use feederwide_plant::Mode;
+use feederwide_record::{OrderedCap, Promise};
+use feederwide_supervisor::Change;
+
+pub(crate) struct OrderWatch<'a> {
+    network: &'a Network,
+    order: OrderedCap,
+    /// By device index.
+    devices: Vec<Device>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Device {
+    held: Option<(Session, Setpoint)>,
+    bound_mw: Option<f64>,
+    since_s: f64,
+}
+
+impl<'a> OrderWatch<'a> {
+    pub fn new(network: &'a Network, order: OrderedCap) -> Self {
+        Self { network, order, devices: vec![Device::default(); network.devices().len()] }
+    }
+
+    /// What an order writes belongs to no session. So this also turns it into the setpoint that it has only lowered, or else into a release.
+    pub fn see(&mut self, entry: &mut Entry) -> Result<(), Violation> {
+        match &mut entry.what {
+            HostEvent::Device(index, mode) => {
+                let device = &mut self.devices[*index];
+                let before = device.held.take();
+                if let Mode::Setpoint(session, setpoint) = *mode {
+                    let lowered = before.filter(|&(_, before)| session == Session(0) && before == setpoint);
+                    let session = lowered.map_or(session, |(session, _)| session);
+                    device.held = Some((session, setpoint));
+                    *mode =
+                        if session == Session(0) { Mode::Local } else { Mode::Setpoint(session, setpoint) };
+                }
+            }
+            &mut HostEvent::Bound(index, mw) => self.advance(index, entry.at.as_secs_f64()).bound_mw = mw,
+            HostEvent::WroteUnderOrder(id, change) if self.order.devices.contains(id) => {
+                let device =
+                    &self.network.devices()[self.network.device_index(*id).expect("it is of the case")].1;
+                let keeps_cap = match **change {
+                    Change::Hold(_, setpoint, shed_mw) | Change::Shed(setpoint, shed_mw) => {
+                        self.order.allows(device, shed_mw.unwrap_or(setpoint.told_p()))
+                    }
+                    Change::Release | Change::Bridge(_) => false,
+                    _ => true,
+                };
+                if !keeps_cap {
+                    return Err((
+                        Promise::Order,
+                        Session(0),
+                        format!("freed device {id} of a cap that its host had confirmed"),
+                    ));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether the order may hold the device with this `index` to this, whichever way it would shed.
+    pub fn explains(&self, index: usize, mw: f64) -> bool {
+        let device = &self.network.devices()[index].1;
+        self.order.devices.contains(&device.id) && self.order.allows(device, mw)
+    }
+
+    /// The order with its lapses.
+    pub fn finish(mut self, end_s: f64) -> OrderedCap {
+        (0..self.devices.len()).for_each(|index| _ = self.advance(index, end_s));
+        self.order
+    }
+
+    /// Notes any lapse since the device's last change.
+    fn advance(&mut self, index: usize, now_s: f64) -> &mut Device {
+        let (state, device, order) =
+            (&mut self.devices[index], &self.network.devices()[index].1, &mut self.order);
+        let span_s = std::mem::replace(&mut state.since_s, now_s).max(order.due_s)..now_s.min(order.end_s());
+        if order.devices.contains(&device.id)
+            && !span_s.is_empty()
+            && !state.bound_mw.is_some_and(|mw| order.allows(device, mw))
+        {
+            order.lapses.push((device.id, span_s));
+        }
+        state
+    }
+}

@@ -1,0 +1,64 @@
+//! An operator's cap in whole runs, and the checks of it.
+
+use crate::seeds::mixed_scenario;
+use crate::{at_bus, clean_sweep, passed, script, sunny, with_plant, with_script};
+use feederwide_record::{Allowances, OrderedCap, Promise, verify, verify_folder};
+use feederwide_sim::{Options, as_shipped};
+
+#[test]
+fn drawn_caps_hold_through_drawn_faults_and_sessions_are_solved_within_them() {
+    let totals = clean_sweep(0..16, |seed| {
+        let (case, options) = mixed_scenario(seed);
+        let options = Options { orders: true, ..as_shipped(&case, options) };
+        (case, options)
+    });
+    assert!(totals.applied > 40, "{totals:?}");
+}
+
+#[test]
+fn a_record_on_disk_is_judged_within_its_cap() {
+    let case = sunny(30, 6, 5);
+    let (_, folder) = with_plant(&case, &Options { orders: true, ..Options::default() });
+    let allowances = Allowances::read(folder.path()).unwrap();
+    let breaches = |allowances| verify_folder(&case, folder.path(), &allowances).unwrap().breaches;
+    assert_eq!(breaches(allowances.clone()), []);
+    assert_eq!(breaches(Allowances { order: None, ..allowances })[0].promise, Promise::Cost);
+}
+
+#[test]
+fn a_lapse_is_found_and_so_is_a_session_that_ignores_the_cap() {
+    let (case, options) = (sunny(30, 6, 2), Options::default());
+    let (run, device) = (passed(&case, &options), case.network().devices()[0].1.id);
+    let order = OrderedCap {
+        devices: case.network().devices().iter().map(|(_, device)| device.id).collect(),
+        export_mw: 0.001,
+        import_mw: None,
+        given_s: 100.0,
+        due_s: 110.0,
+        lifted_s: None,
+        lapses: vec![(device, 120.0..120.5)],
+    };
+    let allowances = Allowances { order: Some(order), ..run.summary.allowances(&options) };
+    let breaches = verify(&case, &run.record, &allowances).unwrap().breaches;
+    let found = Vec::from_iter(breaches.iter().map(|breach| (breach.promise, breach.session.0)));
+    assert_eq!(found, [(Promise::Order, 0), (Promise::Converged, 2)]);
+}
+
+#[test]
+fn a_host_whose_buses_are_all_switched_out_keeps_an_order_for_their_return() {
+    let switch_out = at_bus(1, "session = 1; after_s = 20; for_s = 900", "'switch_out'");
+    let restart = script("who = 'all'; session = 4; after_s = 5; for_s = 1", "'kill'");
+    for faults in [switch_out.clone(), switch_out + &restart] {
+        let options = Options {
+            orders: true,
+            witnesses: true,
+            machines: Some(8),
+            seed: 440_252,
+            ..with_script(&faults)
+        };
+        let order = passed(&sunny(8, 7, 5), &options).summary.order.unwrap();
+        assert!(
+            (30.0..900.0).contains(&order.given_s) && order.lifted_s.is_none() && !order.lapses.is_empty()
+        );
+    }
+}
