@@ -30,7 +30,7 @@ const HALF_OSCILLATION: f64 = 5.0;
 const ANCHOR_LAG_S: f64 = 0.7;
 /// Beyond this many typical prices, the proximal weight grows with the premium. The slopes leave out terms that grow with it,
 /// and those would otherwise outweigh the devices' own curvature, so that the iteration diverges.
-const ORDINARY_PREMIUM: f64 = 5.0;
+pub const ORDINARY_PREMIUM: f64 = 5.0;
 /// An anchor rests while it distorts such a premium by less than this share.
 const HARMLESS_SHARE: f64 = 1e-3;
 const STRAIN_WEIGHT: f64 = 2.0;

@@ -1,9 +1,12 @@
 //! Unbalanced feeders, whose regulators and capacitors move between sessions.
 
 use crate::{checked, clean_sweep, endings, problem_of, sunny};
+use feederwide_central::solve_sessions;
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_grid::progress::UNWATCHED;
+use feederwide_model::Policy;
 use feederwide_sim::{Options, Verdict, small_scenario};
 use std::time::Duration;
 
@@ -98,16 +101,26 @@ fn known_issue_a_session_in_which_losses_earn_much_is_not_proved() {
 
 /// The reason for which one session fails. The energy price is -3 in the fourth, and -9 in the sixth.
 fn with_paid_losses(session: usize) -> Option<String> {
-    let recipe = Recipe {
-        buses: 600,
-        depth: 30,
-        start_hour: 12.0,
-        sessions: 6,
-        seed: 77,
-        loss_price: 0.0,
-        ..Recipe::default()
-    };
-    let member = Member { recipe, quirks: [Quirk::NegativePrice].into_iter().collect() };
-    let (network, conditions) = member.build().unwrap().unbalanced(77).into_parts();
+    let (network, conditions) = without_a_loss_price(600, 30, 77).into_parts();
     checked(&Case::new(network, vec![conditions[session - 1].clone()]), &Options::default()).remove(0).reason
+}
+
+/// Three sessions at noon with a positive energy price, and then three with a negative one.
+fn without_a_loss_price(buses: usize, depth: usize, seed: u64) -> Case {
+    let recipe =
+        Recipe { buses, depth, start_hour: 12.0, sessions: 6, seed, loss_price: 0.0, ..Recipe::default() };
+    Member { recipe, quirks: [Quirk::NegativePrice].into() }.build().unwrap().unbalanced(seed)
+}
+
+/// The cost may stay unproved, but no feasible session may swing, stall, or blame a limit.
+#[test]
+fn the_iteration_finds_safe_setpoints_where_losses_earn_money() {
+    for (buses, depth, seed) in [(60, 12, 24), (600, 30, 86)] {
+        let case = without_a_loss_price(buses, depth, seed);
+        let optima = solve_sessions(&case, None, UNWATCHED).unwrap().0;
+        let sessions = checked(&case, &Options { policy: Policy::SafeButUnproved, ..Options::default() });
+        for (session, optimum) in sessions.iter().zip(optima) {
+            assert_eq!(session.outcome == Verdict::Applied, optimum.exact, "{seed}: {session:?}");
+        }
+    }
 }

@@ -101,7 +101,8 @@ impl<const D: usize> Iterate<D> {
 
     fn feed(&self, branch: &Branch, forecast: &Forecast) -> Feed<D> {
         let idle = || Response::constant(Point::flat(&branch.parent_no_load, 0).supply).into();
-        Feed::new(branch, self.ends[0].received.as_ref().map_or_else(idle, Message::hinged), forecast)
+        let parent = self.ends[0].received.as_ref().map_or_else(idle, Message::hinged);
+        Feed::new(branch, parent, forecast, &self.point)
     }
 
     fn reply_to_parent(&mut self, site: &Site, feed: &Feed<D>, solved: &Solved<D>) {
