@@ -130,6 +130,8 @@ pub const MISMATCH_STIFFNESS: f64 = 2.5;
 pub const PREMIUM_SHARE: f64 = 0.2;
 /// The least and the most that it gives up for that, for each unit of its greatest current, in typical prices.
 pub const VOLTAGE_CURVATURE: RangeInclusive<f64> = 0.02..=0.2;
+/// Whatever those say, it gives up this share of the amount by which its premium exceeds the price of losses.
+pub const UNCOVERED_SHARE: f64 = 0.5;
 /// A [stiffened](crate::Tactics::stiffens_legs) leg gives up this share of the price of losses, over its bus's swing or the
 /// least one. The losses make up for all the legs together, if the lines' resistance is this share of their impedance.
 pub const LOSSES_SHARE: f64 = 0.6;

@@ -124,3 +124,12 @@ fn the_iteration_finds_safe_setpoints_where_losses_earn_money() {
         }
     }
 }
+
+#[test]
+fn a_premium_far_above_the_price_of_losses_leaves_the_cost_proved() {
+    let (network, conditions) = without_a_loss_price(60, 12, 19).into_parts();
+    assert_eq!(
+        endings(&Case::new(network, conditions[2..3].to_vec()), &Options::default()),
+        [Verdict::Applied]
+    );
+}
