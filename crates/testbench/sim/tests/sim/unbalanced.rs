@@ -101,22 +101,27 @@ fn known_issue_a_session_in_which_losses_earn_much_is_not_proved() {
 
 /// The reason for which one session fails. The energy price is -3 in the fourth, and -9 in the sixth.
 fn with_paid_losses(session: usize) -> Option<String> {
-    let (network, conditions) = without_a_loss_price(600, 30, 77).into_parts();
+    let (network, conditions) = without_a_loss_price(noon(600, 30, 77)).into_parts();
     checked(&Case::new(network, vec![conditions[session - 1].clone()]), &Options::default()).remove(0).reason
 }
 
-/// Three sessions at noon with a positive energy price, and then three with a negative one.
-fn without_a_loss_price(buses: usize, depth: usize, seed: u64) -> Case {
-    let recipe =
-        Recipe { buses, depth, start_hour: 12.0, sessions: 6, seed, loss_price: 0.0, ..Recipe::default() };
-    Member { recipe, quirks: [Quirk::NegativePrice].into() }.build().unwrap().unbalanced(seed)
+fn noon(buses: usize, depth: usize, seed: u64) -> Recipe {
+    Recipe { buses, depth, start_hour: 12.0, sessions: 6, seed, ..Recipe::default() }
+}
+
+/// The energy price is negative from the fourth session on.
+fn without_a_loss_price(recipe: Recipe) -> Case {
+    let member =
+        Member { recipe: Recipe { loss_price: 0.0, ..recipe }, quirks: [Quirk::NegativePrice].into() };
+    member.build().unwrap().unbalanced(recipe.seed)
 }
 
 /// The cost may stay unproved, but no feasible session may swing, stall, or blame a limit.
 #[test]
 fn the_iteration_finds_safe_setpoints_where_losses_earn_money() {
-    for (buses, depth, seed) in [(60, 12, 24), (600, 30, 86)] {
-        let case = without_a_loss_price(buses, depth, seed);
+    let evening = |seed| Recipe { start_hour: 17.0, sessions: 4, ..noon(40, 10, seed) };
+    for recipe in [noon(60, 12, 24), noon(600, 30, 86), evening(388), evening(496)] {
+        let (seed, case) = (recipe.seed, without_a_loss_price(recipe));
         let optima = solve_sessions(&case, None, UNWATCHED).unwrap().0;
         let sessions = checked(&case, &Options { policy: Policy::SafeButUnproved, ..Options::default() });
         for (session, optimum) in sessions.iter().zip(optima) {
@@ -127,9 +132,7 @@ fn the_iteration_finds_safe_setpoints_where_losses_earn_money() {
 
 #[test]
 fn a_premium_far_above_the_price_of_losses_leaves_the_cost_proved() {
-    let (network, conditions) = without_a_loss_price(60, 12, 19).into_parts();
-    assert_eq!(
-        endings(&Case::new(network, conditions[2..3].to_vec()), &Options::default()),
-        [Verdict::Applied]
-    );
+    let (network, conditions) = without_a_loss_price(noon(600, 30, 78)).into_parts();
+    let case = Case::new(network, conditions[..2].to_vec());
+    assert_eq!(endings(&case, &Options::default()), [Verdict::Applied; 2]);
 }

@@ -1,6 +1,7 @@
 //! The heart of a step: from the neighbours' responses, through the subproblem, to the responses that they are sent.
 
 use super::{Iterate, wiring};
+use crate::damping::ORDINARY_PREMIUM;
 use crate::line_end::Reply;
 use crate::response::{Response, Vector};
 use crate::scale::{Outlay, Side};
@@ -102,7 +103,10 @@ impl<const D: usize> Iterate<D> {
     fn feed(&self, branch: &Branch, forecast: &Forecast) -> Feed<D> {
         let idle = || Response::constant(Point::flat(&branch.parent_no_load, 0).supply).into();
         let parent = self.ends[0].received.as_ref().map_or_else(idle, Message::hinged);
-        Feed::new(branch, parent, forecast, &self.point)
+        // Beyond ordinary premiums the damping holds the devices, and a steeper slope would only make the prices swing.
+        let premium =
+            Part::Current.greatest(&self.point.supply).min(ORDINARY_PREMIUM * self.scales.prices.typical);
+        Feed::new(branch, parent, forecast.energy_price + forecast.loss_price, premium, &self.point.demand)
     }
 
     fn reply_to_parent(&mut self, site: &Site, feed: &Feed<D>, solved: &Solved<D>) {
