@@ -35,7 +35,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Three-phase inverters](three-phase-inverters.md): why they lost the lower bound, three mends, and what remains unprovable.
 - [Limits and promises that give way](soft-limits.md): best effort, priced margins, and setpoints that are safe but unproved.
 - [Votes that are cast before the news has come](stale-votes.md): a bound that bears stale prices, the empty network, and frozen subtrees.
-- [When wasting power pays](paid-losses.md): attempts at a lower bound for unbalanced feeders whose losses earn money.
+- [When wasting power pays](paid-losses.md): why the iteration cycled on unbalanced feeders whose losses earn money, and attempts at a lower bound there.
 - [Ranges](ranges.md): proving all that a device without a setpoint may do, and when a commit is marked instead.
 
 ## When the forecast is wrong

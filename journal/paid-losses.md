@@ -1,6 +1,7 @@
 # When wasting power pays
 
-On an unbalanced feeder whose losses earn money, the cost is often not proved. An inequality that holds at any angle proves a few more. Most of these sessions still fail, and `check` warns of such sessions.
+On an unbalanced feeder whose losses earn money, the cost is often not proved. An inequality that holds at any angle, and stiffer legs, each prove a few more. Many of these sessions still fail, and `check` warns of them.
+The iteration also cycled there, and could call a feasible session infeasible. [That is mended](#why-the-iteration-failed).
 
 ## The problem
 
@@ -68,4 +69,58 @@ Such a session stays a known issue. `check` now solves the likeliest one, and co
 ## New seeds
 
 With seeds 9101 to 9103 of the first case, `sim` applies 3 of the 9 sessions with a negative price, and `solve` finds all nine feasible. Three fail as unproved, and two as "not converged".
-Session 5 of seed 9102 says that no setpoints keep the limits. So the iteration fails there too, and not only the bound. That was not traced.
+Session 5 of seed 9102 says that no setpoints keep the limits. So the iteration fails there too, and not only the bound.
+
+## Why the iteration failed
+
+We guessed that concave losses were the whole cause, and gave a branch's slope a price of at least 0, as the balanced solver does. Of 71 feasible sessions at negative prices, that left 7 unsettled in place of 10.
+The cases were the one above with seeds 77 to 88, 9102 and 9103, and with `--buses 60 --depth 12` and seeds 1 to 24.
+
+Some of the rest did not swing at all. Seed 24 came to rest 13 tolerances beyond a limit that its iterate kept exactly, and seed 86 did the same at a *positive* price.
+There one bus's solution disagreed with the response that it sent, and its inverter's reactive power was -0.1 or 1.26 MVAr, by the setting that we tried. We take that for a cycle of two between the expansions of one step. There are four of those, so every step ends at the same wrong point.
+
+A leg's exact slope faded from a premium of 1.5 typical prices, and the damping that replaces it began at 5. Between the two, only the price of losses held the reactive power. At the usual prices that is enough.
+
+These are 137 feasible sessions in `feederwide-hops`: the four worst cases above, and `--buses 40 --depth 10` with seeds 301 to 500, at 12:00 and 17:00, a third of them with a loss price. We tuned on them.
+
+| the exact slope fades at | least price in a branch's slope | unsettled at hop 360 | began to seek a nearest miss | mean hop at which the limits are proved |
+| --- | --- | --- | --- | --- |
+| 1.5 typical prices | 0 | 9 | 3 | 74 |
+| 1.5 | the premium, as far as the slope has faded | 2 | 0 | 59 |
+| 1.5 | four times that | 0 | 0 | 57 |
+| 8 | none | 2 | 1 | 57 |
+| 8 | 0 | 1 | 0 | 55 |
+| 8 | the premium, from about 1.5 typical prices | 0 | 0 | 56 |
+| **8** | **the premium, up to 5 typical prices** | **0** | **0** | **54** |
+| never | the premium | 0 | 0 | 54 |
+
+The last row would have deleted a mechanism, but an evening of the IEEE 8500 then diverged from cold.
+We first used the premium at every size. A test then failed: behind a bound on import that cannot be kept, the excess swung between 76 and 158 tolerances for 35 s, where it had rested at 75.
+Deep trees [without a solution](no-solution.md#deep-trees-still-name-no-limit) swung far less with slopes that never fade, so that is the thing to try for them.
+
+## A second search for a bound
+
+Each row is one way to vote on the same 62 settled sessions, most at negative prices: the cases above, two regions, the IEEE 34 and ckt7.
+
+| | proved |
+| --- | --- |
+| the usual tactics | 15 |
+| the inequality for any angle | 21 |
+| the same at three-phase devices, each leg taking a third of the device's term | 15 |
+| the error by a leg's actual consumption, not its greatest, with the devices' least curvature in every direction | 18 |
+| every line pays for its concavity with its rating, or the most that its subtree can draw | 8. It finds 48 bounds in place of 22, most of them 2 to 11% too low |
+| exact tangents, as if the voltages were proved to move by under 0.3 pu; under 0.05 pu | 19; 20 |
+| **a leg gives up half of its premium beyond the price of losses, and all that a loss earns** | **23, of 61** |
+| unsound: 0.3 of the error in the legs' currents; 0.03 | 37; 44 |
+
+So a bound on the angles, which we had thought to be the missing piece, would gain little. The error that counts is an inverter's whole range of reactive power, times the change in its voltage.
+
+The stiffness had been capped at 0.2 typical prices. With a cheap energy price the premium is more than the typical price, and the IEEE 34 had no bound in four of four sessions. It now has all four.
+On 152 other sessions the change proved one more and lost none. A share of 0.8 lost two.
+
+## The first session of the IEEE 8500
+
+It is not mended. The deadline holds about 395 hops of solving, which is one crossing of its 377. Three warm sessions need 80 to 120. Three cold ones at noon were still 6 to 17 tolerances beyond a limit at hop 640,
+and in two evenings most waves had no power flow at all. A variant of the changes above left that as it was: 47 tolerances at hop 400, against 64. Ignoring the limits for the first 14 s, with a longer soft start, gave 65.
+
+"Try other bounds and slopes where losses earn money" has all these variants as a patch.
