@@ -46,9 +46,24 @@ This is read from their faults and events. None was traced through the code.
 | 471008247 | A former copy misses session 2. It is heard again 14 s after its only witness has been replaced from an old disk. | Its battery is given the setpoint of session 1. |
 | 471009157 | The centre's disk is full from its commit on, and its host is replaced twice. | A bus without devices releases session 1, and applies it again when the disk has room. |
 
-The first two look like what cannot be mended. The argument above does not cover the third, since the successor had driven the same battery, and its mark should have told.
+The first two looked like what cannot be mended, which was a wrong guess. The argument above does not cover the third, since the successor had driven the same battery, and its mark should have told.
 
 **The third is mended.** A witness that has forgotten the successor can grant the lease before the link has shown its restart. The former copy then marks the device as its own, which wipes out the evidence for giving way.
 A bus whose device has a successor's mark now changes nothing after a gap in its lease, until a link of its component has been answered. The rules above then decide.
 The first idea was to give way whenever a lease is regained beside such a mark. It was not built: a device that resets its timer during a cut would then displace a host that has no copy, and drop all its setpoints.
 The test is `kept::two_copies::a_former_copy_beside_a_replaced_witness_writes_no_old_setpoint`.
+
+**So are the first two.** In both, the successor's wall clock is behind, and the neighbour has forgotten the former copy's epoch. So it accepts the successor with a *lower* one, and the former copy then outranks that, with all its stale memory.
+But the neighbour's hello names the incarnation that it follows. An end whose inquiry is unanswered, and which hears that a new incarnation of its neighbour follows another, now withholds its key and has its shard start anew.
+That is a restart with an old disk, which the agreement bears. The wire is unchanged.
+
+| option | verdict |
+| --- | --- |
+| Do so without the unanswered inquiry | The neighbour sees just the same of the former copy, and would restart too. Not built |
+| Stay displaced, as for a higher rival | The higher end may be the successor, and the former copy would then keep the buses. Not built |
+| **Start anew at once** | It mends 471004497 and 471005680, which the fix above alone does not |
+
+Seed 571002209 was not looked at beforehand, and passes with the two fixes. We also ran 2,300 random scripts on three hosts, each with a second copy and a restarted host, and half with a clock that is behind.
+The same one failed before and after. So they show no harm, and are too weak to show a gain.
+
+**Still open.** In 571008397 the successor dies within a second and the neighbour loses its disk, which looks like what cannot be mended. 571003566 and that script take a stale iterate too, and are not traced. Nor is 471009157.

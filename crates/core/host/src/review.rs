@@ -42,7 +42,8 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// A neighbour of the bus at `place` follows the epoch `rival`, which is higher than that of its shard.
+    /// A neighbour of the bus at `place` follows the epoch `rival`. If that is lower than its own, the shard outranks it as soon
+    /// as it has started anew.
     pub(crate) fn give_way(
         &mut self,
         place: usize,
@@ -55,6 +56,10 @@ impl<T: Tap> Host<T> {
         let shard = &mut self.shards[bus.shard];
         if shard.guard == Guard::Standbys {
             self.failover.outbid(shard.home, rival, now);
+        } else if bus.running.as_ref().is_some_and(|running| rival < running.epoch) {
+            shard.raise_epoch();
+            shard.places.iter().for_each(|&place| self.buses[place].stop());
+            (self.has_seen_second_copy, self.has_boots_pending) = (true, true);
         } else {
             shard.displace(bus.component, rival, had_caught_up);
             self.has_seen_second_copy |= had_caught_up;

@@ -23,6 +23,10 @@
 //!   join(incarnation z)                     ->
 //!                                           <-  answer(accepted b)                            z is displaced
 //! ```
+//!
+//! Epochs come from wall clocks, so a neighbour that has lost its disk can accept a successor with a *lower* one. The higher
+//! end has then missed what those two did, and must not come back as if it had been there. It is displaced too, if it has
+//! lost the incarnation that it knew. That tells it from the neighbour, which sees just the same of it.
 
 use crate::delays::Stamp;
 use crate::keys::{Key, LinkKeys};
@@ -60,8 +64,10 @@ pub(crate) struct Handshake {
     accepted: Option<Incarnation>,
     /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
-    /// The epoch of a higher incarnation of this bus that the neighbour has accepted.
+    /// The epoch of another incarnation of this bus that the neighbour has accepted in its place.
     rival: Option<Epoch>,
+    /// Whether the accepted incarnation has been asked after, and has not answered.
+    pub is_unanswered: bool,
     /// An incarnation above this is not accepted, since no successor could outrank it.
     pub highest_credible: Epoch,
     attempt: u32,
@@ -127,6 +133,7 @@ impl Handshake {
             accepted: None,
             mutual: false,
             rival: None,
+            is_unanswered: false,
             highest_credible: Epoch(u64::MAX),
             attempt: 0,
             retry: FIRST_RETRY,
@@ -185,6 +192,18 @@ impl Handshake {
         if self.accepted.is_some_and(|accepted| keeps_out(accepted, incarnation)) {
             self.answer.heard = heard;
             self.answer.reply_to(host, now);
+            return None;
+        }
+
+        if let Some(other) = hello.accepted.filter(|other| !has_accepted_us && other.name != ANY_NAME)
+            && self.is_unanswered
+            && self.mutual
+            && Some(incarnation) > self.accepted
+        {
+            // It may be a replay. A hello without a key for it brings a fresh one.
+            self.rival = echo.and(Some(other.epoch));
+            self.own.heard = None;
+            self.own.reply_to(host, now);
             return None;
         }
 

@@ -233,7 +233,7 @@ impl Link {
         }
     }
 
-    /// The epoch of a higher incarnation of this end's own bus, if the neighbour has accepted one. This end is then silent.
+    /// The epoch of another incarnation of this end's own bus, if the neighbour has accepted one in its place. This end is then silent.
     #[inline]
     pub fn rival(&self) -> Option<Epoch> {
         match &self.end {

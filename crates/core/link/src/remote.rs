@@ -193,6 +193,7 @@ impl Remote {
         tag: u64,
         now: Instant,
     ) -> Option<Received<'static>> {
+        self.handshake.is_unanswered = self.heard_at() < self.doubted_at;
         let accepted = self.handshake.hear(hello, tag, now);
         if hello.purpose == Purpose::Inquiry {
             self.suspect_until = now + SUSPICION;

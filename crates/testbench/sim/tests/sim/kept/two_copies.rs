@@ -5,15 +5,13 @@ use feederwide_channel::Profile;
 
 /// Bus 0 comes back with a disk from before its commit, and then hears the former copy of bus 1.
 #[test]
-#[should_panic(expected = "had not recorded it as converged")]
-fn known_issue_a_former_copy_beside_an_old_disk_commits_on_votes_that_are_not_on_record() {
+fn a_former_copy_beside_an_old_disk_commits_only_on_votes_that_are_on_record() {
     assert_recovers("former-copy-votes", with_witnesses(70, Profile::Radio, 2, 471004497));
 }
 
 /// The host of buses 0 and 1 is replaced while its only witness is down, and its wall clock is three hours behind.
 #[test]
-#[should_panic(expected = "took in an iterate that a newer one had replaced")]
-fn known_issue_a_witness_with_an_old_disk_takes_a_former_copys_iterate() {
+fn a_witness_with_an_old_disk_takes_no_former_copys_iterate() {
     assert_recovers("former-copy-beside-an-old-disk", with_witnesses(150, Profile::Field, 2, 471005680));
 }
 
