@@ -159,8 +159,7 @@ impl Room {
         };
         let excess = beyond_with(DECLARED_ALLOWANCES);
         // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
-        let has =
-            |room: f64| task.spread.is_hurried || (task.is_deep && short >= 1.0) || beyond(room) < HARMLESS;
+        let has = |room: f64| task.spread.is_hurried || beyond(room) < HARMLESS;
         let lacks_room = match self.aim {
             Aim::Ranges if short < 1.0 => (lacks_allowance || short > 0.0) && has(swing.linear.into()),
             Aim::Ranges | Aim::HeldSetpoints => has(swing.when_held.min(swing.linear).into()),

@@ -58,13 +58,6 @@ impl Iteration {
 
     /// Sets whether the session is so late that it proves only the expected points.
     pub fn set_assuming(&mut self, site: &Site, is_assuming: bool) {
-        if self.is_deep && site.wiring.is_some() {
-            if is_assuming && self.shortfall.steps(None) < 4 {
-                self.shortfall.asked.extend([None; 4]);
-                self.needs_step = true;
-            }
-            return;
-        }
         if std::mem::replace(&mut self.devices.is_assuming, is_assuming) == is_assuming {
             return;
         }

@@ -19,7 +19,7 @@ pub(super) struct Shortfall {
     /// Where the conditions came from that failed the last attempt to vote: a port, or the bus's own limits.
     failing: Vec<Option<Port>>,
     /// One entry for each step that this bus has asked for.
-    pub asked: Vec<Option<Port>>,
+    asked: Vec<Option<Port>>,
     /// The steps that it has been asked for, and by whom.
     heard: Option<(Port, u8)>,
     next_step_at: Instant,
