@@ -1,7 +1,7 @@
 //! A site or device that falls silent costs only the devices next to it.
 
 use crate::{on_machines, passed, script, unchecked, with_plant};
-use feederwide_channel::LinkLayout;
+use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region, region_depth};
 use feederwide_model::{Policy, Session};
@@ -115,12 +115,22 @@ fn a_live_site_that_keeps_its_setpoints_breaks_no_limit() {
 }
 
 /// Before the first commit its devices may hold anything, and the proof needs more room for that than the 1% pays for.
-#[test]
-fn a_dark_site_on_an_unbalanced_tree_needs_none_of_the_last_resorts() {
+fn a_dark_site_on_an_unbalanced_tree_is_proved(links: Profile, within_s: f64) {
     let (buses, depth) = (3000, region_depth(3000, 1));
     let recipe = Recipe { buses, depth, sessions: 1, start_hour: 18.25, seed: 41012, ..Recipe::default() };
     let fault = script("who = { machine = 9 }; session = 1", "'site_cut_off'");
-    let options = on_machines(25, &format!("lead_in_s = 40\n{fault}"));
+    let options = Options { links, ..on_machines(25, &format!("lead_in_s = 40\n{fault}")) };
     let session = passed(&generate_region(&recipe, 1).unwrap(), &options).summary.sessions.remove(0);
-    assert!(session.decided_s.is_some_and(|after_s| after_s < 22.0), "{session:?}");
+    assert!(session.decided_s.is_some_and(|after_s| after_s < within_s), "{session:?}");
+}
+
+#[test]
+fn a_dark_site_on_an_unbalanced_tree_needs_none_of_the_last_resorts() {
+    a_dark_site_on_an_unbalanced_tree_is_proved(Options::default().links, 22.0);
+}
+
+/// Many branches of its trunk's block are equally long. If each set off a wave, the block would soon have no slots left.
+#[test]
+fn blocks_prove_a_dark_site_on_an_unbalanced_tree_within_ten_seconds() {
+    a_dark_site_on_an_unbalanced_tree_is_proved(Profile::Bursty, 10.0);
 }
