@@ -292,3 +292,16 @@ fn a_host_that_holds_over_does_not_wait_for_its_next_renewal_to_cap_a_device() {
         assert!(is_within(&mut fleet, 2, 1.0), "{wait_s} s after the cut");
     }
 }
+
+#[test]
+#[should_panic(expected = "it is not capped")]
+fn known_issue_a_host_that_has_restarted_without_its_group_caps_nothing() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.kill(2);
+    fleet.start(2);
+    fleet.run_for(45);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(10);
+    assert!(is_within(&mut fleet, 2, 1.0), "it is not capped");
+}
