@@ -25,7 +25,7 @@ The cap also becomes an inverter's fallback, so it outlasts a dead host. The pri
 ## How it is checked
 
 `hosts::orders` in the simulator reads the devices' registers ten times a second, under drawn caps, kills, cuts, pauses and sessions. `ORDER_SEEDS` sets how many.
-The general sweeps draw no orders, since their record has no row for one, and `verify` would take a parked device for a setpoint that nobody committed.
+[`sweep --orders`](#orders-in-the-sweeps) draws a cap under every other fault.
 Real nodes are tested against pymodbus, with four makes.
 
 For 1,000 hosts with 50,683 devices, answered by one stand-in process on loopback, the command took 1.5 s. That measures the sender only.
@@ -52,4 +52,27 @@ A host that has lost its group stops driving after its holdover, and a battery's
 
 An order for a subtree gains each bus whose parent it has. If that parent is on another host, the sender must include it, so the roster now lists the foreign buses that feed each host's. That tells a publisher where hosts meet.
 
-**Not built: orders in `sweep` and `verify`.** A parked device holds a setpoint of no session, and a cap voids the proof. The simulator's watchers, the record and the check of excursions would each need an exception for that. The rig's seeded search checks the devices' registers instead.
+## Orders in the sweeps
+
+This was first set aside, since a parked device holds a setpoint of no session, and each check seemed to need an exception. One watcher now turns parking into a release before the others see it. Three things are checked:
+
+- A host that has confirmed the order writes nothing beyond the cap, and releases nothing. Only a lost disk or a bus that is switched out excuses that.
+- From 10 s after the order, each device's registers hold it within the cap, in every second that no fault of its bus explains.
+- A session is feasible and within 1% in the capped problem. Where a bus may have voted without the order, its setpoint decides which problem that is.
+
+Hand-backs, expiry and several orders at once are not drawn, and the plant's excursions are not judged in such a run.
+
+**It found a lost order.** In 6 of 1,100 seeds from 440000 on, a host whose buses were all switched out confirmed an order and kept nothing, since each book belonged to a shard. Its devices came back uncapped.
+Such a host now keeps one book. A test on real nodes then still failed: `order` had not sent it anything either, and left its buses out of a subtree. Both are mended. The service still passes such a host over until it is switched in.
+
+Most of the first 20 failures in 150 seeds were the checks' own. A cap as a share of the rating doubles under an old bundle, so it is drawn in kW. The mode that the record infers from SunSpec registers says whose setpoint it is, and not what bounds the power.
+
+| `sweep --orders`, on new seeds | from | seeds | failing |
+| --- | --- | --- | --- |
+| | 450000 | 480 | 450053: a device returns while its host's only witness has a stopped clock, and is not capped for 137 s |
+| `--failover --layout real` | 451000 | 160 | 451039, which also fails without orders |
+| `--curves --caps --device-request-ms 20` | 452000 | 160 | 452012: a fallback after a lifting, beside a stopped clock. 452083: a register shows the fallback cap for 0.12 s as a free device is capped, which counts as a second setpoint |
+| `--failover --sites --caps --layout real` | 453000 | 80 | none |
+
+**An order still needs a lease, or a device that the host has claimed.** On eight real nodes with standbys we killed all and started one. It saved the order and capped nothing, and the command said so. Without standbys it capped both its devices in 2 s.
+A write without either right could overwrite the setpoint of a successor that has not heard the order. Lowering only an inverter's separate cap would not, and has not been tried.
