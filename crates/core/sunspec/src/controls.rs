@@ -64,13 +64,14 @@ impl Controls {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
         let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
-        let mut lacks_curve = false;
+        let (mut lacks_curve, mut has_reactive) = (false, false);
         let (mut timers_s, mut keeps_other_curve) = (Vec::new(), false);
         if let Some(control) = &self.reactive {
             let found = control.read(device).await?;
             is_whole &= found.is_set_up;
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
+            has_reactive = found.is_in_force;
             curve = Some(Curve::flat(found.value));
         }
         if let Some(control) = &self.displaced {
@@ -85,6 +86,7 @@ impl Controls {
             lacks_curve = !keeps_fallback;
             // One that is set up holds a session's curve, and reverts to the fallback.
             keeps_other_curve = found.is_in_force && !found.is_set_up;
+            has_reactive = found.is_in_force && found.is_set_up;
             curve = Some(found.value);
         }
         if let Some(ramp) = self.ramp {
@@ -145,6 +147,7 @@ impl Controls {
             cap_mw: Some(cap_mw),
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
+            is_half: has_reactive && !real.is_in_force,
             bridge,
             resolution: Resolution {
                 p,
@@ -198,7 +201,11 @@ impl Controls {
                 }
                 Ok(())
             }
-            Change::Rehearse(setpoint) => self.prepare(writer, setpoint, None).await.map(drop),
+            Change::Rehearse(setpoint) => {
+                self.prepare(writer, setpoint, None).await?;
+                // The values may have landed late, and then only this shows whether it takes a write in time.
+                self.real.release(writer).await
+            }
             Change::Release => {
                 let outcome = self.switch_off(writer, None).await;
                 outcome.and(self.spares.release(writer).await).and(self.fallback_curve(writer).await)

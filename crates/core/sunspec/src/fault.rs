@@ -55,6 +55,8 @@ impl Fault {
             Self::Outdated => Cause::Outdated,
             Self::Inexpressible { .. } => Cause::Inexpressible(self.to_string()),
             Self::Stranger { .. } => Cause::Stranger(self.to_string()),
+            Self::Silent | Self::Busy => Cause::Unanswered(self.to_string()),
+            Self::Modbus { ref error, .. } if error.is_silence() => Cause::Unanswered(self.to_string()),
             _ => Cause::Faulty(self.to_string()),
         }
     }

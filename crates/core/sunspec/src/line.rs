@@ -67,6 +67,8 @@ pub enum CallError {
     Broken(String),
 }
 
+const GATEWAY_GOT_NO_ANSWER: u8 = 11;
+
 impl CallError {
     /// The answer to a request for a register that does not exist.
     pub const ILLEGAL_ADDRESS: Self = Self::Exception(2);
@@ -81,10 +83,14 @@ impl CallError {
         matches!(self, Self::Exception(1..=3))
     }
 
+    /// Whether the unit has said nothing in time, to us or to its gateway.
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(self, Self::Timeout | Self::Exception(GATEWAY_GOT_NO_ANSWER))
+    }
+
     /// Whether a write with this answer will not be carried out later.
     pub(crate) fn is_final(&self) -> bool {
         const ACKNOWLEDGED: u8 = 5;
-        const GATEWAY_GOT_NO_ANSWER: u8 = 11;
         matches!(self, Self::Exception(code) if ![ACKNOWLEDGED, GATEWAY_GOT_NO_ANSWER].contains(code))
     }
 }

@@ -88,7 +88,8 @@ impl Writer<'_> {
         if let Err(Fault::Outdated) = sent {
             return Err(Fault::Outdated);
         }
-        self.quirks.takes_spans = Some(false);
+        // Silence counts as a refusal only if it has never taken one.
+        self.quirks.takes_spans.get_or_insert(false);
         let (before, is_accepted) = match sent {
             Err(fault) if *self.writes == Writes::InDoubt => return Err(fault),
             Err(_) => (*self.writes, false),

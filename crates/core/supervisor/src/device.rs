@@ -1,6 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
 mod bridging;
+mod halves;
 mod restraint;
 
 use crate::ability::Ability;
@@ -133,6 +134,7 @@ pub(crate) struct DeviceVisits {
     renewing_until: Option<Instant>,
     /// How many writes have been cut short since a visit last ended.
     cuts: u8,
+    unfinished: Option<halves::Unfinished>,
     fitness: Fitness,
     judge: Judge,
     pub ability: Ability,
@@ -195,6 +197,7 @@ impl DeviceVisits {
             permitted_until: None,
             renewing_until: None,
             cuts: 0,
+            unfinished: None,
             fitness: Fitness::default(),
             judge: Judge::default(),
             ability: Ability::default(),
@@ -402,6 +405,9 @@ impl DeviceVisits {
 
     /// When a visit can next lead to a write, if ever. Any other would only take the device's gateway from a successor.
     fn next_use_in_holdover(&self, now: Instant, terms: Terms) -> Option<Instant> {
+        if self.may_be_left_with_half(now) {
+            return Some(now);
+        }
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
         let can_wait = has_own_marks(self.timing, self.rank) && !self.is_order_open(now);
@@ -456,6 +462,7 @@ impl DeviceVisits {
             }
         }
         self.recognise(&reading, turn);
+        self.note_finished(&reading, change);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
         self.reading_time = reading.reading_time;
         self.bridged_at.take_if(|_| contents.is_whole || !contents.is_in_force);
@@ -565,6 +572,9 @@ impl DeviceVisits {
             }
             // Our mark may yet make it whole, if its timers are unequal. It is judged, and renewed, only then.
             Goal::Keep(_) if is_in_force && !is_whole && self.mark != Some(holder) => {}
+            Goal::Keep(_) if reading.is_half && is_marked => {
+                (self.goal, self.progress) = (Goal::Release, Progress::Met)
+            }
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
             Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
                 self.progress = Progress::Met;
@@ -649,6 +659,9 @@ impl DeviceVisits {
             Some(change @ Change::Shed(..)) if may_renew => self.write(change, reading, renew_until, turn),
             Some(Change::Release) if may_renew && self.permit.allows_release_without_lease(terms) => {
                 self.write(Change::Release, reading, renew_until, turn)
+            }
+            _ if !follows && done != Some(Change::Release) && self.may_release_half(reading, turn) => {
+                self.write(Change::Release, reading, self.renew_until(now, terms), turn)
             }
             _ if follows && done != Some(Change::Renew) && self.renewals.due(terms) <= now && may_renew => {
                 self.write(Change::Renew, reading, renew_until, turn)
@@ -740,10 +753,13 @@ impl DeviceVisits {
 
     fn take_failure(&mut self, failure: Failure, asked: Instant, change: Option<Change>, turn: &mut Turn) {
         (self.permitted_until, self.bridging) = (None, None);
-        self.has_refused_bridge |=
-            matches!((change, &failure.cause), (Some(Change::Bridge(_)), Cause::Faulty(_)));
+        self.has_refused_bridge |= matches!(
+            (change, &failure.cause),
+            (Some(Change::Bridge(_)), Cause::Faulty(_) | Cause::Unanswered(_))
+        );
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
+            self.note_unfinished(change, failure.writes, turn.now);
             if self.lacks_cap && failure.writes == Writes::InDoubt {
                 self.reporter.record.cap_mw = None;
             }
@@ -754,13 +770,14 @@ impl DeviceVisits {
         if matches!(failure.cause, Cause::Stranger(_)) {
             self.reporter.record.cap_mw = None;
         }
+        let is_unanswered = matches!(failure.cause, Cause::Unanswered(_));
         match failure.cause {
             Cause::Interrupted => self.stage = Stage::Resting { until: turn.now },
             Cause::Outdated if self.cuts + 1 < MOST_CUTS => {
                 (self.stage, self.cuts) = (Stage::Resting { until: turn.now }, self.cuts + 1)
             }
             Cause::Outdated => self.fail_at(change, CUT.into(), asked, turn),
-            Cause::Faulty(_) | Cause::Inexpressible(_)
+            Cause::Faulty(_) | Cause::Unanswered(_) | Cause::Inexpressible(_)
                 if matches!(change, Some(Change::Rehearse(_))) && !self.needs_reading =>
             {
                 // The next setpoint will be one that its registers can express.
@@ -777,13 +794,15 @@ impl DeviceVisits {
                 self.fail(problem, asked, turn);
             }
             // It can still take setpoints.
-            Cause::Faulty(problem) if change == Some(Change::Fallback) && !self.needs_reading => {
+            Cause::Faulty(problem) | Cause::Unanswered(problem)
+                if change == Some(Change::Fallback) && !self.needs_reading =>
+            {
                 self.reporter.status.fallback_problem =
                     Some(format!("its fallback is not in force: {problem}"));
                 let state = self.state_when_released(asked, turn.terms);
                 self.rest(state, asked, turn);
             }
-            Cause::Faulty(problem) | Cause::Stranger(problem) => {
+            Cause::Faulty(problem) | Cause::Unanswered(problem) | Cause::Stranger(problem) => {
                 if self.reporter.status.problem.as_deref().is_none_or(|problem| problem == DERATED) {
                     self.lapse.note_lost(asked);
                 }
@@ -799,6 +818,9 @@ impl DeviceVisits {
                 // A write follows a reading that may have shown a setpoint, which is judged as of then.
                 let asked = if change.is_none() { turn.now } else { asked };
                 self.fail_at(change, problem, asked, turn);
+                if is_unanswered && matches!(change, Some(Change::Hold(..))) {
+                    self.fitness.note_unanswered();
+                }
             }
         }
     }
@@ -872,6 +894,9 @@ impl DeviceVisits {
         let problem = problem.or_else(|| self.delivery_problem(state, miss));
         self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
+        if self.may_be_left_with_half(now) {
+            self.doubted_at = now;
+        }
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
         let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.longest_rest);
         let renewal =

@@ -79,6 +79,9 @@ pub struct Reading {
     pub contents: Contents,
     /// A claim that has reached only a part of it, if only that keeps it from being [whole](Contents::is_whole).
     pub partial_claim: Option<Claim>,
+    /// Whether a setpoint's reactive power is in force, and its real power is the fallback's.
+    #[serde(default)]
+    pub is_half: bool,
     /// The bridge that they hold, if nothing else is [in force](Contents::is_in_force).
     #[serde(default)]
     pub bridge: Option<Bridge>,
@@ -187,7 +190,9 @@ pub enum Cause {
     Interrupted,
     /// The registers cannot express this setpoint, though they may the next.
     Inexpressible(String),
-    /// The device does not answer, or cannot be driven.
+    /// No answer came in time, which may be the fault of the line.
+    Unanswered(String),
+    /// The device cannot be reached, refuses, or cannot be driven.
     Faulty(String),
     /// Another device answers in its place, so nothing that was read before holds any more.
     Stranger(String),
@@ -209,7 +214,7 @@ impl Failure {
     /// The device did not answer `request` in time.
     pub fn silence(request: Request) -> Self {
         let writes = if request == Request::Read { Writes::None } else { Writes::InDoubt };
-        Self { cause: Cause::Faulty("no answer in time".into()), writes }
+        Self { cause: Cause::Unanswered("no answer in time".into()), writes }
     }
 
     /// The driver was replaced while it served `request`, which is no fault of the device.

@@ -22,6 +22,8 @@ pub(crate) struct Fitness {
     reading_time: Option<Duration>,
     refusal: Option<Refusal>,
     last_rest: Duration,
+    /// Whether it has been spared a rest since it last took a setpoint.
+    was_excused: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +31,8 @@ struct Refusal {
     setpoint: Setpoint,
     problem: String,
     tries: u32,
+    /// Whether the last try only got no answer.
+    is_unanswered: bool,
     /// Whether a rehearsal has failed too. Only then does one that succeeds show that the device is mended.
     shows_in_rehearsal: bool,
     rehearsal_due: Instant,
@@ -48,7 +52,7 @@ impl Fitness {
     }
 
     pub fn note_taken(&mut self) {
-        (self.refusal, self.last_rest) = (None, Duration::ZERO);
+        (self.refusal, self.last_rest, self.was_excused) = (None, Duration::ZERO, false);
     }
 
     pub fn note_refused(&mut self, setpoint: Setpoint, problem: &str) {
@@ -57,10 +61,18 @@ impl Fitness {
             setpoint,
             problem: problem.into(),
             tries,
+            is_unanswered: false,
             shows_in_rehearsal: false,
             rehearsal_due: Instant::default(),
             rests_until: None,
         });
+    }
+
+    /// That was no refusal in words. A line that is slow for a while does the same, so the first rest is waived.
+    pub fn note_unanswered(&mut self) {
+        if let Some(refusal) = &mut self.refusal {
+            refusal.is_unanswered = true;
+        }
     }
 
     /// The setpoint to rehearse while the device is released.
@@ -77,6 +89,8 @@ impl Fitness {
             refusal.rehearsal_due = now + timing.write_delay;
         } else if refusal.shows_in_rehearsal || refusal.tries < TRIES {
             self.refusal = None;
+        } else if refusal.is_unanswered && !self.was_excused {
+            (self.refusal, self.was_excused) = (None, true);
         } else {
             self.last_rest = next_rest(self.last_rest, FIRST_REST);
             refusal.rests_until = Some(now + self.last_rest);

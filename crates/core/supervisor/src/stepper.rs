@@ -236,7 +236,11 @@ impl StepperVisits {
                 }
                 Err(Failure { cause: Cause::Outdated | Cause::Interrupted, .. }) => self.needs_reading = true,
                 Err(Failure {
-                    cause: Cause::Faulty(problem) | Cause::Inexpressible(problem) | Cause::Stranger(problem),
+                    cause:
+                        Cause::Faulty(problem)
+                        | Cause::Unanswered(problem)
+                        | Cause::Inexpressible(problem)
+                        | Cause::Stranger(problem),
                     ..
                 }) => {
                     self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);

@@ -1081,15 +1081,21 @@ fn an_earlier_mark_counts_although_the_last_read_before_the_new_lease_failed() {
 }
 
 #[test]
-#[should_panic(expected = "it answers in time again")]
-fn known_issue_a_healthy_device_is_rested_after_two_late_writes() {
+fn late_writes_rest_a_device_only_once_they_have_spoiled_two_sessions_in_a_row() {
     let (mut bench, mut own) = Bench::after_refusal(
         |change| matches!(change, Change::Hold(..)),
-        Cause::Faulty("no answer in time".into()),
+        Cause::Unanswered("no answer in time".into()),
     );
-    bench.refusal = None;
+    let lateness = bench.refusal.take();
     bench.run(&mut own, 300.0);
     assert!(own.is_counted_on(), "it answers in time again");
+
+    bench.refusal = lateness;
+    own.apply(3);
+    bench.run(&mut own, 10.0);
+    bench.release(&mut own);
+    bench.run(&mut own, 1700.0);
+    assert!(!own.is_counted_on());
 }
 
 /// A standby is unheard when this holder stalls, so for all that it knows, that one may renew for 500 s.

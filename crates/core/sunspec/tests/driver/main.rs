@@ -3,6 +3,7 @@
 mod bridges;
 mod fallbacks;
 mod functions;
+mod halves;
 mod limits;
 mod makes;
 mod meters;
@@ -93,6 +94,8 @@ struct Served {
     overwrite: Option<(usize, usize)>,
     /// The registers after each write that was taken.
     history: Vec<Vec<u16>>,
+    /// Without these, no timer runs out.
+    timers: Option<halves::Timers>,
     now: Now,
 }
 
@@ -117,6 +120,9 @@ impl Served {
             self.words.copy_within(stored..stored + CURVE_WORDS, ACTIVE_CURVE);
         }
         self.words[start..][..words.len()].copy_from_slice(&words);
+        if let Some(timers) = &mut self.timers {
+            timers.note_write(&self.words, start..start + words.len(), self.now.instant);
+        }
         self.history.push(self.words.clone());
         if let Some((_, address)) = self.overwrite.filter(|&(writes, _)| writes == self.history.len()) {
             self.words[address] = 777;
@@ -161,6 +167,7 @@ impl Rig {
             write_time: Duration::ZERO,
             overwrite: None,
             history: Vec::new(),
+            timers: None,
             now: Now { instant: Instant::default(), wall: UnixTime::from_micros(0) },
         })))
     }
@@ -179,8 +186,11 @@ impl Rig {
     }
 
     fn wait(&self, length: Duration) {
-        let now = &mut self.served().now;
+        let Served { now, timers, words, .. } = &mut *self.served();
         now.instant = now.instant + length;
+        if let Some(timers) = timers {
+            timers.run(words, length, now.instant);
+        }
         now.wall = UnixTime::from_micros(now.wall.as_micros() + length.as_micros() as i64);
     }
 

@@ -183,18 +183,27 @@ fn known_issue_a_renewal_that_lands_as_the_timer_runs_out_switches_the_revert_va
     assert!(!renewed.is_in_force || renewed == held, "its revert value is in force");
 }
 
-/// What is left is not renewed, so the device falls back when its timer runs out.
 #[test]
-#[should_panic(expected = "half of it is released")]
-fn known_issue_a_lease_that_ends_between_two_writes_leaves_half_a_release() {
+fn a_rehearsal_fails_while_writes_are_late_although_its_values_have_landed() {
     let rig = Rig::new();
-    let mut unit = rig.unit(CURVED);
-    unit.visit(Change::Claim(Claim(30)));
+    let mut unit = rig.unit(DEVICE);
+    unit.visit(Change::Rehearse(setpoint()));
+    rig.served().objection =
+        Box::new(|call| (!matches!(call, Call::Read { .. })).then_some(CallError::Timeout));
+    assert!(matches!(unit.write(Change::Rehearse(setpoint())).unwrap_err().cause, Cause::Unanswered(_)));
+}
+
+#[test]
+fn both_powers_still_go_on_at_once_after_such_a_write_has_been_lost() {
+    let rig = Rig::new();
+    let mut unit = rig.unit(DEVICE);
     unit.visit(hold());
-    rig.served().write_time = Duration::from_millis(200);
-    let until = rig.now().instant + Duration::from_millis(100);
-    let answer = unit.answer(Request::Write { change: Change::Release, holder: Claim(30), until });
-    assert_eq!(answer.unwrap_err().cause, Cause::Outdated);
-    let contents = unit.read().unwrap().contents;
-    assert!(contents.is_whole || !contents.is_in_force, "half of it is released");
+    rig.served().objection =
+        Box::new(|call| (!matches!(call, Call::Read { .. })).then_some(CallError::Timeout));
+    unit.write(Change::Release).unwrap_err();
+    rig.served().objection = Box::new(|_| None);
+    unit.visit(Change::Release);
+    unit.visit(hold());
+    let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
+    assert!(rig.served().history.iter().all(|words| words[real] == words[reactive]));
 }

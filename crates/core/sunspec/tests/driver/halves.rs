@@ -1,0 +1,148 @@
+//! A supervisor and the driver together, at a device whose two timers run apart if a request stops between two writes.
+
+use crate::*;
+use feederwide_controller::{Order, Ticket};
+use feederwide_model::DeviceTiming;
+use feederwide_supervisor::{Output, Supervisor, Terms};
+
+const TICK: Duration = Duration::from_millis(50);
+const WRITE_TIME: Duration = Duration::from_millis(100);
+const LEASE: Duration = Duration::from_secs(5);
+
+/// A write that is under way, and then the release.
+const LONGEST_HALF: Duration = Duration::from_millis(350);
+
+struct Bench {
+    rig: Rig,
+    unit: Visits,
+    supervisor: Supervisor,
+    /// When the lease ends, and what the host may do from then on.
+    lease: (Instant, Terms),
+}
+
+/// Those of real and of reactive power.
+#[derive(Default)]
+pub struct Timers {
+    expiries: [Option<Instant>; 2],
+    /// For how long only one of the two has been on.
+    half: Duration,
+}
+
+fn switches_and_lengths() -> [(usize, usize); 2] {
+    [
+        (at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::W_SET_RVRT_TMS)),
+        (at(CONTROLS, Model704::VAR_SET_ENA), at(CONTROLS, Model704::VAR_SET_RVRT_TMS)),
+    ]
+}
+
+impl Timers {
+    pub fn note_write(&mut self, words: &[u16], span: Range<usize>, now: Instant) {
+        for (expiry, (switch, length)) in self.expiries.iter_mut().zip(switches_and_lengths()) {
+            if span.contains(&switch) {
+                *expiry = Some(now + Duration::from_secs(words[length].into()));
+            }
+        }
+    }
+
+    pub fn run(&mut self, words: &mut [u16], elapsed: Duration, now: Instant) {
+        let [(real, _), (reactive, _)] = switches_and_lengths();
+        if words[real] != words[reactive] {
+            self.half += elapsed;
+        }
+        for (expiry, switch) in self.expiries.iter_mut().zip([real, reactive]) {
+            if expiry.take_if(|expiry| *expiry <= now).is_some() {
+                words[switch] = 0;
+            }
+        }
+    }
+}
+
+impl Bench {
+    /// The device has just been given a setpoint.
+    fn following(takes_spans: bool) -> Self {
+        let (rig, read_only) = (Rig::new(), at(CONTROLS, Model704::W_SET_RVRT_REM));
+        rig.served().rule = Box::new(move |span| takes_spans || !span.contains(&read_only));
+        rig.served().timers = Some(Timers::default());
+        let mut bench = Self::starting_at(&rig);
+        let (session, setpoints) = (Session(1), vec![Some(setpoint())]);
+        bench.supervisor.command(Ticket(0), &Order::Apply { session, setpoints, positions: Vec::new() }, &[]);
+        bench.run(1.0);
+        assert_eq!(rig.word(Model704::W_SET_ENA), 1);
+        rig.served().write_time = WRITE_TIME;
+        bench
+    }
+
+    fn starting_at(rig: &Rig) -> Self {
+        let supervisor = Supervisor::new(&[DEVICE], &[], DeviceTiming::default(), rig.now().instant);
+        Self {
+            rig: rig.clone(),
+            unit: rig.unit(DEVICE),
+            supervisor,
+            lease: (Instant::NEVER, Terms::RENEW_ONLY),
+        }
+    }
+
+    fn terms(&self, now: Instant) -> Terms {
+        let (end, afterwards) = self.lease;
+        if now >= end {
+            return afterwards;
+        }
+        let former_until = Some(Instant::default());
+        Terms { change_until: end.min(now + 2 * LEASE), confirmed_at: now, former_until, ..Terms::RENEW_ONLY }
+    }
+
+    fn run(&mut self, seconds: f64) {
+        let end = self.rig.now().instant + Duration::from_secs_f64(seconds);
+        while self.rig.now().instant < end {
+            let (now, mut outputs) = (self.rig.now().instant, Vec::new());
+            self.supervisor.poll(now, self.terms(now), &mut outputs);
+            match outputs.into_iter().find(|output| matches!(output, Output::Request(..))) {
+                Some(Output::Request(_, request)) => self.supervisor.on_answer(0, self.unit.answer(request)),
+                _ => self.rig.wait(TICK),
+            }
+        }
+    }
+
+    fn assert_no_half_lasts(mut self) {
+        self.run(60.0);
+        let half = self.rig.served().timers.as_ref().unwrap().half;
+        assert!(half <= LONGEST_HALF, "it has held half a setpoint for {half:?}");
+    }
+}
+
+#[test]
+fn a_renewal_in_which_the_other_timer_runs_out_is_taken_back_without_a_lease() {
+    for down_ticks in 570..600 {
+        let rig = Bench::following(true).rig;
+        (0..down_ticks).for_each(|_| rig.wait(TICK));
+        Bench { lease: (Instant::default(), Terms::RENEW_ONLY), ..Bench::starting_at(&rig) }
+            .assert_no_half_lasts();
+    }
+}
+
+#[test]
+fn a_change_that_the_end_of_the_lease_cuts_in_two_leaves_no_half() {
+    let (session, setpoints) = (Session(2), vec![Some(Power { p: 0.003, q: 0.001 }.into())]);
+    let apply = Order::Apply { session, setpoints, positions: Vec::new() };
+    for (is_holdover, ticks) in (1..16).flat_map(|ticks| [(false, ticks), (true, ticks)]) {
+        for orders in [&[&Order::Release][..], &[&Order::Release, &apply]] {
+            let mut bench = Bench::following(false);
+            for order in orders {
+                bench.run(11.0);
+                bench.rig.served().timers.as_mut().unwrap().half = Duration::ZERO;
+                bench.supervisor.command(Ticket(0), order, &[]);
+            }
+            let now = bench.rig.now().instant;
+            bench.lease = (now + ticks * TICK, Terms { is_holdover, confirmed_at: now, ..Terms::RENEW_ONLY });
+            bench.assert_no_half_lasts();
+        }
+    }
+}
+
+#[test]
+fn a_successor_that_has_no_order_releases_the_half_that_it_finds() {
+    let rig = Bench::following(true).rig;
+    rig.put(CONTROLS, Model704::W_SET_ENA, 0);
+    rig.served().write_time = Duration::ZERO;
+    Bench::starting_at(&rig).assert_no_half_lasts();
+}
