@@ -17,7 +17,7 @@ use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
 pub(crate) const FREE_RAMP: i32 = 100;
-const RELEASED_RAMP: i32 = (100.0 * RELEASED_RAMP_SHARE) as i32;
+pub(crate) const RELEASED_RAMP: i32 = (100.0 * RELEASED_RAMP_SHARE) as i32;
 
 /// How to drive one device.
 pub(crate) struct Controls {

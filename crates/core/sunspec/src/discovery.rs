@@ -11,7 +11,7 @@
 use crate::bridge::Spares;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED, WATTS_PER_MEGAWATT};
-use crate::controls::{CapProblem, Controls, FREE_RAMP};
+use crate::controls::{CapProblem, Controls, FREE_RAMP, RELEASED_RAMP};
 use crate::functions::{limit_123, limit_704, rates_124, vars_123, vars_704, watts_704, watts_pct_704};
 use crate::models::Models;
 use crate::older::{OlderLimit, OlderRatings};
@@ -193,8 +193,9 @@ fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
 /// Likewise a fallback curve, and the slow ramp that goes with it. A device without a curve does not depend on model 705.
 async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) -> Result<Snapshot, Fault> {
     let Some(switch) = VoltVar::left_on(unit, models.at()).await? else { return Ok(Vec::new()) };
-    let ramp =
-        model.w_rmp.map(|_| (Register::of("WRmp", models.at::<Model704>(), Model704::W_RMP), FREE_RAMP));
+    // A bridge borrows the curve alone, so any other ramp is an installer's.
+    let slow_ramp = model.w_rmp.filter(|&ramp| i32::from(ramp) == RELEASED_RAMP);
+    let ramp = slow_ramp.map(|_| (Register::of("WRmp", models.at::<Model704>(), Model704::W_RMP), FREE_RAMP));
     Ok(ramp.into_iter().chain([(switch, DISABLED)]).collect())
 }
 

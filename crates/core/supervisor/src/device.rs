@@ -902,7 +902,8 @@ impl DeviceVisits {
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
-        let dues = [renewal, settled, self.judge.reading_due(now), self.restraint_due(turn)];
+        let dues =
+            [renewal, settled, self.judge.reading_due(now), self.restraint_due(turn), self.bridge_due(now)];
         self.stage = Stage::Resting { until: dues.into_iter().flatten().fold(now + watch, Instant::min) };
     }
 

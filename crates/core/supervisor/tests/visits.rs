@@ -1168,6 +1168,23 @@ fn a_release_waits_out_the_bridge_of_a_device_that_is_lost_on_it() {
 }
 
 #[test]
+fn a_bridge_is_gone_within_a_minute_whenever_its_device_is_lost() {
+    for lost_after_s in (0..=60).step_by(4) {
+        let (mut bench, mut own) = Bench::following();
+        bench.changing_over(&mut own);
+        bench.seconds_to_confirm(&mut own);
+        bench.run(&mut own, lost_after_s.into());
+        assert!(
+            lost_after_s > 48 || bench.modes.len() == 1,
+            "it outlasts the wait for a neighbour's lost device"
+        );
+        bench.device.cut_off(true);
+        bench.run(&mut own, (60 - lost_after_s).into());
+        assert!(matches!(bench.modes[..], [Mode::Bridge(_), Mode::Local]), "lost after {lost_after_s} s");
+    }
+}
+
+#[test]
 fn neither_a_successor_nor_a_holdover_renews_a_bridge() {
     for is_succeeded in [false, true] {
         let (mut bench, mut own) = Bench::following();

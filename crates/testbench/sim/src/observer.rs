@@ -56,7 +56,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             recorder: Recorder::new(case.network(), (ServedCounter::new(case.network()), sink)),
             options: options.clone(),
             tally: OutcomeCounter::new(case, options),
-            watch: Watch::new(case, crate::orders::drawn(case, options)),
+            watch: Watch::new(case, crate::orders::drawn(case, options), options.devices.timing.revert),
             sections: SectionWatch::new(&faults, options.period),
             takeovers: TakeoverLog::new(groups.len()),
             deliveries: Deliveries::new(
@@ -98,7 +98,7 @@ impl<'a, S: Sink> Observer<'a, S> {
     }
 
     /// The summary lacks what only a plant can tell.
-    pub fn finish(self, run: &Run) -> io::Result<(S, Summary)> {
+    pub fn finish(mut self, run: &Run) -> io::Result<(S, Summary)> {
         let mut sessions: Vec<_> = run
             .posed
             .sessions()
@@ -141,7 +141,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             hosts: run.host_costs.clone().unwrap_or_default(),
             breaches: self
                 .watch
-                .breaches
+                .finish()
                 .into_iter()
                 .chain(self.sections.breach(self.case, &run.releases, &spells))
                 .chain(sessions.iter().filter_map(overdue_commit))

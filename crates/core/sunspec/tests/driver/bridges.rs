@@ -114,6 +114,16 @@ fn a_function_that_someone_else_has_switched_on_is_not_borrowed() {
 }
 
 #[test]
+fn giving_a_borrowed_curve_back_leaves_an_installers_ramp_alone() {
+    let (rig, power) = (Rig::new(), [5000, 2000]);
+    rig.put(CONTROLS, Model704::W_RMP, 5);
+    let mut unit = holding(&rig, BATTERY, power);
+    unit.visit(between(BATTERY, power, power));
+    assert!(unit.visit(Change::Hold(Session(2), told(power), None)).contents.is_whole);
+    assert_eq!(rig.word(Model704::W_RMP), 5);
+}
+
+#[test]
 #[should_panic(expected = "nothing holds its real power")]
 fn known_issue_a_battery_drops_its_real_power_in_a_changeover() {
     let (rig, power) = (Rig::new(), [5000, 2000]);

@@ -112,7 +112,7 @@ impl Bench {
 
 #[test]
 fn a_renewal_in_which_the_other_timer_runs_out_is_taken_back_without_a_lease() {
-    for down_ticks in 570..600 {
+    for down_ticks in 540..600 {
         let rig = Bench::following(true).rig;
         (0..down_ticks).for_each(|_| rig.wait(TICK));
         Bench { lease: (Instant::default(), Terms::RENEW_ONLY), ..Bench::starting_at(&rig) }

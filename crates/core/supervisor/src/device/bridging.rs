@@ -8,7 +8,7 @@ use super::{DeviceVisits, Goal, Progress};
 use crate::{Change, Reading, Turn};
 use feederwide_controller::Lingering;
 use feederwide_model::timings::DEADLINE;
-use feederwide_model::{Bridge, Instant, Setpoint, tolerance};
+use feederwide_model::{Bridge, DeviceTiming, Instant, Setpoint, tolerance};
 use std::time::Duration;
 
 /// A curve, or a cap where there is no fallback cap, takes as long to write as some readings. A slower device gets neither.
@@ -55,6 +55,11 @@ impl DeviceVisits {
         self.bridging.and_then(|Bridging { wanted, until }| until.and(Some(wanted)))
     }
 
+    /// When a visit must end that, should its timer be too long to.
+    pub(super) fn bridge_due(&self, now: Instant) -> Option<Instant> {
+        self.bridging?.until.filter(|&until| until > now)
+    }
+
     /// Whether it has that, and no part of a setpoint.
     pub(super) fn is_on_bridge(&self, reading: &Reading) -> bool {
         self.bridge().zip(reading.bridge).is_some_and(|(wanted, found)| {
@@ -81,8 +86,12 @@ impl DeviceVisits {
             }
             return None;
         }
-        self.bridging = Some(Bridging { wanted, until: until.or(Some(now + DEADLINE)) });
-        let is_due = until.is_none() || (done.is_none() && self.renewals.due(terms) <= now);
+        self.bridging =
+            Some(Bridging { wanted, until: until.or(Some(now + (DEADLINE - DeviceTiming::ANSWER_TIME))) });
+        // Its timer must end it in time, also if this host is lost just after the renewal.
+        let held_until = now + self.timer().longest_hold();
+        let is_due = until
+            .is_none_or(|until| done.is_none() && self.renewals.due(terms) <= now && held_until <= until);
         is_due.then_some(Change::Bridge(wanted))
     }
 }

@@ -1,5 +1,6 @@
 //! Checks that follow a run as it goes, on what its record cannot show. The record has checks of its own.
 
+mod bridges;
 mod devices;
 mod iterates;
 mod orders;
@@ -9,13 +10,15 @@ pub(crate) use sections::SectionWatch;
 
 use crate::holders::Standing;
 use crate::log::{Entry, HostEvent, Observation};
+use bridges::Bridges;
 use devices::Devices;
 use feederwide_controller::Order;
 use feederwide_grid::Case;
-use feederwide_model::Session;
+use feederwide_model::{Instant, Session};
 use feederwide_record::{Breach, OrderedCap, Promise};
 use iterates::Iterates;
 use orders::OrderWatch;
+use std::time::Duration;
 
 /// One breach tends to bring many more, which tell nothing new.
 const BREACHES_KEPT: usize = 20;
@@ -26,13 +29,16 @@ type Violation = (Promise, Session, String);
 pub(crate) struct Watch<'a> {
     case: &'a Case,
     devices: Devices<'a>,
+    bridges: Bridges<'a>,
     iterates: Iterates<'a>,
     pub order: Option<OrderWatch<'a>>,
-    pub breaches: Vec<Breach>,
+    /// The time of the last entry.
+    now: Instant,
+    breaches: Vec<Breach>,
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(case: &'a Case, order: Option<OrderedCap>) -> Self {
+    pub fn new(case: &'a Case, order: Option<OrderedCap>, revert: Duration) -> Self {
         let network = case.network();
         let order = order.map(|order| OrderWatch::new(network, order));
         Self {
@@ -40,6 +46,8 @@ impl<'a> Watch<'a> {
             order,
             devices: Devices::new(network),
             iterates: Iterates::new(network),
+            bridges: Bridges::new(network, revert),
+            now: Instant::default(),
             breaches: Vec::new(),
         }
     }
@@ -69,12 +77,32 @@ impl<'a> Watch<'a> {
             }
             other => self.devices.see(entry.bus, other, is_succeeded),
         };
-        if let Err((promise, session, what)) = checked.and(obeyed)
+        self.now = entry.at;
+        self.note(entry.bus, checked.and(obeyed));
+        match entry.what {
+            HostEvent::Device(device, mode) => {
+                let checked = self.bridges.see(device, mode, entry.at);
+                self.note(entry.bus, checked)
+            }
+            HostEvent::Shed(device, Some(shed_mw)) => self.bridges.see_shed(device, shed_mw),
+            _ => {}
+        }
+    }
+
+    pub fn finish(&mut self) -> Vec<Breach> {
+        for (device, &(bus, _)) in self.case.network().devices().iter().enumerate() {
+            self.note(bus, self.bridges.check_age(device, self.now));
+        }
+        std::mem::take(&mut self.breaches)
+    }
+
+    fn note(&mut self, bus: usize, checked: Result<(), Violation>) {
+        if let Err((promise, session, what)) = checked
             && self.breaches.len() < BREACHES_KEPT
         {
             let (network, sites) = (self.case.network(), self.case.sites());
-            let source = network.trees()[network.tree_of(entry.bus)].source;
-            let detail = format!("bus {} {what} at {:.6} s", sites[entry.bus].bus, entry.at.as_secs_f64());
+            let source = network.trees()[network.tree_of(bus)].source;
+            let detail = format!("bus {} {what} at {:.6} s", sites[bus].bus, self.now.as_secs_f64());
             self.breaches.push(Breach { promise, source, session, detail });
         }
     }
