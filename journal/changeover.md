@@ -70,3 +70,18 @@ The limits held in 3 to 16 of them, and the worst position was 0.053 to 0.130 pu
 | Prove those that its control can choose | Needs the control's band and compensation, which a case does not have, and a range of turns ratios in the certificate |
 | Hold it at its last position, with `proof_void` | That is an assumption, and false for a control that is doing its job |
 | Give a capacitor a range of reactive power, like a silent device | Possible, and not built. Ranges, the record and `verify` know only devices, and its power goes with the square of the voltage |
+
+## A bridge outlasted its minute
+
+The sweeps checked neither a bridge's powers nor its age. Writing that check (`watch/bridges.rs`) showed that the 60 s were not kept. The host ended a bridge only at its next visit, and renewed it until then.
+So a device that was lost after 32 s on its bridge still had it at 60 s, and by arithmetic for up to 90 s. A bridge is now renewed only if its timer would still end it in time, which leaves it over 48 s. The wait for a neighbour's lost device is 44 s at most.
+A timer of over 57 s cannot do that, since its length is also the mark. A lost device then keeps its bridge for one timer, and the check allows that.
+
+## A slow ramp for batteries and loads
+
+Their jump is the 0.0072 pu above. Promise 2 allows no setpoint meanwhile, but `WRmp` is a local setting. In the plant, with their rise held to 1% a second on a bridge, they moved by 2.9 kW for 21.1, and **no limit was exceeded,** with or without caps.
+
+The driver still does not borrow it. `WRmp` has no revert timer and no switch. A host that dies on the bridge would leave it slow for good, with the installer's value lost, and a successor cannot tell our 1% from an installer's.
+The found value would have to be saved in the device's record first, and a lost disk would still lose it. A case that gives these devices the `control` `curve` hands that register to the node, and has the slow ramp today.
+
+Reading that code showed another fault. Giving a borrowed curve back set `WRmp` to 100%, and so undid the slow ramp that the manual advised. Only a ramp of 1% is now taken for ours.

@@ -55,7 +55,7 @@ Two findings were mistakes of the simulated device. A meter that gave no number 
 And a cap that was left from shedding was shown as another setpoint.
 
 **A lease can end between two writes.** On fleets with witnesses, a witness that dies or pauses during a slow device's changeover stops the driver halfway. What is left is not renewed, so the device falls back by its timer, although its own host is up.
-That is half a setpoint, as after a kill, and has a test that is expected to fail. The imitation could not show it, since it made a release in one write.
+That is half a setpoint, as after a kill, and is [now released](bugs/a-kill-left-half-a-setpoint.md#halves-that-a-live-host-left-alone). The imitation could not show it, since it made a release in one write.
 
 At 200 ms a request, 1 of 300 plain seeds failed, and 5 of 160 with `--curves --caps --meters`. None of 60 with steppers did, nor of 40 with `--failover`.
 Four of the six (128 in both, 140 and 153) are that fault. In 104, a switched-out inverter with a curve took longer to read and release than the 10 s that the check allows. In 137 a load that answers again stays left out, which is not traced.

@@ -21,3 +21,22 @@ to be applied, and must not in the other. Sending both at once does not help, si
 where the two switches change nothing. That trades at most 7.5 s of one session's half, after its node has died, for a breach of promise 2 by any of the renewals that are made every 7.5 s, even without the lease.
 
 **Tests.** `no_write_leaves_real_power_without_its_reactive_power`, `reactive_power_is_renewed_first` and `a_renewal_that_lands_late_brings_no_old_value_back`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+
+## Halves that a live host left alone
+
+In `gale 8461712 tca` the audit saw reactive power alone for 4.6 s. Its record is lost, so we do not know which of these ways that was. We ran the supervisor and the driver together against registers with two timers (`driver/halves.rs`), at 0.1 s a write.
+
+| way | the half lasted | now |
+| --- | --- | --- |
+| A restarted host renews just as the timers run out. Reactive power gets a whole new timer, and the check before the second write finds real power gone | 29 s | under 0.35 s |
+| The lease ends between the two switches of a release or a setpoint | 24.6 s | under 0.35 s |
+| A successor finds a half, and has no order that would complete it | 28.1 s | until it has its lease |
+| The host dies or loses the device between the two writes of a renewal, and stays away | one interval of renewals | **the same** |
+
+In the first three the host saw the half and left it to its timer, since anything that it did not expect needs the lease. It now remembers its own unfinished request. While the device has that claim and that reactive power, it may release the half with the right of a renewal.
+
+Letting *any* host without a lease release a half was not built. A second copy would then break into the holder's changeover, which with a curve passes through that state.
+
+One lost write of both switches also counted as a refusal, so that the device got two writes for as long as its node ran. Silence now counts so only if it has never taken one.
+
+The last way stays. With writes of one switch, the argument above holds for it, and the write of both still carries a value. So the audit can still find X4.

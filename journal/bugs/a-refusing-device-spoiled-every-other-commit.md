@@ -15,3 +15,7 @@ If the first rehearsal passes already, it says nothing of the cause, and the dev
 
 **Tests.** `a_device_that_refuses_a_value...` and `one_whose_setpoint_fails_only_as_it_is_put_in_force_is_rested`, in `crates/core/supervisor/tests/visits.rs`.
 `a_rehearsal_shows_a_refusal...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+
+**That rest also hit healthy devices,** whose writes were answered late for a while. Their values had landed, so the rehearsal had nothing to write, passed at once, and so earned the 30 minutes.
+A rehearsal now always writes the switch of real power off. So it fails for as long as writes are late, and the device is back with the first that passes.
+If the line recovers just before the first, that still says nothing. So no answer is now a cause of its own, whose first rest is waived. A device that hangs only as it is switched on voids one more commit for that.
