@@ -93,7 +93,7 @@ impl DeviceRecord {
 
     /// Returns whether it was too old.
     pub(crate) fn drop_old_cap(&mut self) -> bool {
-        let is_old = self.cap_age_s > 0;
+        let is_old = Duration::from_secs(self.cap_age_s.into()) >= InjectionRange::CAP_LIFETIME;
         if is_old {
             (self.cap_mw, self.cap_age_s) = (None, 0);
         }
