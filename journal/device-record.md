@@ -17,6 +17,18 @@ At a start the host adds the time since its last supervisor ran, or since the la
 The minutes were at first rounded down, so each restart lost up to one, and a node that restarted every 40 s kept a cap for ever. The record now has the last second of the minute, which bounds the age until the next write.
 Saving exact seconds would have cost a write for each failed reading. A restart can now only shorten a cap's life, by up to two minutes, and a device that falls silent costs one write at once.
 
+### Counting on no cap
+
+An inverter that has been replaced and has yet to answer is proved at its predecessor's cap, for those 15 minutes. Silence looks the same from both, so only one rule ends that: a session counts on no cap that it has not just read.
+We built that (`Count on no silent inverter's cap`), and ran six sessions on 300 buses from 11 o'clock, with caps of 1.5 kW and `devices-lost-at-each-forecast.toml`:
+
+| seeds 8151 and 8152 | money | curtailed, in kWh | devices served by commits with `assumed` |
+| --- | --- | --- | --- |
+| a cap counts for 15 minutes | 16.87, 14.45 | 58, 48 | 0, 0 |
+| it never counts | 18.79, 16.18 | 81, 70 | 182 of 1,107, and 0 |
+
+It was reverted. Every short outage would pay for a replacement that was made against the procedure, and one session of the twelve lost the proof of its ranges altogether. The median outage of a site is two minutes, so a region would lose nearly all use of its caps.
+
 ## Steppers
 
 Each step is saved before it is sent, which costs a write and one more reading. The doubt and its step back are saved too.

@@ -58,12 +58,17 @@ It is from before `Make the generated region harder`. The writes were counted at
 | 300 s | 80 s | not counted | 99.95% | 7.7 s | 3,024 | 39.71 |
 | 30 s, and half of the devices untimed | | 0 for those | 99.91% | 8.4 s | 3,064 | 43.86 |
 
-So the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range exposed 7% more.
+So there the cost of 120 s is not the served share. A lost device falls back four times as late, and lingers through a session that it could have been waited for in. Its wider range exposed 7% more.
 
 These runs are from before changeovers were bridged. A bridge's writes were not counted.
 
 **The default stays 30 s, so by default the tenfold cut is missed.** `Give a register's fleet a timer of 120 s by default` (`9a757d67`) was reverted.
 The sweeps and the results are all for 30 s, and what ships must be what is simulated. Hand-written tables were also released with 30 s, and scripts wait for that long.
+
+A second look found what that region had hidden, since few of its devices are lost in any session. With a tenth lost at each forecast (300 buses, seeds 8151 and 8152), 120 s served **84%** of the reachable devices where 30 s served all, and cost 20 and 26% more.
+A lost device lingers, and its neighbours are left out. For the same reason nobody waits for it, so the time outside the limits fell from about 200 s to under 60 s.
+And a lost device would keep its [bridge](changeover.md#a-bridge-outlasted-its-minute) for 120 s, where promise 2 says 60.
+A tenth of the writes needs renewals 75 s apart, so any timer that allows it has that fault. So the default cannot reach the cut and keep that promise.
 
 ### The holdover
 
