@@ -1185,6 +1185,20 @@ fn a_bridge_is_gone_within_a_minute_whenever_its_device_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "it is gone within a minute")]
+fn known_issue_a_lost_device_keeps_its_bridge_for_all_of_a_long_timer() {
+    let timing = DeviceTiming { revert: Duration::from_secs(120), ..DeviceTiming::default() };
+    let supervisor = Supervisor::new(&[INVERTER], &[], timing, Instant::default());
+    let (mut bench, mut own) = (Bench::default(), Incarnation { supervisor, ..Incarnation::new() });
+    bench.change_over(&mut own, 1);
+    bench.changing_over(&mut own);
+    bench.seconds_to_confirm(&mut own);
+    bench.device.cut_off(true);
+    bench.run(&mut own, 60.0);
+    assert_eq!(bench.modes.last(), Some(&Mode::Local), "it is gone within a minute");
+}
+
+#[test]
 fn neither_a_successor_nor_a_holdover_renews_a_bridge() {
     for is_succeeded in [false, true] {
         let (mut bench, mut own) = Bench::following();
