@@ -17,6 +17,7 @@ mod steps;
 mod switching;
 mod timeline;
 mod verdict;
+mod widths;
 
 pub(crate) use timeline::{Change, Event, History};
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};

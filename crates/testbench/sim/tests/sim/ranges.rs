@@ -3,8 +3,8 @@
 use crate::{changed, checked, clean_sweep, passed, script, sunny, verdicts, with_script};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::Policy;
-use feederwide_record::verify;
+use feederwide_model::{Policy, Power};
+use feederwide_record::{RecordedRange, verify};
 use feederwide_sim::Verdict::{Applied, Failed};
 use feederwide_sim::{Faults, Options, Trial, as_shipped, small_failover_scenario, small_scenario};
 
@@ -23,6 +23,25 @@ fn room_is_kept_although_it_costs_more_than_the_tolerance() {
     let Trial { summary, record, .. } = passed(&case, &options);
     let last = verify(&case, &record, &summary.allowances(&options)).unwrap().sessions.pop().unwrap();
     assert!(last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0, "{last:?}");
+}
+
+#[test]
+fn a_record_whose_range_is_needlessly_wide_is_rejected() {
+    let (case, options) = (sunny(60, 8, 2).with_solar_fallback(0.0015), losing(0.2));
+    let Trial { summary, mut record, .. } = passed(&case, &options);
+    let is_capped = |range: RecordedRange| (range.p_mw[1] - 0.0015).abs() < 1e-5;
+    let at = record.assumed.iter().position(|row| row.range.is_some_and(is_capped)).unwrap();
+    let honest = record.assumed[at].range.unwrap();
+    for forged in [
+        RecordedRange { p_mw: [0.0, 0.002], ..honest },
+        RecordedRange { p_mw: [-0.001, 0.0015], ..honest },
+        RecordedRange { q_mvar: [-0.001, 0.001], ..honest },
+        RecordedRange { to_held: Power { p: 0.1, q: 0.0 }, ..honest },
+    ] {
+        record.assumed[at].range = Some(forged);
+        let breaches = verify(&case, &record, &summary.allowances(&options)).unwrap().breaches;
+        assert!(breaches.iter().any(|breach| breach.detail.contains("is wider")), "{forged:?}: {breaches:?}");
+    }
 }
 
 /// In the first run a device answers just after the forecast. In the second a site is taken over again.

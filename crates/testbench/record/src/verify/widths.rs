@@ -1,0 +1,111 @@
+//! No range is wider than the record can explain. The optimum keeps room for the ranges, so a wider one would excuse any cost.
+//!
+//! A controller that has had no fault since it last gave a device a setpoint knows that device's cap, curve and orders. One that
+//! has had a fault may have lost all that, or have found the device defective. Only the rating and the sun then bound the range.
+
+use super::timeline::SessionHistory;
+use super::{Breach, Faults, History, Promise};
+use feederwide_model::tolerance::{DEADLINE, DEVICE_MW};
+use feederwide_model::{Device, DeviceKind, DeviceRange, InjectionRange, Power, Session, Setpoint};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A cap is read back in the steps of its register, which may be this share of the rating.
+const STEP_SHARE: f64 = 0.01;
+
+/// The last setpoint that a device was given, and those that were committed for it afterwards.
+#[derive(Clone, Default)]
+struct Past {
+    told_s: Option<f64>,
+    setpoints: Vec<Setpoint>,
+}
+
+/// The first breach in each session.
+pub fn check(history: &History, faults: &Faults) -> Vec<Breach> {
+    let (mut pasts, mut breaches) = (vec![Past::default(); history.tree.devices.len()], Vec::new());
+    for (&session, own) in &history.sessions {
+        if !own.ranges.is_empty()
+            && let Some(device) = too_wide(history, faults, session, own, &pasts)
+        {
+            let detail = format!(
+                "the range of device {} is wider than what it may be doing",
+                history.device(device).0
+            );
+            breaches.push(history.breach(Promise::Cost, session, detail));
+        }
+        for order in &own.orders {
+            if order.time_s.is_some() {
+                pasts[order.device] = Past { told_s: order.time_s, setpoints: Vec::new() };
+            }
+            pasts[order.device].setpoints.push(order.setpoint);
+        }
+    }
+    breaches
+}
+
+fn too_wide(
+    history: &History,
+    faults: &Faults,
+    session: Session,
+    own: &SessionHistory,
+    pasts: &[Past],
+) -> Option<usize> {
+    let (tree, span_s) = (history.tree, faults.since_issue(session, DEADLINE.as_secs_f64()));
+    let conditions =
+        history.case.conditions_assuming(session, own.provisional.iter().map(|bus| tree.buses.start + bus));
+    let commanded = BTreeSet::from_iter(own.orders.iter().map(|order| history.device(order.device).1));
+    let changes = history.changes.iter().filter(|&&(time_s, ..)| time_s <= span_s.end);
+    let changed_s = BTreeMap::from_iter(changes.map(|&(time_s, bus, _)| (bus, time_s)));
+    let is_explained = |at: usize, claimed: &crate::RecordedRange| {
+        let (device, forecast) = (
+            &history.case.network().devices()[tree.devices.start + at].1,
+            conditions.ranges[tree.devices.start + at],
+        );
+        let (bus, past) = (history.device(at).1, &pasts[at]);
+        let since_s = past.told_s.unwrap_or(faults.since_issue(Session(1), 0.0).start);
+        let may_be_unsure =
+            faults.hit_host(bus, since_s..span_s.end) || changed_s.get(&bus) >= Some(&since_s);
+        let possible = if may_be_unsure {
+            anything(device, forecast)
+        } else {
+            // A setpoint may linger only behind buffers, and `left_out` sees that those are needed.
+            let has_buffers = !history.neighbours(bus).chain([bus]).any(|bus| commanded.contains(&bus));
+            past.known(device, forecast, span_s.end, has_buffers)
+        };
+        is_within(&claimed.of(device).corners(), &possible, DEVICE_MW + STEP_SHARE * device.s_max_mva)
+    };
+    own.ranges.iter().find(|&(&at, claimed)| !is_explained(at, claimed)).map(|(&at, _)| at)
+}
+
+fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
+    let rating = device.s_max_mva;
+    let [least, most] = match device.kind {
+        DeviceKind::Solar => [0.0, forecast.p_ref.max(forecast.p_max)],
+        DeviceKind::Battery | DeviceKind::Flex => [-rating, rating],
+    };
+    vec![Power { p: least, q: -rating }, Power { p: most, q: rating }]
+}
+
+impl Past {
+    /// The extremes of what the device may do `at_s`, for all that its controller knows.
+    fn known(&self, device: &Device, forecast: DeviceRange, at_s: f64, may_hold: bool) -> Vec<Power> {
+        let is_fresh =
+            self.told_s.is_some_and(|told_s| at_s < told_s + InjectionRange::CAP_LIFETIME.as_secs_f64());
+        let mut released =
+            InjectionRange::without_setpoint(device, forecast, device.fallback_mw.filter(|_| is_fresh));
+        if device.has_curve() && self.told_s.is_none() {
+            released = released.with_any_curve(device);
+        }
+        let held = self.setpoints.iter().filter(|_| may_hold);
+        let held = held.flat_map(|told| told.curve().0.map(|corner| Power { p: told.told_p(), q: corner.q }));
+        held.chain(released.corners()).collect()
+    }
+}
+
+/// Whether all the `claimed` powers are within `slack` of the box around the `possible` ones.
+fn is_within(claimed: &[Power], possible: &[Power], slack: f64) -> bool {
+    let ways: [fn(&Power) -> f64; 4] = [|at| at.p, |at| -at.p, |at| at.q, |at| -at.q];
+    ways.into_iter().all(|way| {
+        let [claimed, possible] = [claimed, possible].map(|all| all.iter().map(way).fold(0.0, f64::max));
+        claimed <= possible + slack
+    })
+}
