@@ -17,6 +17,9 @@ use crate::{Frozen, USABLE};
 use feederwide_model::{Declaration, Kink, Leg, Limit, LimitCost, Reach, Site, Softness};
 use std::ops::Add;
 
+/// A vote may be credited for so many tolerances of room more than it is proved to leave.
+const ROOM_DOUBT: f64 = 2.0 * USABLE;
+
 /// One limit, with what its bus has declared.
 #[derive(Clone, Copy)]
 pub struct DeclaredLimit {
@@ -26,6 +29,8 @@ pub struct DeclaredLimit {
     exposure: Reach,
     /// The bound, if it is at the margin's edge or just beyond it.
     ceiling: Option<f64>,
+    /// A further bound, which proves that an exposed limit has the room that it is credited for.
+    credited: Option<f64>,
 }
 
 impl DeclaredLimit {
@@ -42,12 +47,24 @@ impl DeclaredLimit {
             let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
             (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).clamp(0.0, USABLE)))
         });
-        Some(Self { cost, reach, exposure: own.spread.exposure.of(kind), ceiling })
+        Some(Self { cost, reach, exposure: own.spread.exposure.of(kind), ceiling, credited: None })
+    }
+
+    /// The same, if it has this `multiplier` on a `leg`. Any other limit proves its [room](Frozen::limit_with_room) by holding
+    /// for the ranges. An exposed one only estimates what it leaves, and an iterate that swings could so excuse any cost.
+    pub fn priced<E>(self, own: &Frozen<E>, leg: &Leg, estimated: f64, multiplier: f64) -> Self {
+        let is_unproved = multiplier > 0.0 && self.exposure > self.reach;
+        let with_room =
+            is_unproved.then(|| own.limit_with_room(leg, self.cost.kind, estimated.max(0.0).sqrt()));
+        let with_room = with_room.flatten().filter(|moved| moved.limit.at != self.cost.limit.at);
+        let doubt = self.cost.bound(Reach::InMargin, ROOM_DOUBT) - self.cost.limit.at;
+        Self { credited: with_room.map(|moved| moved.limit.at + doubt), ..self }
     }
 
     /// The magnitude that the power flow must be proved not to pass.
     pub fn bound(&self) -> f64 {
-        self.ceiling.unwrap_or_else(|| self.cost.bound(self.reach, USABLE))
+        let declared = self.ceiling.unwrap_or_else(|| self.cost.bound(self.reach, USABLE));
+        self.credited.filter(|inner| self.cost.kind.sign() * (declared - inner) > 0.0).unwrap_or(declared)
     }
 
     /// The same, away from the expected point. Nothing is charged there, so a margin's edge does not count.

@@ -29,7 +29,7 @@ pub use upstream::Upstream;
 use crate::Frozen;
 use crate::limit::{DeclaredLimit, Parabola};
 use crate::plane::{Mat2, impedance, outer};
-use feederwide_model::{Estimate, Limit, Line};
+use feederwide_model::{Estimate, Leg, Limit, Line};
 use flow_spread::SpreadFlow;
 use taylor::{FlowModel, TaylorModel};
 
@@ -67,7 +67,16 @@ impl LineFlow {
 fn declared(own: &Frozen, kind: Limit) -> Option<DeclaredLimit> {
     let Estimate { v, inflow, declared, .. } = own.estimate;
     let estimated = if kind == Limit::Current { (inflow.p.powi(2) + inflow.q.powi(2)) / v } else { v };
-    DeclaredLimit::new(own, declared, kind, estimated)
+    let multiplier = match kind {
+        Limit::Current => own.estimate.current_multiplier,
+        _ => kind.sign() * own.estimate.voltage_multiplier,
+    };
+    Some(DeclaredLimit::new(own, declared, kind, estimated)?.priced(
+        own,
+        &Leg::BALANCED,
+        estimated,
+        multiplier,
+    ))
 }
 
 /// At least what the rating of the bus's line costs at the squared current `l`, if it gives way.
