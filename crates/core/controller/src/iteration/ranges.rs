@@ -48,7 +48,7 @@ impl Iteration {
             true => Known::Unmoved,
             false => Known::These(self.spreads.known_withdrawals()),
         };
-        RangeBasis { known, made: self.spreads.withdrawn() }
+        RangeBasis { known, made: self.spreads.withdrawn(self.devices.is_assuming) }
     }
 
     /// How far the ranges may move the bus, even if the session is too late to keep room for that.

@@ -93,9 +93,13 @@ impl Spreads {
         self.ledger.is_former.contains(&true)
     }
 
-    /// What this bus has withdrawn in this session.
-    pub fn withdrawn(&self) -> Withdrawals {
-        self.ledger.made
+    /// What this bus has withdrawn in this session. If it `is_assuming`, that includes the ranges that it still tells of.
+    pub fn withdrawn(&self, is_assuming: bool) -> Withdrawals {
+        let mut made = self.ledger.made;
+        if is_assuming && !self.ledger.told.is_empty() {
+            made.add_one_at(self.ledger.bus);
+        }
+        made
     }
 
     /// The withdrawals of the whole tree that [its spread](Self::own) takes account of.

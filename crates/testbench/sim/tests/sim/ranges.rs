@@ -2,6 +2,7 @@
 
 use crate::{changed, checked, clean_sweep, passed, script, sunny, verdicts, with_script};
 use feederwide_channel::LinkLayout;
+use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{Policy, Power};
 use feederwide_record::{RecordedRange, verify};
@@ -61,6 +62,27 @@ fn nor_is_one_that_a_restarted_centre_makes() {
         let (case, options) = small_failover_scenario(seed);
         let options = as_shipped(&case, options);
         (case, options)
+    });
+}
+
+fn with_sites(case: Case, options: Options) -> (Case, Options) {
+    let options = as_shipped(&case, options);
+    (case, Options { faults: Faults::RandomWithSites, layout: LinkLayout::Real, ..options })
+}
+
+#[test]
+fn an_exposed_limit_is_credited_only_for_room_that_it_leaves() {
+    clean_sweep(473002076..473002077, |seed| {
+        let (case, options) = small_failover_scenario(seed);
+        with_sites(case, options)
+    });
+}
+
+#[test]
+fn no_vote_that_keeps_room_is_committed_beside_one_that_assumes_its_devices() {
+    clean_sweep(474002048..474002049, |seed| {
+        let (case, options) = small_failover_scenario(seed);
+        with_sites(case.unbalanced(seed), options)
     });
 }
 
