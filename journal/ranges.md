@@ -1,7 +1,7 @@
 # A device that cannot be commanded is a range
 
 The limits are proved for everything from 0 to a left-out device's preferred power, and for any setpoint that it may still hold. The other devices make room for that, and the cost is held against an optimum that keeps the same room.
-[The last section](#room-at-any-price) has that design. Those before it describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
+[Room at any price](#room-at-any-price) has that design, and [the last section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong. Those before it describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
 
 ## The problem
 
@@ -158,7 +158,7 @@ and so doubled the spreads of the trunk. With a box for each way in which phases
 Weighted by the multipliers, the credit was then between 92 and 101% of the enclosure's, wherever it exceeded 0.4% of the cost.
 
 Spreads outlast a session, so an early vote would have been credited for a site that had since returned. Each message now says how much of it is stale. A device that answered its probe just after the forecast was still credited, and the short sweep found that commit 2.6% over the optimum.
-So its range now counts as stale for one second, after which the device stays out. That alone failed 3 seeds in 1,000 for want of the device, so a session that is stuck takes it in after all. A range that shrinks later, as when a setpoint stops lingering, can still be credited.
+So its range now counts as stale for one second, after which the device stays out. That alone failed 3 seeds in 1,000 for want of the device, so a session that is stuck takes it in after all. A range that shrinks later, as when a setpoint stops lingering, could still be credited, until [withdrawals](#credit-for-room-that-nothing-needed) replaced that second.
 
 ### When there is no room
 
@@ -190,3 +190,44 @@ A new region of 2,000 buses with 5% offline (`--start 11.5 --seed 39417`) commit
   They lacked 2 to 8 tolerances. An exposed limit takes two conditions, so merging is the likely cause. Next: declare more from the start wherever a tree is exposed anyway.
 - One draw in eight of the feeder with aged caps was not proved at the first caution, even with 15 conditions. It was not traced.
 - With aged caps, 4 of 5 draws of that feeder had some exposed limit, and 14 of 30 on the balanced one. Those that were looked at on the latter had a large inverter on a weak lateral.
+
+## Credit for room that nothing needed
+
+Eight of [24,000 seeds](releasing-0.3.md#24000-new-seeds) committed at 1.4 to 30% over the optimum. We took them for one bug, a range that shrinks in an open session. They were four.
+Two of those showed only because a change of a few bytes in a vote moved the timing, and a seed that had begun to pass failed again. So a seed that passes is weak evidence. All of this was tuned on those eight and 39200087.
+
+| cause | mend | its own gain |
+| --- | --- | --- |
+| A range shrinks, and an earlier vote that kept room for it is committed. | Votes name the *withdrawals* that they know of, as a sum of hashes that travels with the spreads (`bb09ed4e`). | Seven seeds passed, two of them by chance. |
+| The centre restarts with a narrower range. Its neighbours withdraw for it, but only in their next votes, and it commits their former ones. | A vote from before a neighbour's restart is offered as unsure (`7e8aba7b`). | 472006224, which was 1.84% over. |
+| An exposed limit is credited for the room that its bus *estimates* to leave. In an iterate that swung, a bus took itself for 1.043 pu and was at 1.050. | Such a limit proves that room at the expected point, within two tolerances, if it has a price. | 473002076, 1.50%. |
+| At 35 s some buses assume their devices, while a branch that cannot vote anew still offers votes with room. | Assuming counts as a withdrawal. | 474002048, 2.97%. |
+
+For the third, charging the shortfall at the limit's multiplier would have needed no new condition. But the summaries carry only parabolas, which also charge a limit that leaves more room than it thought. It was not built.
+A limit that is not exposed still takes its linear swing on trust, and a current's swing depends on the estimated flow.
+
+### What withdrawals cost a deep tree
+
+News of one must reach the source, then every bus, and then the centre. As first written, every restart counted as one, since a bus cannot know what it had told of. Now its neighbours compare its new sums with the former ones.
+These are the times to the decision of warm sessions, on 2,000 buses that are 300 deep, with `field` links (`generate --start 12.5 --seed 7 --fallback-kw 1.5`). The first row has 3,000 buses.
+
+| faults | without withdrawals | every restart is one | sums are compared |
+| --- | --- | --- | --- |
+| 4% of the devices are silent, and some come and go | 16.1 to 19.6 s | 16.2 to 19.7 s | not run |
+| another tenth is lost at each forecast | 17.4 to 17.9 s | 17.7 to 17.8 s | not run |
+| 5% are silent, and 0.04% of the buses are killed for 2 s | 16.2 to 16.7 s | 16.3, 35.6 and 35.2 s | 16.2 to 16.4 s |
+| the same with 1% killed | 16.2 to 16.4 s | 37.5 to 39.3 s | 16.4 to 16.9 s |
+
+A range that really shrinks still costs such a tree those 35 s. So a device that it had lost stays out even if it answers the session's probe. In the second row, where a tenth return one second before each forecast, sessions leave out 285 to 290 devices in place of 150.
+
+### Two tests that turned red
+
+`slow_devices_get_their_setpoints` had passed by luck. A change of a device was extended as the lease was renewed, but a renewal kept the 3 s or so that it began with. At 600 ms a request that was often too little, and three cuts in a row
+reported the device as out of reach. Renewals are now extended too, for as long as their reading lasts (`3c54136d`).
+
+`a_session_without_a_solution_names_the_least_excess_and_spoils_no_other` has no range. Two more bytes in each vote made one of its sessions end as "not converged". Such votes now have their former bytes (`b6fc7088`), but that reason is as fragile as it was.
+
+### The widths in `verify`
+
+It took them from the record, so a needlessly wide range excused any cost. It now bounds each by the device's cap, curve and last setpoints. The record does not show what a controller has forgotten or measured.
+So after a fault of its host, and until the device's next setpoint, only the rating and the sun bound it. That includes dark sites.

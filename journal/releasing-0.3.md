@@ -52,7 +52,7 @@ With all three voltages, three trials had 2,870 writes that shed. A new check fa
 ## Two mends that are not in force
 | commit | its own gain | why it is reverted |
 | --- | --- | --- |
-| `674854af`: votes name the withdrawals of ranges | Seven of the eight seeds with too high a cost pass. 472006224 does not. | `slow_devices_get_their_setpoints` fails with it, and deep trees are not measured. |
+| `674854af`: votes name the withdrawals of ranges | Seven of the eight seeds with too high a cost pass. 472006224 does not. | `slow_devices_get_their_setpoints` failed with it, and deep trees were not measured. It is back as `bb09ed4e`, with [the mends that it needed](ranges.md#credit-for-room-that-nothing-needed). |
 | `59959fe8`: a node refuses a bundle that abandons an untimed device | Three new tests of real processes pass. An old or empty disk still defeats it. | It had had no test with standbys. It is [in force again](devices-without-timers.md#a-hand-back-that-is-lifted-too-early), with the two faults mended that those tests found. |
 
 ## Against the first version
