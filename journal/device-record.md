@@ -20,7 +20,7 @@ Saving exact seconds would have cost a write for each failed reading. A restart 
 ### Counting on no cap
 
 An inverter that has been replaced and has yet to answer is proved at its predecessor's cap, for those 15 minutes. Silence looks the same from both, so only one rule ends that: a session counts on no cap that it has not just read.
-We built that (`Count on no silent inverter's cap`), and ran six sessions on 300 buses from 11 o'clock, with caps of 1.5 kW and `devices-lost-at-each-forecast.toml`:
+We built that (`Count on no silent inverter's cap`, `4eb36c29`), and ran six sessions on 300 buses from 11 o'clock, with caps of 1.5 kW and `devices-lost-at-each-forecast.toml`:
 
 | seeds 8151 and 8152 | money | curtailed, in kWh | devices served by commits with `assumed` |
 | --- | --- | --- | --- |
