@@ -42,10 +42,8 @@ impl<T: Tap> Host<T> {
             return None;
         }
         let component = &shard.components[bus.component];
-        if shard.has_had_second_copy(self.has_seen_second_copy) {
-            let has_one = shard.has_second_copy(self.has_seen_second_copy);
-            controller.set_sole_until(if has_one { component.confirmed_at() } else { Instant::NEVER });
-        }
+        let has_second_copy = shard.has_second_copy(self.has_seen_second_copy);
+        controller.set_sole_until(has_second_copy.then(|| component.confirmed_at()));
         let lacks_lease = bus.supervising.is_some() && !component.has_lease(now.instant);
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
         let lacks_driver =
@@ -190,7 +188,6 @@ impl<T: Tap> Host<T> {
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
         }
-        shard.was_ever_marked_over |= supervisor.is_marked_over();
         let (number, marked_over) = (bus.config.site.bus, &mut shard.marked_over);
         if if supervisor.is_marked_over() { marked_over.insert(number) } else { marked_over.remove(&number) }
         {

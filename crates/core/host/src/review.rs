@@ -114,7 +114,7 @@ impl<T: Tap> Host<T> {
                 self.schedule.mark(Task::Controller(place));
                 self.schedule.mark(Task::Supervisor(place));
             }
-            if shard.has_had_second_copy(self.has_seen_second_copy) {
+            if shard.has_second_copy(self.has_seen_second_copy) {
                 shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
             }
         }

@@ -32,7 +32,6 @@ pub(crate) struct Shard {
     pub awaiting_lease: BTreeSet<usize>,
     /// Without standbys: the buses with a device that a second copy seems to have marked. That shows even through a cut.
     pub marked_over: BTreeSet<BusId>,
-    pub was_ever_marked_over: bool,
     pub guard: Guard,
     state: State,
     /// With standbys there is just one.
@@ -136,11 +135,6 @@ impl Shard {
     /// Whether it must reckon with a second copy, given whether the host `has_heard_of_one`.
     pub fn has_second_copy(&self, has_heard_of_one: bool) -> bool {
         self.guard == Guard::Witnesses && (has_heard_of_one || !self.marked_over.is_empty())
-    }
-
-    /// Whether it ever had to. A controller that has once been told until when it was alone must be kept up to date.
-    pub fn has_had_second_copy(&self, has_heard_of_one: bool) -> bool {
-        self.guard == Guard::Witnesses && (has_heard_of_one || self.was_ever_marked_over)
     }
 
     /// Whether its controllers may be polled.

@@ -191,11 +191,11 @@ impl<P: Payload> Agreement<P> {
 
     /// Says that a second copy of this bus may be running, and until when this one is sure to have been alone.
     ///
-    /// "I never voted" proves nothing about the other copy. So from the first call on, the bus reports and shows a
+    /// "I never voted" proves nothing about the other copy. So until `None` takes that back, the bus reports and shows a
     /// session as failed only once it has caught up, and that time has reached its deadline. Until then it is in
     /// doubt, whether it has voted or not.
-    pub fn set_sole(&mut self, until: Instant) {
-        self.dirty |= self.sole.replace(until) != Some(until);
+    pub fn set_sole(&mut self, until: Option<Instant>) {
+        self.dirty |= std::mem::replace(&mut self.sole, until) != until;
     }
 
     /// Says whether the bus is known to have been switched out. It then releases its devices, and applies nothing meanwhile.

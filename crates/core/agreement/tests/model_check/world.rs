@@ -289,7 +289,7 @@ impl World {
                 self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
-            Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole(now)),
+            Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole(Some(now))),
             Step::Provisional(bus) => {
                 self.input(scenario, bus, |bus| bus.take_provisional_forecast(scenario, now))
             }
@@ -518,9 +518,9 @@ impl World {
             self.wires = wires;
             self.former = Some(Former { index: bus, bus: former, neighbours });
             // No higher incarnation is to come, so the new one has only to catch up.
-            self.input(scenario, bus, |bus| bus.agreement.set_sole(Instant::from_micros(u64::MAX)));
+            self.input(scenario, bus, |bus| bus.agreement.set_sole(Some(Instant::from_micros(u64::MAX))));
             if scenario.bug != Some(Bug::UnconfirmedFailures) {
-                self.run_former(scenario, |bus| bus.agreement.set_sole(Instant::default()));
+                self.run_former(scenario, |bus| bus.agreement.set_sole(Some(Instant::default())));
             }
         }
         if self.restarts_left == 0 {

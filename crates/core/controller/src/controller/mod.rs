@@ -264,7 +264,7 @@ impl Controller {
 
     /// For a host that knows of a second copy: until when its lease shows that it was the only one. From the first call
     /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
-    pub fn set_sole_until(&mut self, until: Instant) {
+    pub fn set_sole_until(&mut self, until: Option<Instant>) {
         self.voting.agreement.set_sole(until);
     }
 

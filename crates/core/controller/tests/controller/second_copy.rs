@@ -21,7 +21,7 @@ fn a_displaced_controller_reports_nothing() {
 #[test]
 fn a_copy_that_knows_of_another_shows_no_failure_until_it_is_confirmed_past_the_deadline() {
     let mut feeder = Feeder::after(1);
-    feeder.buses[2].controller.set_sole_until(feeder.now);
+    feeder.buses[2].controller.set_sole_until(Some(feeder.now));
     [1, 3].into_iter().for_each(|neighbour| feeder.buses[neighbour].muted = true);
     feeder.run_session(2, 70.0);
     let has_failed = |feeder: &Feeder, bus: usize| {
@@ -31,7 +31,7 @@ fn a_copy_that_knows_of_another_shows_no_failure_until_it_is_confirmed_past_the_
     assert_eq!([0, 2].map(|bus| has_failed(&feeder, bus)), [(true, true), (false, false)]);
     assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some());
 
-    feeder.buses[2].controller.set_sole_until(feeder.now);
+    feeder.buses[2].controller.set_sole_until(Some(feeder.now));
     feeder.run(0.1);
     assert_eq!(has_failed(&feeder, 2), (true, true));
 }
@@ -57,7 +57,7 @@ fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_b
         assert!(feeder.is_applying(session));
     }
     for (bus, mut copy, disk) in copies {
-        copy.set_sole_until(feeder.now);
+        copy.set_sole_until(Some(feeder.now));
         (feeder.buses[bus].controller, feeder.buses[bus].disk) = (copy, disk);
     }
     feeder.run(70.0);
@@ -68,7 +68,7 @@ fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_b
 #[test]
 fn buses_that_are_cut_off_together_do_not_vouch_for_each_other() {
     let mut feeder = Feeder::after(1);
-    feeder.buses[1..5].iter_mut().for_each(|bus| bus.controller.set_sole_until(feeder.now));
+    feeder.buses[1..5].iter_mut().for_each(|bus| bus.controller.set_sole_until(Some(feeder.now)));
     [0, 5].into_iter().for_each(|neighbour| feeder.buses[neighbour].muted = true);
     feeder.run_session(2, 70.0);
     for bus in 1..5 {

@@ -1,5 +1,6 @@
 //! Failures that need their own network, as `feederwide sweep --keep` left them.
 
+mod changes;
 mod two_copies;
 
 use crate::checked;
@@ -213,8 +214,7 @@ fn a_successor_whose_clock_is_behind_outbids_the_former_copy() {
 
 /// A device has come to bus 4 and left it again, and its neighbour is down.
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_a_bus_that_has_had_a_moved_device_doubts_a_session_without_a_vote() {
+fn a_bus_that_has_had_a_moved_device_doubts_no_session_without_a_vote() {
     assert_recovers("doubt-after-a-move", with_witnesses(300, Profile::Field, 6, 7096));
 }
 
