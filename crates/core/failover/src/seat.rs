@@ -128,7 +128,6 @@ impl Seat {
         // spare, and this standby could never say that it has left the devices.
         for &(_, epoch) in message.news.outbid.iter().filter(|(of, _)| *of == home) {
             let counts = arrival == Arrival::Newest && self.has_candidate(from.host);
-            // A woken holder reports the very epoch of this lease, if a neighbour has told it of that.
             let is_higher = self.member.lease(now).is_some_and(|lease| lease.epoch < epoch);
             if counts && is_higher && epoch.0 <= credible.0 - CLOCKS_DIFFER_MS {
                 self.member.learn_of(epoch);

@@ -47,9 +47,12 @@ impl Grantor {
     }
 
     /// The highest epoch that it knows of, if that keeps it from ever granting this claim.
+    ///
+    /// One that it has only [learnt of](Self::learn_of) may be this very claim's, as when a neighbour tells a woken holder.
     pub fn outbids(&self, from: Process, claim: Claim) -> Option<Epoch> {
         let Stage::Chosen(epoch) = claim.stage else { return None };
-        (epoch <= self.highest && self.highest_by != Some((from, claim.number))).then_some(self.highest)
+        let is_anothers = self.highest_by.is_some_and(|by| by != (from, claim.number));
+        (epoch < self.highest || (epoch == self.highest && is_anothers)).then_some(self.highest)
     }
 
     pub fn learn_of(&mut self, epoch: Epoch) {

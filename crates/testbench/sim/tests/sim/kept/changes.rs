@@ -7,3 +7,13 @@ use super::*;
 fn a_moved_devices_mark_leaves_no_doubt_behind() {
     assert_recovers_in_both_layouts("restart-after-a-move", with_witnesses(300, Profile::Lan, 3, 571003999));
 }
+
+fn with_standbys(period_s: u64, links: Profile, machines: usize, seed: u64) -> Options {
+    Options { failover: true, witnesses: false, ..with_witnesses(period_s, links, machines, seed) }
+}
+
+/// The home of a bus that has lost a device is paused, and hears of its successor first from a neighbour.
+#[test]
+fn a_woken_holder_grants_its_successors_lease_and_is_not_waited_out() {
+    assert_recovers_in_both_layouts("woken-after-a-move", with_standbys(300, Profile::Lan, 8, 472000156));
+}
