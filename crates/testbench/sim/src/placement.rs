@@ -77,6 +77,7 @@ impl<'a> Placement<'a> {
                 self.is_home(host, bus).then(|| Equipment::new(self.case, bus, options.devices, tree));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
             Bus::new(&self.case.sites()[bus], bus, equipment, saved_iterates)
+                .revised_for(&self.scheduled_faults[bus])
         };
         let (buses, faults) = (indices.iter().map(bus).collect(), self.faults_at(host, &indices));
         Machine::new(

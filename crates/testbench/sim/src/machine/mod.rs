@@ -188,6 +188,12 @@ impl Bus {
         }
     }
 
+    /// A bus that any of these `faults` gives an old bundle has been changed before, in the bundles of all its machines.
+    pub fn revised_for(self, faults: &[ScheduledFault]) -> Self {
+        let has_changed = faults.iter().any(|fault| matches!(fault.effect, Effect::OldBundle { .. }));
+        Self { least_revision: if has_changed { EARLIER_CHANGE } else { 0 }, ..self }
+    }
+
     /// What a host that starts finds on the disk, which must hold the forecasts that were confirmed.
     fn read_disk(&self, bug: Option<Bug>, queue: &mut EventQueue) -> BTreeMap<Slot, Record> {
         let mut saved = self.disk.contents().clone();
@@ -219,12 +225,6 @@ impl Machine {
         for bus in &mut buses {
             if may_roll_back {
                 bus.disk.keep_backups();
-            }
-            if scheduled_faults
-                .iter()
-                .any(|fault| fault.bus == bus.index && matches!(fault.effect, Effect::OldBundle { .. }))
-            {
-                bus.least_revision = EARLIER_CHANGE;
             }
             bus.outage = world.has_standbys.then_some(Outage::Lease);
         }
