@@ -495,7 +495,8 @@ impl SessionCheck<'_> {
         }
         let started = self.last_change(until_s, Change::is_start);
         let resumed = self.last_change(until_s, |change| change == Change::Resumed);
-        // A bus that is paused before it has caught up stamps its boot only afterwards.
+        let paused = self.last_change(until_s, Change::is_crash);
+        // A bus that is paused before it has caught up stamps its boot only afterwards. A vote in that pause is a former copy's.
         let votes = self
             .history
             .sessions
@@ -503,7 +504,9 @@ impl SessionCheck<'_> {
             .flat_map(|own| &own.events)
             .filter(|event| event.kind == Kind::Converged);
         let had_voted = |bus: usize| {
-            votes.clone().any(|vote| vote.bus == bus && (started[bus]..resumed[bus]).contains(&vote.time_s))
+            votes.clone().any(|vote| {
+                vote.bus == bus && (started[bus]..paused[bus].min(resumed[bus])).contains(&vote.time_s)
+            })
         };
         buses.all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }

@@ -27,3 +27,9 @@ fn a_former_copy_beside_a_replaced_witness_writes_no_old_setpoint() {
 fn known_issue_a_host_that_is_replaced_twice_on_a_full_disk_drops_its_setpoints() {
     assert_recovers("two-copies-on-a-full-disk", with_witnesses(150, Profile::Uniform, 2, 471009157));
 }
+
+/// Both hosts are replaced, and their successors are paused before they catch up. A former copy votes meanwhile.
+#[test]
+fn a_former_copys_vote_does_not_make_a_survivor_of_its_paused_successor() {
+    assert_recovers("paused-successors", with_witnesses(70, Profile::Field, 2, 471006868));
+}
