@@ -13,6 +13,12 @@ use crate::{Commit, Outcomes, Output, Payload, Receipt};
 use feederwide_model::{Fingerprint, Instant};
 
 impl<P: Payload> Agreement<P> {
+    /// Says whether the host may only keep the devices' setpoints up. It could not confirm a release, so one for a commit
+    /// would make way for nobody, and only leave the devices at their fallbacks. That therefore waits.
+    pub fn set_lacks_lease(&mut self, lacks_lease: bool) {
+        self.dirty |= std::mem::replace(&mut self.lacks_lease, lacks_lease) != lacks_lease;
+    }
+
     pub(super) fn change_over(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
         if self.is_unsupplied {
             self.switch.abandon(out);
@@ -42,7 +48,8 @@ impl<P: Payload> Agreement<P> {
         }
         let can_apply = self.can_apply();
         let is_awaited = self.peers.iter().any(|peer| peer.awaits_release_for(commit.session));
-        if rewired == Rewired::Yes || can_apply || is_awaited || !self.may_have_acted_on(commit) {
+        let is_needed = can_apply || is_awaited || !self.may_have_acted_on(commit);
+        if rewired == Rewired::Yes || (is_needed && !self.lacks_lease) {
             self.switch.release(Some(commit), out);
         }
         let is_due = can_apply && self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));

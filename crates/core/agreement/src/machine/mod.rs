@@ -57,6 +57,8 @@ pub struct Agreement<P: Payload> {
     sole: Option<Instant>,
     /// See [`set_unsupplied`](Self::set_unsupplied).
     is_unsupplied: bool,
+    /// See [`set_lacks_lease`](Self::set_lacks_lease).
+    lacks_lease: bool,
     /// See [`set_lingering`](Self::set_lingering).
     is_lingering: bool,
 
@@ -161,6 +163,7 @@ impl<P: Payload> Agreement<P> {
             undecided: None,
             sole: None,
             is_unsupplied: false,
+            lacks_lease: false,
             is_lingering: false,
             session: SessionId(0),
             heard_at: Start::at(now),

@@ -281,6 +281,7 @@ impl Controller {
 
     /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
     pub fn set_hindrance(&mut self, hindrance: Option<Hindrance>) {
+        self.voting.agreement.set_lacks_lease(hindrance == Some(Hindrance::NoLease));
         if std::mem::replace(&mut self.hindrance, hindrance) != hindrance {
             self.voting.agreement.on_setpoints_changed();
         }

@@ -54,10 +54,19 @@ fn a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so() {
     assert_eq!(fleet.held(0..8), [Some(3)]);
 }
 
-/// Just before it would release its devices for session 2, machine 1 loses its only adjacent host for one that is cut off.
+#[test]
+fn a_release_that_waits_for_a_new_lease_lets_no_timer_run_out() {
+    assert_eq!(held_after_losing_the_lease(0), [Some(1)]);
+}
+
 #[test]
 #[should_panic(expected = "it has a setpoint")]
-fn known_issue_a_release_that_waits_for_a_new_lease_lets_the_timers_run_out() {
+fn known_issue_a_lease_that_is_lost_after_a_release_leaves_the_devices_released() {
+    assert_ne!(held_after_losing_the_lease(1), [None], "it has a setpoint");
+}
+
+/// So many `steps` from just before its release for session 2, machine 1 loses its only adjacent host for one that is cut off.
+fn held_after_losing_the_lease(steps: usize) -> Vec<Option<u32>> {
     let in_session_2 = || {
         let mut fleet = Fleet::new(chains(&[7]), &[0, 0, 0, 0, 1, 1, 2], false);
         let old = &mut fleet.machines[1].config;
@@ -75,13 +84,14 @@ fn known_issue_a_release_that_waits_for_a_new_lease_lets_the_timers_run_out() {
         twin.step();
         fleet.step();
     }
+    (0..steps).for_each(|_| fleet.step());
     let mut new = fleet.config(1, false);
     new.adjacent.remove(&BusId(3));
     fleet.machines[2].is_cut = true;
     fleet.reload(1, new);
     fleet.run_for(40);
     assert_eq!(fleet.statuses(1)[0].phase, Phase::Released);
-    assert_ne!(fleet.held([4]), [None], "it has a setpoint");
+    fleet.held([4])
 }
 
 /// Machine 1 gets a new neighbour, which is down.
