@@ -103,7 +103,7 @@ impl<O: Copy> Entry<O> {
                 .chain(earlier.filter(|_| !self.origin.trees.is_empty()));
             self.origin.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
-        self.review_informants(past, issued, is_fresh);
+        self.review_informants(past, issued, is_fresh && !is_forgotten);
         // In the session's own tree, another tree's word matters only if it speaks of a failure.
         let is_against = self.part == Part::NoVote || self.failed.is_some();
         let is_second_hand =

@@ -88,6 +88,11 @@ impl Past<'_> {
         self.oldest_stamp.is_some_and(|stamp| stamp <= issued)
     }
 
+    /// The same, even if the clocks that have been set forward since were behind then. The forecast itself is no evidence.
+    fn has_sure_boot_before(&self, issued: UnixTime) -> bool {
+        self.has_boot_before(issued) && self.oldest_boot.is_some_and(|boot| boot < issued)
+    }
+
     /// Whether what [covers](Self::covers) `session` may be the word of another tree, which never had it.
     pub fn may_be_second_hand(&self, session: SessionId, issued: UnixTime) -> bool {
         // Old bundles can bring back a line that is older than any commit.
@@ -102,7 +107,7 @@ impl Past<'_> {
     /// Whether the bus belongs to `tree`, and has heard from another bus of that tree that has been up since a forecast was `issued`.
     pub fn has_informant_in(&self, tree: Fingerprint, issued: UnixTime) -> bool {
         let is_around = self.membership.whole_view().is_some_and(|view| view.has_buses_of(tree))
-            && self.has_boot_before(issued);
+            && self.has_sure_boot_before(issued);
         let has_answered =
             |informant: Informant| informant.tree.has_buses_of(tree) && informant.booted <= issued;
         is_around || (self.membership.belongs_to(tree) && self.answers.informant.is_some_and(has_answered))
