@@ -26,7 +26,7 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
     });
     let is_explained = |&&(time_s, device): &&(f64, usize)| {
         faults.hit_devices(history.device(device).1, time_s..time_s)
-            || released_for(history, device, time_s)
+            || released_for(history, faults, device, time_s)
                 .any(|session| may_leave_out(history, faults, session, device))
     };
     let unexplained = history.fallbacks.iter().find(|row| !is_explained(row)).map(|&(time_s, device)| {
@@ -80,7 +80,12 @@ fn may_linger(history: &History, session: Session, bus: usize, span_s: &Range<f6
 
 /// If a fallback is the device's release, the session that has left it out since, or that did so just before
 /// with no move of this bus. A release is put on record once the devices have confirmed it, so it may be the bus's next move.
-fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<Item = Session> {
+fn released_for(
+    history: &History,
+    faults: &Faults,
+    device: usize,
+    time_s: f64,
+) -> impl Iterator<Item = Session> {
     let bus = history.device(device).1;
     let mut moves = history.moves.iter().filter(move |event| event.bus == bus);
     let last = moves.clone().rfind(|event| event.time_s <= time_s);
@@ -103,7 +108,7 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
     };
     let reloaded_s = history.changes.iter().rfind(is_reload).map_or(-NEVER, |&(at_s, ..)| at_s);
     let releases = around.filter(|event| event.kind == Kind::Release).copied();
-    releases.chain(unlogged_release(history, bus, time_s)).filter_map(move |release| {
+    releases.chain(unlogged_release(history, faults, bus, time_s)).filter_map(move |release| {
         let since_s = if release.time_s > reloaded_s { reloaded_s } else { -NEVER };
         // A setpoint that arrives after the decision finds the release on record as a fallback already.
         let is_told_before = |session| {
@@ -125,15 +130,19 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
     })
 }
 
-/// The release for the newest commit, if `bus` owed that at `time_s`, and was killed before it could put it on record.
-fn unlogged_release(history: &History, bus: usize, time_s: f64) -> Option<Event> {
-    let &(killed_s, _, change) =
+/// The release for the newest commit, if `bus` owed that at `time_s`, and was stopped before it could put it on record. That
+/// is at once, unless a fault at its devices or next door kept it from confirming.
+fn unlogged_release(history: &History, faults: &Faults, bus: usize, time_s: f64) -> Option<Event> {
+    let &(stopped_s, _, change) =
         history.changes.iter().find(|&&(at_s, at, _)| at == bus && at_s >= time_s)?;
     let mut events = history.sessions.values().flat_map(|own| &own.events);
     let commit = events.rfind(|event| event.kind == Kind::Decide && event.time_s <= time_s)?;
     let has_moved =
-        |event: &Event| event.bus == bus && event.session >= commit.session && event.time_s <= killed_s;
-    let is_cut_short = change == Change::Killed && killed_s - time_s <= CONFIRMED_WITHIN_S;
+        |event: &Event| event.bus == bus && event.session >= commit.session && event.time_s <= stopped_s;
+    let confirming_s = time_s..time_s + CONFIRMED_WITHIN_S;
+    let is_cut_short = (change == Change::Killed && stopped_s <= confirming_s.end)
+        || faults.hit_devices(bus, confirming_s.clone())
+        || history.neighbours(bus).any(|other| faults.hit_host(other, confirming_s.clone()));
     (is_cut_short && !history.moves.iter().any(has_moved)).then_some(Event {
         time_s,
         bus,
