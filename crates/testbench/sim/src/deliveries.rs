@@ -74,7 +74,9 @@ impl Deliveries {
             });
         }
         if let HostEvent::Refused(session, why) = &entry.what
-            && (self.explains(entry.bus, entry.at, why) || self.is_outvoted(entry.bus, entry.at, why))
+            && (self.explains(entry.bus, entry.at, why)
+                || self.is_outvoted(entry.bus, entry.at, why)
+                || self.awaited_bundle(entry, *session, why))
         {
             self.buses[entry.bus].refused.push(*session);
         }
@@ -176,6 +178,13 @@ impl Deliveries {
             }),
             _ => false,
         }
+    }
+
+    /// Whether a forecast did not fit when it was issued, and has waited out a pause ahead of the bundle that it fits.
+    fn awaited_bundle(&self, refusal: &Entry, session: Session, why: &ForecastError) -> bool {
+        matches!(why, ForecastError::Invalid(_))
+            && refusal.at <= self.buses[refusal.bus].pause.end
+            && self.explains(refusal.bus, self.issued(session), why)
     }
 
     /// Whether most clocks of the bus's tree were behind by the lead that it found. To every bus that looks just like a

@@ -488,7 +488,10 @@ impl Machine {
                 let taken = process.host.on_forecast(reading, bus, *record.clone(), &mut queue.outputs);
                 self.carry_out_all(queue);
                 let place = self.place_of(bus);
-                if let (Err(why), None) = (&taken, self.shard_of(bus)) {
+                // The tap sees only what a controller refuses, and a home may have none.
+                if let Err(why) = &taken
+                    && self.shard_of(bus).is_none_or(|home| home == self.number)
+                {
                     queue.log(
                         self.buses[place].index,
                         HostEvent::Refused(meant(record.forecast.session), why.clone()),

@@ -1,4 +1,4 @@
-//! Failures that followed a change of the bundles.
+//! Failures of whole hosts, whose bundles or leases change.
 
 use super::*;
 
@@ -25,4 +25,50 @@ fn a_home_that_has_had_an_old_bundle_applies_what_its_standby_committed() {
         "handback-after-old-bundles",
         with_standbys(150, Profile::Radio, 8, 472000302),
     );
+}
+
+/// The only adjacent host dies, and comes back with a clock that stands still. It commits, but grants no lease for 30 s.
+#[test]
+fn a_host_that_hears_of_a_commit_without_its_lease_keeps_the_setpoints_up() {
+    assert_recovers("commit-without-a-lease", with_witnesses(300, Profile::Bursty, 2, 471001471));
+}
+
+/// Buses 0 and 1 lose their disks just after a commit, and their clock is 7 s behind. The rest are switched out and in again.
+#[test]
+fn a_boot_that_a_part_of_the_tree_has_stamped_too_early_disowns_no_commit() {
+    assert_recovers_in_both_layouts("stamped-in-a-part", with_witnesses(150, Profile::Bursty, 2, 571001253));
+}
+
+#[test]
+fn a_release_that_a_fault_keeps_off_the_record_is_no_fallback() {
+    let real = Options { layout: LinkLayout::Real, ..with_standbys(150, Profile::Radio, 5, 473002066) };
+    assert_recovers("silent-after-its-release", real);
+    assert_recovers("unconfirmed-release", with_witnesses(70, Profile::Bursty, 2, 571005821));
+}
+
+#[test]
+fn a_refusal_counts_although_the_host_has_no_controller_for_the_bus() {
+    assert_recovers("refused-before-the-boot", with_witnesses(150, Profile::Lan, 2, 471006784));
+    assert_recovers("refused-after-a-pause", with_witnesses(150, Profile::Field, 2, 471003148));
+}
+
+/// One of three hosts is dead, and the clock of another is far behind.
+#[test]
+#[should_panic(expected = "no bus received the forecast")]
+fn known_issue_two_live_hosts_with_different_clocks_refuse_a_late_forecast() {
+    let real = Options { layout: LinkLayout::Real, ..with_standbys(300, Profile::Radio, 3, 473001161) };
+    assert_recovers("late-among-two-of-three", real);
+}
+
+#[test]
+#[should_panic(expected = "no bus received the forecast")]
+fn known_issue_buses_that_are_switched_out_while_joining_log_no_session() {
+    assert_recovers("switched-out-while-joining", with_witnesses(70, Profile::Field, 3, 571007693));
+}
+
+/// Both hosts mark a moved device just after one has restarted, which is how a forgotten successor looks.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_device_that_moves_as_a_neighbour_restarts_leaves_doubt_behind() {
+    assert_recovers("mark-beside-a-restart", with_witnesses(150, Profile::Lan, 2, 571008468));
 }
