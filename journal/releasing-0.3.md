@@ -43,7 +43,7 @@ On `c89a7b91`, 28 failed. The few hundred seeds that each change had been given 
 | A session waits for a moved device's former host | 472000156, 472000694, 472001764 | That wait outlasts the calm that the check allows. In the first it held a changeover up for 410 s. |
 | A device fell back with no fault of its own | 471001471, 473002066 | In the first the only adjacent host died in a changeover. In the second the device seems to have fallen silent just after its release, which was then never recorded. |
 
-But for the first row, these causes were read from the scripts and the events, and not followed in the code.
+But for the first row, these causes were read from the scripts and the events, and not followed in the code. [Several were wrong](failing-seeds.md).
 
 ## The audit's shedding trial
 It had checked nothing, since no inverter shed. Its meter gave 0 V on two phases. Since a node takes such phases as unwired, the power was three times what the current allowed, and the reading was absurd.
