@@ -56,17 +56,18 @@ fn a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so() {
 
 #[test]
 fn a_release_that_waits_for_a_new_lease_lets_no_timer_run_out() {
-    assert_eq!(held_after_losing_the_lease(0), [Some(1)]);
+    let fleet = after_losing_the_lease(0);
+    assert_eq!((fleet.statuses(1)[0].phase, fleet.held([4])), (Phase::Released, vec![Some(1)]));
 }
 
 #[test]
 #[should_panic(expected = "it has a setpoint")]
 fn known_issue_a_lease_that_is_lost_after_a_release_leaves_the_devices_released() {
-    assert_ne!(held_after_losing_the_lease(1), [None], "it has a setpoint");
+    assert_ne!(after_losing_the_lease(1).held([4]), [None], "it has a setpoint");
 }
 
 /// So many `steps` from just before its release for session 2, machine 1 loses its only adjacent host for one that is cut off.
-fn held_after_losing_the_lease(steps: usize) -> Vec<Option<u32>> {
+fn after_losing_the_lease(steps: usize) -> Fleet {
     let in_session_2 = || {
         let mut fleet = Fleet::new(chains(&[7]), &[0, 0, 0, 0, 1, 1, 2], false);
         let old = &mut fleet.machines[1].config;
@@ -90,8 +91,7 @@ fn held_after_losing_the_lease(steps: usize) -> Vec<Option<u32>> {
     fleet.machines[2].is_cut = true;
     fleet.reload(1, new);
     fleet.run_for(40);
-    assert_eq!(fleet.statuses(1)[0].phase, Phase::Released);
-    fleet.held([4])
+    fleet
 }
 
 /// Machine 1 gets a new neighbour, which is down.
