@@ -49,6 +49,24 @@ The metrics and the other tools here added 0.1 MB.
 (exposure 1.5), and runs its command as its user. A trace of a session made no system call outside the unit's filter but
 SQLite's `fchown`, which it makes only as root.
 
+## An operator's day on 1,000 processes
+
+`generate --buses 4000 --trees 10 --depth 30 --start 12 --seed 4401` ran on 1,000 real nodes with standbys, over loopback. Its 3,000 devices were simulated, and had no meters.
+The build was the dev profile. The nodes got under 4 of the machine's 32 cores, whose load average was 230 to 830 from this and other work. Each figure is one run.
+
+| step | outcome |
+| --- | --- |
+| the service, every 40 s, with no export allowed at any source | 4 of 5 sessions were applied at all 4,000 buses, in 10 to 16 s. **One was not decided before the next.** The load was then 830, and shards lost their leases 1,325 times in two minutes |
+| its active copy and 10 hosts are killed | the other copy issued the next session, and no number or period was lost |
+| all solar off | 1,811 inverters had read the cap back after 1.8 s. Given 1 s after those kills, all had within the 9 s that the command waited |
+| 20 inverters from a table | 80 hosts were affected. It took 25 s, with the first delivery to all 1,000 through a stand-in for `ssh` |
+| draining a host; handing every device back | 7.0 s; 3.2 s |
+| the live view | a summary of 296 kB in 4 ms, from 174 MB of memory. Chromium showed the 10 dead hosts and their standbys |
+| a minute's history, in a second run without sessions and with a sample every 10 s | 5.8 s for the fleet, and 1.0 s for one device across its takeover. With 10 hosts dead it named them, and exited with 1 |
+
+The same steps on eight nodes with pymodbus devices found that the live view went on showing the old fleet after a change, and [a gap in the history](service.md#the-history). Both are mended.
+**After devices are added, the service issues no session for any tree until its table has their rows.** That stays, since a row that it made up would be a forecast that nobody gave.
+
 ## The live view
 
 An operator had `status`, which prints a row for each node, and Prometheus metrics. Neither shows *where* in the network a session is
