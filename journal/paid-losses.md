@@ -118,9 +118,25 @@ So a bound on the angles, which we had thought to be the missing piece, would ga
 The stiffness had been capped at 0.2 typical prices. With a cheap energy price the premium is more than the typical price, and the IEEE 34 had no bound in four of four sessions. It now has all four.
 On 152 other sessions the change proved one more and lost none. A share of 0.8 lost two.
 
+## Both changes, on new seeds
+
+These are the first case's feasible sessions with seeds 7301 to 7320, of which 14 have any. Each is one run of `sim --period-s 70`, and `verify` found no promise broken.
+
+| | applied | cost not proved | not converged |
+| --- | --- | --- | --- |
+| positive price, before | 34 | 4 | 1 |
+| now | 35 | 4 | 0 |
+| negative price, before | 22 | 14 | 4 |
+| now | 23 | 17 | 0 |
+
+So the iteration no longer fails, but each session that it lost is now lost by the bound. The stiffer legs gained two of 79, far less than on the cases that we tuned on. Seeds 9101 to 9103 still apply 3 of 9, and the other six all fail as unproved.
+The false report of seed 9102 did not recur in `sim` even before the changes. We saw only its beginning, in the three sessions above that sought a nearest miss.
+
+At the usual prices, with the new seeds 7401 to 7403 at noon on `field`, ckt7 applied 12 of 12 sessions. So did the European feeder, whose cold ones took 45 to 50 s.
+
 ## The first session of the IEEE 8500
 
 It is not mended. The deadline holds about 395 hops of solving, which is one crossing of its 377. Three warm sessions need 80 to 120. Three cold ones at noon were still 6 to 17 tolerances beyond a limit at hop 640,
 and in two evenings most waves had no power flow at all. A variant of the changes above left that as it was: 47 tolerances at hop 400, against 64. Ignoring the limits for the first 14 s, with a longer soft start, gave 65.
 
-"Try other bounds and slopes where losses earn money" has all these variants as a patch.
+"Try other bounds and slopes where losses earn money" (abf0face) has all these variants as a patch.
