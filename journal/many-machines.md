@@ -1,7 +1,7 @@
 # Many machines
 
 On 20 to 300 machines, sessions took the same time as in the simulator to within a second. The first run on 1,000 took three attempts: its cold session was late, and its record passes only if the clocks are allowed 0.2 s.
-[The results](../docs/results.md) say what has been measured since.
+[A whole region](#the-run), with 1,000 hosts on 100 machines, lost no lease without a fault. But it served only 93.2%, and `verify` rejected one commit.
 
 *From outside the repository:* the second check's verdicts.
 
@@ -233,3 +233,65 @@ In attempt 1 the split took a third of the hosts while another was cut off. So f
 
 We had guessed that a session is busiest two seconds in. It was the first second in seven of these nine sessions, so the power is now cut at 0.7 s.
 The plant's machine used 3.5% of a core for 390 devices. Each is to have 12,500, so they get four cores, which makes 216 in all.
+
+Attempt 1's stores had the same checksums before the power cut as after it, so they lost no write. The script had killed their nodes half a second earlier.
+
+A third rehearsal tried a new kit with the release build: 2,520 buses on 21 processes of one machine, seed 770101, three sessions. It served every reachable device, lost no lease and broke no promise. A dead zone was taken over in 5.9 to 6.0 s.
+
+### The run
+
+**The groups kept their leases.** No host without a fault lost one, and every shard whose holder failed was taken over. But by the test that we set, the answer is not a full yes: **`verify` rejects one commit,**
+for a reason that has nothing to do with leases. **And we could not show that a store lost a write.** The served share also misses its target.
+
+There was one attempt, with the release build of `88483213`. It held 104 virtual machines (AMD EPYC) for 29 minutes, which cost 104 core-hours. Their traffic went through tunnels that use their own cores, with an MTU of 1,500, and their speeds may differ twofold.
+
+    feederwide generate case --region --start 11.5 --sessions 5 --seed 770100
+    feederwide provision case --hosts case/hosts.txt --failover --out draft
+    scripts/place.py draft MACHINE... > hosts.txt
+    feederwide provision case --hosts hosts.txt --bench --failover --plant PLANT... --links bursty --emulate --layout real --real-delay-ms 70
+
+A round trip between the hosts' machines was set to 100 to 140 ms, and 1.9% of the datagrams went missing at rest. The paths to the devices were not slowed. The period was 300 s, and we stopped 120 s into the fifth session.
+The faults were those of `outages.toml`, with 14 site outages in that time, and these three. We drew their places at random beforehand, with the first two zones among the largest tree's.
+
+| fault | hosts | when | standbys had the leases after |
+| --- | --- | --- | --- |
+| one machine's disk is full, and saves fail | 10 | from 120 s before session 1 until 200 s into it | 5.4 to 7.9 s |
+| a zone loses its power, and its devices go dark. That is 15% of the largest tree | 50 | 0.66 to 0.82 s into session 2, for 400 s | 5.5 to 7.6 s; in the simulator, 5.5 to 7.0 |
+| two zones are split from the rest | 100, one of them dead already | from 1.2 to 32.1 s into session 4 | 5.8 to 7.5 s |
+| site outages | 14 times one | | 5.5 to 7.0 s |
+
+The first second was the busiest of every session: the nodes used 121 to 130 core-seconds in it. The script, and so the simulator and `verify`, had the split from 0.7 to 30.7 s.
+
+**The clocks** were -29 to 17 ms off before the run and -58 to 30 ms after it, each to within 3 ms. From those we fixed the allowance at 0.092 s, and only then merged the record.
+
+**The leases.** The logbooks have 282 that ended. For 114 the host was split off, cut off or out of disk space just then. The other 168 were a standby's, and the home had the lease within 2.0 s, or 0.4 s in the median. No two live hosts held one at once, and no node ended by itself.
+
+| | on the machines | `sim`, with the same build and script |
+| --- | --- | --- |
+| served, of 234,502 reachable | **93.2%** (99 asked, or 95 with an area outage) | 94.2% |
+| on the largest tree | **78.7%** (97 asked) | 82.0% |
+| on the other nine | all but 2 devices | all but 2 |
+| served by a commit with a mark | 50.5% | 51.2% |
+| tree-sessions committed | 49 of 50 | 49 of 50 |
+| the last device was told after: median and p99 of the commits | 5.2 and 53.0 s | 5.0 and 63.1 s |
+| the same in the largest tree's five sessions | 7.3, 25.1, 48.0, **failed**, 53.0 s | 11.0, **failed**, 50.6, 21.5, 63.1 s |
+| `verify` rejects | one commit: session 5 declares a current 153.5% over its limit | one commit: session 3 declares 29.5% |
+| outside the limits, summed over the trees | 1,022 s | 881 s |
+| a host's data: mean, median and most, in GB a month | **6.8** (5 asked), 5.6, 32.9 | 6.5, 5.4, 45.4 |
+| a node's processor time | 9.0 s on average in 1,320 s, and 19.8 at most | 3,802 s for all 1,000, with the plant |
+| a node's greatest resident memory | 41 MB in the median, and 73 at most | 17.9 GB for all |
+
+The p99 of 49 commits is the slowest. The data has no forecasts or monitoring, and the last 180 s are filled in at the rate of the last 40. A node's processor time includes its logbook and a request for its status each second.
+
+| a whole machine, with its tunnels and scripts | cores busy on average | in its busiest second | memory in use |
+| --- | --- | --- | --- |
+| ten hosts on two cores: the median, and the most | 0.16, 0.24 | 1.8, 2.0 | 638, 822 MB |
+| a plant on four cores: the most | 0.37 | 1.4 | 390 MB |
+
+- **The rejected commits overstate an exposure:** no left-out device comes near the declared current. [The simulator had shown that before](accepting-a-region.md#new-seeds-after-that-mend). `verify` found nothing else. No second checker read this record.
+- **The largest tree lost the session of the split,** as "not converged". All but 141 of its buses had voted by 12.1 s, and those were on the source's host and one next to it. So the takeovers were not what it waited for. We did not trace it further.
+- **The simulator lost another session,** that of the power cut. Its split also differs, since `cut` parts each of the hundred hosts from the others too. So it foretold the totals well, but not which hard session fails.
+- **The other trees' slowest sessions, of 34 to 39 s,** each had two late buses, at a device that dropped out within seconds of the forecast. The simulator has the same three.
+- **Limits were exceeded for 263 s after the setpoints had been reached,** on three lines, by up to 20% of a rating. Each time, a device beyond that line had dropped out after the commit.
+- **No store was seen to lose a write.** The power cut itself ended the nodes this time, their disks were held to 1,000 operations a second, and a watcher took each store's checksum as it changed. Afterwards 42 stores were as it had last seen them, and 8 were longer.
+  None was shorter. A node syncs as soon as it writes, so that disk was probably still too fast. Only the simulator and `run`'s damaged folders test such a loss.
