@@ -231,3 +231,10 @@ reported the device as out of reach. Renewals are now extended too, for as long 
 
 It took them from the record, so a needlessly wide range excused any cost. It now bounds each by the device's cap, curve and last setpoints. The record does not show what a controller has forgotten or measured.
 So after a fault of its host, and until the device's next setpoint, only the rating and the sun bound it. That includes dark sites.
+
+### On new seeds
+
+With these mends, and before the other changes of that day, 1,400 new seeds had no finding: 550 with `--failover` (from 572000000 with curves and caps, and 572001000), 450 with `--sites --layout real` too (573000000, 573001000),
+220 of those unbalanced (574000000, 574001000), and 180 with untimed devices (572100000, 572200000). The bugs struck about one seed in 1,750 with standbys, so that cannot show them gone.
+
+The reference case at noon with 5% of its devices silent (`--seed 572001`) committed 5 of 5 sessions without a mark, and applied them after 30.5 to 34.0 s. Five commits cannot show a share of 99%.
