@@ -63,7 +63,7 @@ fn known_issue_two_live_hosts_with_different_clocks_refuse_a_late_forecast() {
 #[test]
 #[should_panic(expected = "no bus received the forecast")]
 fn known_issue_buses_that_are_switched_out_while_joining_log_no_session() {
-    assert_recovers("switched-out-while-joining", with_witnesses(70, Profile::Field, 3, 571007693));
+    assert_recovers("switched-out-before-joining", with_witnesses(70, Profile::Field, 3, 571007693));
 }
 
 /// Both hosts mark a moved device just after one has restarted, which is how a forgotten successor looks.
