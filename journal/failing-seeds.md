@@ -28,3 +28,12 @@ Each seed passed with the batch that had its fix. The fixes were not run one by 
 | 473001161, 572000696 | Few hosts are up, and a clock is far behind. In the first, a late forecast cannot be told from one from the future, so it is refused. In the second, one host refuses it, and the others hold it without a lease. |
 | 571007693 | The only buses that took the forecast were joining, and were switched out 2 s later. |
 | 571008468 | A mark just after a neighbour's restart makes a host give way to a forgotten successor, and believe in a second copy for good. A moved device can make that mark. |
+| 571010772 | No bus took the forecast. It is not traced. |
+
+## New seeds
+| sweep | before | after, with all the other mends of that day |
+| --- | --- | --- |
+| plain | 10 of 10,000 fail, from 571000000 | 3,000 from 571010000 were cut short, with one failure so far |
+| `--failover` | 4 of 6,000, from 572000000 | 0 of 1,000, from 572010000 |
+
+That is too few to give a new rate.
