@@ -1,7 +1,7 @@
 # Many machines
 
 On 20 to 300 machines, sessions took the same time as in the simulator to within a second. The first run on 1,000 took three attempts: its cold session was late, and its record passes only if the clocks are allowed 0.2 s.
-[A whole region](#the-run), with 1,000 hosts on 100 machines, lost no lease without a fault. But it served only 93.2%, and `verify` rejected one commit.
+[A whole region](#the-run), with 1,000 hosts on 100 machines, lost no lease without a fault. But it served only 93.2%, and `verify` rejects two commits. A later build has neither fault in the simulator, and has not run on many machines.
 
 *From outside the repository:* the second check's verdicts.
 
@@ -240,7 +240,7 @@ A third rehearsal tried a new kit with the release build: 2,520 buses on 21 proc
 
 ### The run
 
-**The groups kept their leases.** No host without a fault lost one, and every shard whose holder failed was taken over. But by the test that we set, the answer is not a full yes: **`verify` rejects one commit,**
+**The groups kept their leases.** No host without a fault lost one, and every shard whose holder failed was taken over. But by the test that we set, the answer is not a full yes: **`verify` rejected one commit, and a later version of it rejects two,**
 for a reason that has nothing to do with leases. **And we could not show that a store lost a write.** The served share also misses its target.
 
 There was one attempt, with the release build of `88483213`. It held 104 virtual machines (AMD EPYC) for 29 minutes, which cost 104 core-hours. Their traffic went through tunnels that use their own cores, with an MTU of 1,500, and their speeds may differ twofold.
@@ -251,7 +251,7 @@ There was one attempt, with the release build of `88483213`. It held 104 virtual
     feederwide provision case --hosts hosts.txt --bench --failover --plant PLANT... --links bursty --emulate --layout real --real-delay-ms 70
 
 A round trip between the hosts' machines was set to 100 to 140 ms, and 1.9% of the datagrams went missing at rest. The paths to the devices were not slowed. The period was 300 s, and we stopped 120 s into the fifth session.
-The faults were those of `outages.toml`, with 14 site outages in that time, and these three. We drew their places at random beforehand, with the first two zones among the largest tree's.
+The faults were those of `outages.toml`, with 14 site outages in that time, and these three. We drew their places at random beforehand, with the dark zone and one of the split ones among the largest tree's.
 
 | fault | hosts | when | standbys had the leases after |
 | --- | --- | --- | --- |
@@ -275,7 +275,7 @@ The first second was the busiest of every session: the nodes used 121 to 130 cor
 | tree-sessions committed | 49 of 50 | 49 of 50 |
 | the last device was told after: median and p99 of the commits | 5.2 and 53.0 s | 5.0 and 63.1 s |
 | the same in the largest tree's five sessions | 7.3, 25.1, 48.0, **failed**, 53.0 s | 11.0, **failed**, 50.6, 21.5, 63.1 s |
-| `verify` rejects | one commit: session 5 declares a current 153.5% over its limit | one commit: session 3 declares 29.5% |
+| that build's `verify` rejects | one commit: session 5 declares a current 153.5% over its limit | one commit: session 3 declares 29.5% |
 | outside the limits, summed over the trees | 1,022 s | 881 s |
 | a host's data: mean, median and most, in GB a month | **6.8** (5 asked), 5.6, 32.9 | 6.5, 5.4, 45.4 |
 | a node's processor time | 9.0 s on average in 1,320 s, and 19.8 at most | 3,802 s for all 1,000, with the plant |
@@ -288,10 +288,24 @@ The p99 of 49 commits is the slowest. The data has no forecasts or monitoring, a
 | ten hosts on two cores: the median, and the most | 0.16, 0.24 | 1.8, 2.0 | 638, 822 MB |
 | a plant on four cores: the most | 0.37 | 1.4 | 390 MB |
 
-- **The rejected commits overstate an exposure:** no left-out device comes near the declared current. [The simulator had shown that before](accepting-a-region.md#new-seeds-after-that-mend). `verify` found nothing else. No second checker read this record.
+- **The rejected commits overstate an exposure:** no left-out device comes near the declared current. [The simulator had shown that before](accepting-a-region.md#new-seeds-after-that-mend). The `verify` of `1e744636` also rejects session 2, which declares 17.5%. Neither found anything else. No second checker read this record.
 - **The largest tree lost the session of the split,** as "not converged". All but 141 of its buses had voted by 12.1 s, and those were on the source's host and one next to it. So the takeovers were not what it waited for. We did not trace it further.
 - **The simulator lost another session,** that of the power cut. Its split also differs, since `cut` parts each of the hundred hosts from the others too. So it foretold the totals well, but not which hard session fails.
 - **The other trees' slowest sessions, of 34 to 39 s,** each had two late buses, at a device that dropped out within seconds of the forecast. The simulator has the same three.
 - **Limits were exceeded for 263 s after the setpoints had been reached,** on three lines, by up to 20% of a rating. Each time, a device beyond that line had dropped out after the commit.
 - **No store was seen to lose a write.** The power cut itself ended the nodes this time, their disks were held to 1,000 operations a second, and a watcher took each store's checksum as it changed. Afterwards 42 stores were as it had last seen them, and 8 were longer.
   None was shorter. A node syncs as soon as it writes, so that disk was probably still too fast. Only the simulator and `run`'s damaged folders test such a loss.
+
+### The same script on a later build
+
+The large trees' slow votes and their declarations were mended while the machines ran, without this seed. So we simulated the same case and script once more at `1e744636`. **That build has not run on many machines.**
+This simulation took the trees in parts of 40,000 buses, so its groups are less widely spread. The first had `--buses-at-once 120000`. Many changes lie between the two, and we did not measure each.
+
+| `sim` at | `88483213` | `1e744636` |
+| --- | --- | --- |
+| served | 94.2% | all but 3 of 234,502 |
+| served by a commit with a mark | 51.2% | 57.0% |
+| the last device was told after: median and p99 | 5.0 and 63.1 s | 4.4 and 43.7 s |
+| the same in the largest tree's sessions | 11.0, failed, 50.6, 21.5, 63.1 s | 8.5, 24.7, 43.7, 21.4, 11.1 s |
+| `verify` | rejects one commit | passes |
+| a host's data: mean and most, in GB a month | 6.5, 45.4 | 5.2, 20.8 |
