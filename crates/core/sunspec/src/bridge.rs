@@ -84,7 +84,7 @@ impl Controls {
             }
             None => {}
         }
-        let outcome = self.switch_off(writer, limit.map(|(limit, _)| limit.enable)).await;
+        let outcome = self.switch_off(writer, limit.map(|(limit, _)| limit.enable)).await?;
         outcome.and(match curves.and(self.volt_var.as_ref()) {
             Some(own) => own.bridge(writer, bridge).await,
             None => self.fallback_curve(writer).await,

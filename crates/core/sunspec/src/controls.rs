@@ -207,7 +207,7 @@ impl Controls {
                 self.real.release(writer).await
             }
             Change::Release => {
-                let outcome = self.switch_off(writer, None).await;
+                let outcome = self.switch_off(writer, None).await?;
                 outcome.and(self.spares.release(writer).await).and(self.fallback_curve(writer).await)
             }
             Change::Bridge(bridge) => self.bridge(writer, bridge).await,
@@ -330,8 +330,13 @@ impl Controls {
         writer.try_span([self.real.enable, reactive.enable], to).await
     }
 
-    /// The cap comes back before the setpoint goes, unless that is the switch to `keep`. A control that fails does not keep the others in force.
-    pub async fn switch_off(&self, writer: &mut Writer<'_>, keep: Option<Register>) -> Result<(), Fault> {
+    /// The cap comes back before the setpoint goes, unless that is the switch to `keep`. A control that fails does not keep the others in force,
+    /// and gives the inner error. The outer one ends the request, so that real power which waits for its timer keeps its reactive power.
+    pub async fn switch_off(
+        &self,
+        writer: &mut Writer<'_>,
+        keep: Option<Register>,
+    ) -> Result<Result<(), Fault>, Fault> {
         let mut outcome = Ok(());
         if let Some(ramp) = self.ramp {
             outcome = writer.ensure(ramp, RELEASED_RAMP).await;
@@ -342,10 +347,14 @@ impl Controls {
                 outcome = outcome.and(self.switch_both(writer, DISABLED).await.map(drop));
             }
             if control.read(writer.device).await?.is_in_force {
-                outcome = outcome.and(control.release(writer).await);
+                let is_timed_real = control.enable == self.real.enable && control.timer.is_some();
+                match control.release(writer).await {
+                    Err(fault) if is_timed_real => return outcome.and(Err(fault)),
+                    released => outcome = outcome.and(released),
+                }
             }
         }
-        outcome
+        Ok(outcome)
     }
 
     pub async fn fallback_curve(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {

@@ -87,6 +87,24 @@ fn reactive_power_is_released_although_the_case_now_fixes_the_power_factor() {
 }
 
 #[test]
+fn reactive_power_stays_while_real_power_cannot_be_released() {
+    let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
+    for device in [DEVICE, CURVED] {
+        let rig = Rig::new();
+        let mut unit = rig.unit(device);
+        unit.visit(hold());
+        rig.served().rule = Box::new(move |span| !span.contains(&real));
+        unit.read().unwrap();
+        assert!(unit.write(Change::Release).is_err());
+        rig.served().rule = Box::new(|_| true);
+        assert!(!unit.visit(Change::Release).contents.is_in_force);
+        for words in rig.served().history.iter().filter(|words| words[real] == 1) {
+            assert!(words[reactive] == 1 || words[ACTIVE_CURVE + 13] != 0, "real power is left alone");
+        }
+    }
+}
+
+#[test]
 fn no_write_leaves_real_power_without_its_reactive_power() {
     let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
     let read_only = at(CONTROLS, Model704::W_SET_RVRT_REM);
