@@ -183,7 +183,7 @@ impl Deliveries {
     /// Whether a forecast did not fit when it was issued, and has waited out a pause ahead of the bundle that it fits.
     fn awaited_bundle(&self, refusal: &Entry, session: Session, why: &ForecastError) -> bool {
         matches!(why, ForecastError::Invalid(_))
-            && refusal.at <= self.buses[refusal.bus].pause.end
+            && refusal.at == self.buses[refusal.bus].pause.end
             && self.explains(refusal.bus, self.issued(session), why)
     }
 

@@ -142,7 +142,8 @@ fn unlogged_release(history: &History, faults: &Faults, bus: usize, time_s: f64)
     let confirming_s = time_s..time_s + CONFIRMED_WITHIN_S;
     let is_cut_short = (change == Change::Killed && stopped_s <= confirming_s.end)
         || faults.hit_devices(bus, confirming_s.clone())
-        || history.neighbours(bus).any(|other| faults.hit_host(other, confirming_s.clone()));
+        || (time_s - commit.time_s <= CONFIRMED_WITHIN_S
+            && history.neighbours(bus).any(|other| faults.hit_host(other, confirming_s.clone())));
     (is_cut_short && !history.moves.iter().any(has_moved)).then_some(Event {
         time_s,
         bus,

@@ -505,7 +505,7 @@ impl SessionCheck<'_> {
             .filter(|event| event.kind == Kind::Converged);
         let had_voted = |bus: usize| {
             votes.clone().any(|vote| {
-                vote.bus == bus && (started[bus]..paused[bus].min(resumed[bus])).contains(&vote.time_s)
+                vote.bus == bus && (started[bus]..=paused[bus].min(resumed[bus])).contains(&vote.time_s)
             })
         };
         buses.all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
