@@ -132,8 +132,11 @@ fn a_node_does_not_forget_a_device_without_a_timer_whose_hand_back_was_lifted() 
     wait_until("the bundle is taken or refused", || host.read("log").contains("reload"));
     assert_says(&host.read("log"), refusal);
     host.kill();
+    let validate = format!("feederwided validate bundles/{}", host.name());
+    bench.refuses(&validate, refusal);
     bench.refuses(&format!("feederwided run bundles/{}", host.name()), refusal);
     bench.succeed("change case --bundles bundles --released 1");
+    bench.succeed(&validate);
     host.start();
 }
 

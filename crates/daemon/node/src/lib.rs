@@ -32,6 +32,7 @@ mod wire;
 pub use bundle::*;
 pub use clock::unix_micros;
 pub use daemon::{die_with_parent, run, validate};
+pub use engine::untimed::check_start as check_untimed_devices;
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, FlowRow, Heading, Row, RowsWanted, Submission};
 pub use history::ACCOUNT_COLUMNS;

@@ -62,7 +62,10 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
             )?;
         }
         let finding = match read_store(&data_dir, bundle.store_owner()) {
-            Ok(Some(_)) => "the store can be read".to_owned(),
+            Ok(Some(saved)) => {
+                feederwide_node::check_untimed_devices(&bundle, &saved).map_err(bad_input)?;
+                "the store can be read".to_owned()
+            }
             Ok(None) => "there is no store. The node would start with an empty one".to_owned(),
             Err(StoreError::InUse) => "a running node is too busy with the store for a check".to_owned(),
             Err(StoreError::OtherFleet) => {

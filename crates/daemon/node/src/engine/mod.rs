@@ -7,7 +7,7 @@ mod handle;
 mod load;
 mod orders;
 mod status;
-mod untimed;
+pub(crate) mod untimed;
 
 pub(crate) use handle::Handle;
 

@@ -25,8 +25,8 @@ pub(super) fn check_reload(
     refuse_abandoned(bundle, counting, |list| format!("run `feederwide change` with `--released {list}`"))
 }
 
-/// Likewise against its disk.
-pub(super) fn check_start(bundle: &Bundle, saved: &Saved) -> Result<(), BundleError> {
+/// Refuses a bundle that abandons a device without a timer, which by the `saved` records may hold a setpoint.
+pub fn check_start(bundle: &Bundle, saved: &Saved) -> Result<(), BundleError> {
     check_reload(bundle, &newest_in(saved), &BTreeSet::new())
 }
 
