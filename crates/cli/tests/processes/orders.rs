@@ -329,6 +329,24 @@ fn a_section_that_was_switched_out_returns_under_the_orders_that_were_given_mean
 }
 
 #[test]
+fn a_cap_stays_in_an_inverter_whose_host_has_all_its_buses_switched_out() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"; 2].into_iter());
+    bench.write("case/switches.csv", "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n");
+    let hosts = bench.provision_buses(&["0 1", "2"].map(String::from), "--links lan");
+    let inverters = Inverters::start("inverters.py", "127.0.0.1", &["704-capped"; 2]);
+    for (at, host) in hosts.iter().enumerate() {
+        host.drive(&format!("revert_s = 8\nwrite_delay_s = 2\n{}", inverters.units("127.0.0.1", at..at + 1)));
+    }
+    start_all(&hosts);
+    bench.succeed("order cap bundles --kw 140");
+    bench.succeed("change case --bundles bundles --open 1");
+    hosts.iter().for_each(|host| host.signal(Signal::HUP));
+    wait_until("it has no setpoint", || inverters.look()[1].p.is_none());
+    assert!(most_kw(&inverters.look()[1]) <= 140.001, "{:?}", inverters.look());
+}
+
+#[test]
 fn the_devices_of_a_silent_host_are_counted_and_listed() {
     let bench = Bench::new(3);
     write_case(&bench, ["solar", "battery", "solar"].into_iter());

@@ -294,6 +294,10 @@ impl<T: Tap> Host<T> {
     ) {
         self.orders.devices.clear();
         if self.shards.is_empty() {
+            // Its number may have changed with its buses.
+            if !self.orders.books.is_empty() {
+                self.orders.books = [(self.number, self.orders.all())].into();
+            }
             self.orders.keepers.extend(former_sites.first().map(|former| former.site.bus));
             return self.list_devices(former_sites);
         }
@@ -317,7 +321,11 @@ impl<T: Tap> Host<T> {
     }
 
     fn list_devices(&mut self, former_sites: &[FormerSite]) {
-        let former = former_sites.iter().map(|one| (one.home.unwrap_or(self.number), &one.site));
+        // A site whose shard is gone goes by a book that the host still keeps up.
+        let former = former_sites.iter().map(|one| {
+            let shard = self.shards.iter().find(|shard| Some(shard.home) == one.home).or(self.shards.first());
+            (shard.map_or(self.number, |shard| shard.home), &one.site)
+        });
         for (home, site) in former.chain(self.buses.iter().map(|bus| (bus.config.home, &bus.config.site))) {
             self.orders
                 .devices
