@@ -1,7 +1,7 @@
 //! Machines that fail, and the standbys that take over.
 
 use crate::{
-    at_bus, clean_sweep, endings, events, on_machines, on_threads, passed, record_of, script, sunny,
+    at_bus, checked, clean_sweep, endings, events, on_machines, on_threads, passed, record_of, script, sunny,
     unchecked, verdicts, with_plant, with_script,
 };
 use feederwide_controller::Action;
@@ -238,7 +238,7 @@ fn a_running_home_whose_bundle_is_behind_leaves_its_buses_to_a_standby() {
 fn a_mistyped_number_or_switching_costs_at_most_its_own_session() {
     let typo = &script("session = 2; who = 'all'", "'mistyped_number'");
     let again = &script("session = 2; for_s = 1; who = 'all'", "'forecast', delivery = 'twice'");
-    let switch = |after_s| {
+    let switch = |after_s: f64| {
         script(&format!("session = 2; after_s = {after_s}; for_s = 100; who = 'centre'"), "'switch'")
     };
     let takeover = fault(7, "session = 2\nafter_s = 250", "'kill'");
@@ -246,11 +246,18 @@ fn a_mistyped_number_or_switching_costs_at_most_its_own_session() {
         (typo.to_owned() + &takeover, Applied),
         (typo.to_owned() + again + &takeover, Applied),
         (typo.to_owned() + again + &fault(7, "session = 2\nafter_s = 0.5", "'kill'"), Applied),
-        (switch(1), Failed),
-        (switch(100), Applied),
+        (switch(0.4), Failed),
+        (switch(100.0), Applied),
     ];
     for (script, second) in scripts {
         assert_eq!(endings_with(&script), [Applied, second, Applied], "{script}");
+    }
+    // Without a fault the decision comes after 0.5 to 1.5 s, as the links' delays fall. Only one from before the switch may stand.
+    for after_s in [0.6, 0.8, 1.0] {
+        let sessions = checked(&sunny(100, 20, 3), &with_standbys(&switch(after_s)));
+        assert_eq!([sessions[0].outcome, sessions[2].outcome], [Applied; 2], "{after_s}");
+        let was_decided = sessions[1].decided_s.is_some_and(|decided_s| decided_s < after_s);
+        assert_eq!(sessions[1].outcome == Failed, !was_decided, "{after_s}");
     }
 }
 
