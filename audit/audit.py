@@ -28,7 +28,7 @@ import soft
 import unbalanced
 from aimed import FullDisks, Handbacks, Muted, Replayed, Restored, Woken
 from checks import DEADLINE_S, breaches
-from fleet import curves, shedding, sites, switching, taps
+from fleet import curves, room, shedding, sites, switching, taps
 from fleet.record import FleetRecord
 from fleet.trial import Drills, FleetTrial, GroupDrills, SlowFleet
 from record import Record
@@ -218,7 +218,7 @@ def is_noticed(name, forge, folders):
 
 def forgery_verdicts(clean):
     suites = [(needs, suite) for needs, (_, suite) in SUITES.items()]
-    excuses = fleet.forgeries.QUIET_STORMS, *fleet.forgeries.NEAR_MISSES
+    excuses = fleet.forgeries.QUIET_STORMS, *fleet.forgeries.NEAR_MISSES, room.NEAR_MISSES
     for needs, suite in [*suites, *((("fleet",), suite) for suite in excuses)]:
         models = [result for result in clean if set(needs) <= set(result["features"]) and result["buses"] <= 1000]
         folders = [model["folder"] for model in sorted(models, key=lambda model: (len(model["features"]), abs(model["buses"] - 30)))]

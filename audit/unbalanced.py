@@ -121,14 +121,16 @@ class UnbalancedProblem(Problem):
                 return V, I
         return None
 
-    def judge(self, p, q, _declared=None):
+    def judge(self, p, q, declared=None):
         net, flow = self.net, self.power_flow(p, q)
         if flow is None:
             return self.collapse()
         V, I = flow
         v = abs(self.B @ V) / self.nominal
-        outside = np.maximum(v - net.v_max[self.owner], net.v_min[self.owner] - v)[self.owner > 0] / TOLERANCES["v_max"]
-        overload = (abs(I) / net.i_max[net.owner] - 1) / TOLERANCES["i_max"]
+        more = {limit: tolerance * np.array([(declared or {}).get((bus, limit), 0) for bus in net.buses]) for limit, tolerance in TOLERANCES.items()}
+        v_max, v_min = net.v_max + more["v_max"], net.v_min - more["v_min"]
+        outside = np.maximum(v - v_max[self.owner], v_min[self.owner] - v)[self.owner > 0] / TOLERANCES["v_max"]
+        overload = (abs(I) / net.i_max[net.owner] - 1 - more["i_max"][net.owner]) / TOLERANCES["i_max"]
         losses = (self.energy_price + self.loss_price) * np.vdot(I, self.Z @ I) + self.energy_price * np.vdot(V, self.Y @ V)
         return self.verdict(self.cost_but_for_losses(p, q) + losses.real, outside, overload, p, q, self.sited.T @ v)
 

@@ -7,14 +7,14 @@ from itertools import pairwise
 import checks
 from checks import DEADLINE_S, GRACE_S, are_same, must_be_applied
 
-from . import markers, modbus
+from . import markers, modbus, room
 from .record import LONGEST_DELAY_S
 
 UNCHANGED = [
     "every_bus_voted", "limits_hold", "decided_in_time", "failed_means_never_committed", "doubt_needs_a_vote",
     "cost_is_near_optimal", "bad_posts_are_refused", "nodes_stay_up_and_bounded",
 ]
-CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED}
+CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED} | dict(limits_hold_over_the_ranges=room.limits_hold_over_the_ranges)
 PROVISIONAL_AFTER_S, HOLDOVER_S, DEVICE_TOLERANCE_MW = 3, 360, 1e-6
 
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from forgeries import last, session_of
 
-from . import markers
+from . import markers, room
 
 
 def first_setpoint(record):
@@ -84,6 +84,13 @@ def cost_is_near_optimal(record):
     problem = record.problem(last(record))
     for device, p_min, s_max in zip(problem.net.devices, problem.p_min, problem.net.s_max):
         record.voted[last(record)][device] = dict(p=p_min, q=max(s_max**2 - p_min**2, 0) ** 0.5)
+
+
+def limits_hold_over_the_ranges(record):
+    """The devices that one commit leaves out may also give or take ten times the largest rating as reactive power."""
+    session, most = next(session for session in record.verdicts if room.ranges(record, session)[1]), 10 * record.network.s_max.max()
+    for entry in (entry for vote in record.chosen[session].values() for entry in vote.get("left_out", [])):
+        entry["range"]["q_mvar"] = [-most, most]
 
 
 def doubt_needs_a_vote(record):

@@ -12,7 +12,7 @@ import numpy as np
 from checks import DEADLINE_S, GRACE_S
 from record import SAVED_WITHIN_S, Record
 
-from . import markers
+from . import markers, room
 
 # How long a node waits for a device to answer, by docs/operate/devices.md.
 ANSWER_TIME_S = 2
@@ -287,6 +287,16 @@ class FleetRecord(Record):
         return verdicts
 
     @cached_property
+    def costly_room(self):
+        """By commit that is within 1% only of the optimum that keeps its room, the cost above that."""
+        gaps = {session: room.gap_with_room(self, session) for session, gap in Record.gaps.func(self).items() if gap > 0.01}
+        return {session: gap for session, gap in gaps.items() if gap <= 0.01}
+
+    @cached_property
+    def gaps(self):
+        return Record.gaps.func(self) | self.costly_room
+
+    @cached_property
     def seconds(self):
         """By session that every device followed, unless it was left out, the time from its issue until the last did."""
 
@@ -306,6 +316,9 @@ class FleetRecord(Record):
             "takeovers": sum(node != home for home, gains in self.gains.items() for _, node in gains),
             "handbacks": sum(a != b == home for home, gains in self.gains.items() for (_, a), (_, b) in pairwise(gains)),
             "devices left out of a commit": sum(len(self.left_out(session)) for session in self.commits),
+            "commits that leave a device out": sum(bool(self.left_out(session)) for session in self.commits),
+            "commits with an exposed limit": sum(bool(room.exposed(self, session)) for session in self.commits),
+            "commits whose room costs over 1%": len(self.costly_room),
             "curves in a commit": sum(bool(power and power["slope"]) for voted in self.voted.values() for power in voted.values()),
             "provisional votes in a commit": sum("is_provisional" in vote for votes in self.chosen.values() for vote in votes.values()),
         })
