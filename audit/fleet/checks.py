@@ -193,10 +193,11 @@ def only_lost_devices_are_left_out(record):
 
 
 def may_be_buffer(record, bus, session):
-    """Whether a device at or next to this bus was out of reach, and a former holder of its own bus may still have been driving it."""
+    """Whether a device at or next to this bus was out of reach or left a write unanswered, and a former holder of its own bus may still have been driving it."""
     start, end = record.issues[session]["time"] - 4, record.decided(session)
     return any(
-        record.has_changed_hands(near, start - HOLDOVER_S - 2 * DEADLINE_S, end) and record.was_unreachable(device, start, end)
+        record.has_changed_hands(near, start - HOLDOVER_S - 2 * DEADLINE_S, end)
+        and (record.was_unreachable(device, start, end) or record.was_written_late(device, start, end))
         for near in [bus, *record.neighbours(bus, session, end)] for device in record.devices_at[near]
     )
 
