@@ -146,3 +146,23 @@ fn a_successor_that_has_no_order_releases_the_half_that_it_finds() {
     rig.served().write_time = Duration::ZERO;
     Bench::starting_at(&rig).assert_no_half_lasts();
 }
+
+#[test]
+#[should_panic(expected = "real power is left alone")]
+fn known_issue_real_power_outlasts_reactive_power_by_as_long_as_its_renewal_was_late() {
+    let mut bench = Bench::following(true);
+    let [(real, _), _] = switches_and_lengths();
+    bench.rig.served().rule = Box::new(move |span| !span.contains(&real));
+    bench.unit.read().unwrap();
+    assert!(bench.unit.write(Change::Renew).is_err());
+
+    // The second write comes out of a gateway's queue, and nothing reaches the device afterwards.
+    bench.rig.wait(DeviceTiming::default().write_delay / 2);
+    bench.rig.served().rule = Box::new(|_| true);
+    bench.rig.served().respond(Call::WriteOne { address: real.try_into().unwrap(), word: 1 }).unwrap();
+    while bench.rig.word(Model704::VAR_SET_ENA) == 1 {
+        bench.rig.wait(TICK);
+    }
+    bench.rig.wait(LONGEST_HALF);
+    assert_eq!(bench.rig.word(Model704::W_SET_ENA), 0, "real power is left alone");
+}
