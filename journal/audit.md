@@ -407,3 +407,42 @@ It covered changed and deleted tests, and not new files of tests.
 | --- | --- |
 | `gale 8461712 tca` | A device held only the reactive half of a setpoint for 4.6 s, as its two revert timers ran out apart. |
 | `gale 8461710 mtcpa 3 400` | A node on a torn store exited with "disk I/O error", and did not set the store aside. |
+
+## The outside round on seed 9538100
+At 975ef541, 120 of 123 scenarios passed, and the round called promises 1 and 3 broken. Its records were lost, so this is from the note that was made of it.
+
+| scenario | finding |
+| --- | --- |
+| `changeover_restart`, twice | As before. |
+| `gale 9538109 fmtcpa 3 1500` | While the rig was stalled, a device held its real power alone for 5.2 s (X4). |
+
+3a06963e was meant to mend the last, by inference from the code: a release went on to reactive power after the write for real power had failed. The manual then spoke only of *reactive* power alone. That was untrue in two ways, both shown at cdb5cf66:
+
+| way | how it was shown |
+| --- | --- |
+| The mend left out devices without a timer, where the half has no end | A driver test with a device of model 123 that refuses the write. One that is only entered as `untimed`, and has the timers' registers, was already safe |
+| A renewal writes reactive power first. If the second write lands late and the device is then lost, real power has the later deadline | Real daemons on the outside rig, with that write held for 5 s. Real power stood alone for 4.9 s, and a voltage was 0.0037 pu over its limit |
+
+A stalled rig delays writes in just that way, so the second fits the lost record as well as the cause that was mended. Which one it was is not known.
+The second is a known issue. A timer for reactive power that is longer by `write_delay_s` would turn it into reactive power alone, but at every fallback, and the timers' lengths also carry a host's mark. That was not built.
+
+## An independent check of room
+`audit/run` held every commit to the optimum without room. So any trial that lost a device could fail promise 5, and nobody knew whether room was the whole excess. Only `verify` said so, and that is the product's own.
+
+The audit now runs exact power flows at the worst corner of the ranges for each limit. It moves the limit inwards by the difference, but by no more than the commit leaves, and not at all if it is exposed. Unlike `verify` it credits no further tolerances.
+The first ten trials of seed 731400, at cdb5cf66, had three such commits:
+
+| trial | above the optimum without room | with it |
+| --- | --- | --- |
+| a dark site, 16 devices left out | 1.44% | 0.41% |
+| random faults, 4 left out | 1.88% | 0.00% |
+| shedding under best effort, 5 left out | 5.83% | 0.02% |
+
+The same corners give a new check of promise 1, in every fleet and under marks too. Three forgeries show that these can fail: wider ranges, hidden exposures, and room for devices that were only assumed.
+The widths are still the votes' word, beyond the way from 0 to the fallback.
+
+| other findings of those trials | what the record shows |
+| --- | --- |
+| Two devices in reach were left out | Their bus was a buffer. The next bus had just been taken over, and the audit held up the new holder's first write for 2.2 s. The check knew only of devices out of reach, and now allows this |
+| A former holder showed `in_doubt` for a second | It was cut off again, after 7.5 s in which it could have heard its successor. The guarantees allow that, and the check does not. It is left as strict as it was |
+| Inverters did shed, in 1,135 writes | The results had said that none does. That did not come again |
