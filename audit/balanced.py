@@ -1,5 +1,6 @@
 """The AC power flow of a balanced case, and the optimum of its relaxation. `v` is a squared voltage and `l` a squared current."""
 
+from copy import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -100,6 +101,17 @@ class BalancedProblem(Problem):
         """A limit counts as kept to so many tolerances. A margin has none."""
         limits = sum(kinks.cost(v, l, 0 if kinks.is_margin else tolerances) for kinks in self.net.kinks())
         return self.cost_but_for_losses(p, q) + (self.energy_price + self.loss_price) * (self.net.r @ l) + limits
+
+    def magnitudes(self, v, l):
+        return np.sqrt(v), np.sqrt(l)
+
+    def limits(self):
+        """By kind, the index of each limit's bus, and its value."""
+        return {limit: (range(len(self.net.buses)), getattr(self.net, limit)) for limit in TOLERANCES}
+
+    def set_limits(self, *values):
+        self.net = copy(self.net)
+        self.net.v_max, self.net.v_min, self.net.i_max = values
 
     def judge(self, p, q, declared=None):
         """`declared` has, by bus and limit, the further tolerances that are allowed."""

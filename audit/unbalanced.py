@@ -78,6 +78,8 @@ class UnbalancedProblem(Problem):
         is_to_ground = np.arange(len(self.legs)) < count
         self.nominal = np.where(is_to_ground, np.where(no_load > 1.5, 3**0.5, 1), np.where(no_load > 1.87, 2, 3**0.5))
 
+        self.v_max, self.v_min, self.i_max = network.v_max[self.owner], network.v_min[self.owner], network.i_max[network.owner]
+
         terms = self.loaded.tocoo()
         self.term_legs, self.term_sums = terms.row, gather(zip(terms.row, range(terms.nnz), terms.data), (len(self.legs), terms.nnz))
         self.terms = [
@@ -121,6 +123,16 @@ class UnbalancedProblem(Problem):
                 return V, I
         return None
 
+    def magnitudes(self, V, I):
+        return abs(self.B @ V) / self.nominal, abs(I)
+
+    def limits(self):
+        """By kind, the index of each limit's bus, and its value."""
+        return dict(v_max=(self.owner, self.v_max), v_min=(self.owner, self.v_min), i_max=(self.net.owner, self.i_max))
+
+    def set_limits(self, *values):
+        self.v_max, self.v_min, self.i_max = values
+
     def judge(self, p, q, declared=None):
         net, flow = self.net, self.power_flow(p, q)
         if flow is None:
@@ -128,9 +140,9 @@ class UnbalancedProblem(Problem):
         V, I = flow
         v = abs(self.B @ V) / self.nominal
         more = {limit: tolerance * np.array([(declared or {}).get((bus, limit), 0) for bus in net.buses]) for limit, tolerance in TOLERANCES.items()}
-        v_max, v_min = net.v_max + more["v_max"], net.v_min - more["v_min"]
-        outside = np.maximum(v - v_max[self.owner], v_min[self.owner] - v)[self.owner > 0] / TOLERANCES["v_max"]
-        overload = (abs(I) / net.i_max[net.owner] - 1 - more["i_max"][net.owner]) / TOLERANCES["i_max"]
+        v_max, v_min = self.v_max + more["v_max"][self.owner], self.v_min - more["v_min"][self.owner]
+        outside = np.maximum(v - v_max, v_min - v)[self.owner > 0] / TOLERANCES["v_max"]
+        overload = (abs(I) / self.i_max - 1 - more["i_max"][net.owner]) / TOLERANCES["i_max"]
         losses = (self.energy_price + self.loss_price) * np.vdot(I, self.Z @ I) + self.energy_price * np.vdot(V, self.Y @ V)
         return self.verdict(self.cost_but_for_losses(p, q) + losses.real, outside, overload, p, q, self.sited.T @ v)
 
@@ -167,10 +179,10 @@ class UnbalancedProblem(Problem):
             model.equal(quantity.real, values.real)
             model.equal(quantity.imag, values.imag)
 
-        fed, rated = np.flatnonzero(self.owner > 0), np.flatnonzero(np.isfinite(net.i_max[net.owner]))
-        model.at_most(magnitude[fed], (self.nominal * net.v_max[self.owner])[fed])
-        model.at_most(-magnitude[fed], -(self.nominal * net.v_min[self.owner])[fed])
-        loading = (diags_array(1 / net.i_max[net.owner]) @ I)[rated]
+        fed, rated = np.flatnonzero(self.owner > 0), np.flatnonzero(np.isfinite(self.i_max))
+        model.at_most(magnitude[fed], (self.nominal * self.v_max)[fed])
+        model.at_most(-magnitude[fed], -(self.nominal * self.v_min)[fed])
+        loading = (diags_array(1 / self.i_max) @ I)[rated]
         model.cones(1, 0 * loading.real, loading.real, loading.imag)
         square, linear = self.model_devices(model, p, q)
         losses = ((self.energy_price + self.loss_price) * I.conj().T @ self.Z @ I + self.energy_price * V.conj().T @ self.Y @ V).real

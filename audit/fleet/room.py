@@ -6,15 +6,11 @@ A range is as wide as its vote says, and at least from 0 to the device's fallbac
 # The rest of the audit has no annotations.
 # mypy: allow-untyped-calls
 
-import copy
 from collections.abc import Iterator
 from itertools import product
 from typing import Any
 
 import numpy as np
-from balanced import BalancedProblem
-
-LIMITS = ("v_max", "v_min", "i_max")
 
 
 def ranges(record: Any, session: int) -> tuple[Any, dict[int, list[complex]]]:
@@ -41,38 +37,37 @@ def moved(powers: Any, changes: dict[int, complex]) -> Any:
 
 
 def outwards(problem: Any, powers: Any) -> Any:
-    """By limit and bus, the magnitude that it bounds, signed so that more is worse."""
+    """For each limit, the magnitude that it bounds, signed so that more is worse."""
     flow = problem.power_flow(powers.real, powers.imag)
     if flow is None:
-        return np.full((len(LIMITS), len(problem.net.buses)), np.inf)
-    voltage, current = np.sqrt(flow)
-    return np.array([voltage, -voltage, current])
+        return np.full(sum(len(values) for _, values in problem.limits().values()), np.inf)
+    voltage, current = problem.magnitudes(*flow)
+    return np.concatenate([voltage, -voltage, current])
 
 
 def worst_corners(problem: Any, expected: Any, corners: dict[int, list[complex]]) -> list[Any]:
-    """All devices at like corners. On a balanced network also, for each limit of each bus, every device at the corner that alone does it most harm."""
-    choices = {(corner,) * len(corners) for corner in range(8)}
-    if corners and isinstance(problem, BalancedProblem):
-        effects = [[outwards(problem, moved(expected, {place: power})).ravel() for power in powers] for place, powers in corners.items()]
-        choices |= set(map(tuple, np.argmax(effects, axis=1).T))
-    return [moved(expected, {place: corners[place][nth] for place, nth in zip(corners, choice, strict=True)}) for choice in choices if choice]
+    """All devices at like corners, and for each limit, every device at the corner that alone does it most harm."""
+    if not corners:
+        return []
+    effects = [[outwards(problem, moved(expected, {place: power})) for power in powers] for place, powers in corners.items()]
+    choices = {(corner,) * len(corners) for corner in range(8)} | set(map(tuple, np.argmax(effects, axis=1).T))
+    return [moved(expected, {place: corners[place][nth] for place, nth in zip(corners, choice, strict=True)}) for choice in choices]
 
 
 def gap_with_room(record: Any, session: int) -> float:
     """The cost above that of the optimum whose limits are nearer by what the ranges need, but by no more than the commit leaves.
 
-    An exposed limit gets no room, and nor does an unbalanced network.
+    An exposed limit gets no room.
     """
     problem, (expected, corners) = record.problem(session), ranges(record, session)
-    if not corners or not isinstance(problem, BalancedProblem):
+    if not corners:
         return np.inf
-    net = problem.net = copy.copy(problem.net)
-    limits, committed = np.array([net.v_max, -net.v_min, net.i_max]), outwards(problem, expected)
+    (_, v_max), (_, v_min), (_, i_max) = problem.limits().values()
+    limits, committed, marks = np.concatenate([v_max, -v_min, i_max]), outwards(problem, expected), exposed(record, session)
     needed = np.max([outwards(problem, powers) for powers in worst_corners(problem, expected, corners)], axis=0) - committed
-    room = np.maximum(np.minimum(needed, limits - committed), 0)
-    for bus, limit in exposed(record, session):
-        room[LIMITS.index(limit), net.index[bus]] = 0
-    net.v_max, net.v_min, net.i_max = abs(limits - room)
+    has_room = [(problem.net.buses[bus], limit) not in marks for limit, (buses, _) in problem.limits().items() for bus in buses]
+    room = np.where(has_room, np.maximum(np.minimum(needed, limits - committed), 0), 0)
+    problem.set_limits(*np.split(abs(limits - room), [len(v_max), 2 * len(v_max)]))
     best, cost = problem.optimum(), problem.judge(expected.real, expected.imag).cost
     return float(problem.gap(cost, best[0], record.decision(session).get("is_unproved"))) if best else np.inf
 
