@@ -113,3 +113,19 @@ The first version (`59959fe8`) was reverted for want of tests with standbys. Tho
 
 - A standby that had been down during the hand-back refused to reload, although the operator had done all that was asked. A reload now ignores older records too, but for the devices that the host is driving.
 - The refusal said to hand the device back again. That could not be done, since `order` knows only the devices of the new roster. The device must first be put back into the case, and a test does that.
+
+## Refusals that came too late, or for nothing
+The node's refusal was the only check of a new serial. `change` and `install` both passed such a bundle, so the node ran on, and exited with 2 at its next start, perhaps months later.
+
+| option | verdict |
+| --- | --- |
+| Put the old bundle back if the reload is refused | Not built. Some settings rightly wait for a restart, and a node that is down refuses nothing. |
+| Only `change` checks | Not enough. If the register says `unchecked`, only the node knows the serial. Nor does `change` see a hand-back that is lifted later. |
+| **`change` compares the two registers, and `install` checks a copy of the store** | Chosen. All three use one rule. |
+
+The packaged service overrides its bundle's `data_dir`. So `validate /etc/feederwide`, as the procedure has it, had found no store and checked nothing. Both commands now look where the service keeps it. No test runs them at that path.
+
+A new fleet's nodes checked the former fleet's store by their own bundles alone. That refused three sound things: a device that is switched out, one that `--released` had removed, and one that goes to another host, which is the very reason to provision anew.
+Our first guess was to record the release as a section is switched out. But such a section is usually dark, so the release is usually not seen.
+`provision` now carries over what the former bundles knew. A device that is switched out stays listed in the new bundles until it has supply, since otherwise a later `change` could have removed it unasked.
+If the former bundles are lost, the refusal stands.

@@ -26,4 +26,5 @@ mod service;
 mod steppers;
 mod support;
 mod switching;
+mod untimed;
 mod upgrade;

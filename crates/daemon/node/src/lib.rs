@@ -32,14 +32,15 @@ mod wire;
 pub use bundle::*;
 pub use clock::unix_micros;
 pub use daemon::{die_with_parent, run, validate};
-pub use engine::untimed::check_start as check_untimed_devices;
+pub use engine::untimed::{check_former_fleet, check_start as check_untimed_devices};
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, FlowRow, Heading, Row, RowsWanted, Submission};
 pub use history::ACCOUNT_COLUMNS;
 pub use http::{Role, SUMMARY_HEARTBEAT, Trust, listen};
 pub use status::{BusStatus, DrainState, NodeStatus, Powers};
 pub use store::{
-    OLDEST_STORE_VERSION, STORE_VERSION, StoreCounters, StoreError, StoreOwner, read_store, upgraded_records,
+    OLDEST_STORE_VERSION, STORE_VERSION, StoreCounters, StoreError, StoreOwner, copy_store, read_store,
+    upgraded_records,
 };
 pub use summary::{NodeSummary, Note, Standing, Standings, Subject, Summary, SummaryChange};
 pub use wire::{WireCounters, unresolved_peers};

@@ -1,10 +1,10 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
 use crate::share::last_by_bus;
-use crate::untimed::is_untimed_in;
+use crate::untimed::{Legacy, is_untimed_in};
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::Case;
-use feederwide_model::{BusId, ControlMode, DeviceId, Site};
+use feederwide_model::{BusId, ControlMode, DeviceId, Site, UnixTime};
 use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -27,7 +27,9 @@ pub struct Past {
     /// The longest timers of the hosts that can drive each device.
     timers: BTreeMap<DeviceId, Timers>,
     /// The devices without a revert timer, on hosts that drive their devices.
-    untimed: BTreeSet<DeviceId>,
+    pub(crate) untimed: BTreeSet<DeviceId>,
+    /// By the names of the hosts.
+    pub(crate) legacies: BTreeMap<String, Legacy>,
 }
 
 /// What every version of a bundle says of those.
@@ -40,6 +42,31 @@ struct AnyPart {
     moved_in: BTreeMap<DeviceId, u64>,
     #[serde(default)]
     earlier_timers: BTreeMap<BusId, Timers>,
+    #[serde(default)]
+    former_sites: Vec<AnyFormerSite>,
+    #[serde(default)]
+    handed_back_at: BTreeMap<DeviceId, UnixTime>,
+    #[serde(default)]
+    released: BTreeSet<DeviceId>,
+    #[serde(default)]
+    inherited_untimed: BTreeSet<DeviceId>,
+}
+
+impl AnyPart {
+    fn legacy(&self) -> Legacy {
+        let sites = self.sites.iter().chain(self.former_sites.iter().map(|former| &former.site));
+        let untimed = sites.flat_map(|site| &site.devices).filter(|it| it.control == ControlMode::Untimed);
+        Legacy {
+            had: untimed.map(|it| it.id).chain(self.inherited_untimed.iter().copied()).collect(),
+            released: self.released.clone(),
+            handed_back_at: self.handed_back_at.clone(),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct AnyFormerSite {
+    site: AnySite,
 }
 
 #[derive(Deserialize)]
@@ -87,9 +114,10 @@ impl Past {
             past.moved.extend(part.moved_in.keys());
             let has_settings = entry.path().join(CONFIG_FILE).exists();
             let own = if has_settings { Timers::read(&entry.path())? } else { Timers::default() };
+            let legacy = part.legacy();
+            past.untimed.extend(if own == Timers::default() { &part.inherited_untimed } else { &legacy.had });
+            past.legacies.insert(entry.file_name().to_string_lossy().into(), legacy);
             for site in &part.sites {
-                let driven = site.devices.iter().filter(|_| own != Timers::default());
-                past.untimed.extend(driven.filter(|it| it.control == ControlMode::Untimed).map(|it| it.id));
                 for timers in part.earlier_timers.get(&site.bus).into_iter().chain([&own]) {
                     past.note_timers(site.devices.iter().map(|device| device.id), *timers);
                 }

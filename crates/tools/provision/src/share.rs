@@ -109,12 +109,17 @@ impl Division<'_> {
                     .unsupplied_devices()
                     .iter()
                     .filter(|(_, bus)| is_kept(bus))
-                    .map(|(device, _)| device)
+                    .map(|(&device, _)| device)
             };
-            let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| &device.id);
+            let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
             for device in devices.chain(unsupplied()) {
-                part.moved_in.extend(moved_in.get_key_value(device));
+                part.moved_in.extend(moved_in.get_key_value(&device));
             }
+            if let Some(legacy) = past.legacies.get(&self.hosts[host.0 as usize].name) {
+                legacy.pass_to(&mut part, self.case);
+            }
+            // Their former hosts may be no part of this fleet.
+            part.inherited_untimed.extend(unsupplied().filter(|id| past.untimed.contains(id)));
             let buses =
                 part.sites.iter().map(|site| &site.bus).chain(keepers.keys().filter(|bus| is_kept(bus)));
             part.earlier_timers.extend(buses.filter_map(|bus| timers.get_key_value(bus)));
@@ -225,6 +230,7 @@ impl Division<'_> {
             batteries: self.batteries_at(buses),
             handed_back_at: BTreeMap::new(),
             released: BTreeSet::new(),
+            inherited_untimed: BTreeSet::new(),
         }
     }
 

@@ -1,11 +1,11 @@
 //! `feederwided install`
 
-use super::Load;
+use super::{Load, SERVICE_BUNDLE, usual_data_dir};
 use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Transport, ask_all};
-use feederwide_node::Bundle;
 use feederwide_node::parcel::Parcel;
+use feederwide_node::{Bundle, Part, StoreError, check_untimed_devices, read_store};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
@@ -19,11 +19,14 @@ const RELOAD_TIME: Duration = Duration::from_secs(15);
 #[command(after_help = "Exits with 2 if it refuses the bundle. The old one is then left as it is.")]
 pub struct Args {
     /// The folder of the bundle to replace.
-    #[arg(default_value = "/etc/feederwide")]
+    #[arg(default_value = SERVICE_BUNDLE)]
     bundle: PathBuf,
     /// The shell command that has the node reload.
     #[arg(long, value_name = "COMMAND", default_value = "systemctl reload-or-restart feederwide")]
     reload: String,
+    /// The node's store is here, whatever the bundle says. For /etc/feederwide the default is the service's /var/lib/feederwide.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 }
 
 /// Succeeds once the node runs the bundle that came on the standard input.
@@ -33,11 +36,27 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         .context("no whole bundle has come from `feederwide deliver`")?;
     let staged = parcel.stage(&args.bundle).map_err(bad_input)?;
     let bundle = staged.check(|dir| Ok(load(dir)?.0)).map_err(bad_input)?;
+    check_against_store(args, &bundle)?;
     staged.install()?;
     let status = Command::new("sh").args(["-c", &args.reload]).status()?;
     ensure!(status.success(), "the bundle is installed, but `{}` has failed", args.reload);
     await_reload(&bundle).context("the bundle is installed, but the node has not taken it")?;
     Ok(Exit::Success)
+}
+
+/// The node would not start again with a bundle that abandons a device without a timer.
+fn check_against_store(args: &Args, bundle: &Bundle) -> Result<()> {
+    if Part::read(&args.bundle)?.untimed_devices().next().is_none() {
+        return Ok(());
+    }
+    let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(bundle));
+    match read_store(&data_dir, bundle.store_owner()) {
+        Ok(Some(saved)) => check_untimed_devices(bundle, &saved).map_err(bad_input),
+        // That is worth another try, so it is no bad input.
+        Err(StoreError::InUse) => anyhow::bail!("the node is too busy with its store for a check"),
+        // A start would find no records either, and a failed disk must not keep a change from its tree.
+        Ok(None) | Err(_) => Ok(()),
+    }
 }
 
 fn await_reload(bundle: &Bundle) -> Result<()> {

@@ -1,6 +1,6 @@
 //! `feederwided validate`
 
-use super::Load;
+use super::{Load, usual_data_dir};
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
 use feederwide_node::{DevicesConfig, StoreError, ZonedHost, describe_zone_losses, read_store};
@@ -17,7 +17,7 @@ pub struct Args {
     /// The bundles. Their nodes may be running: no port is bound, and only a copy of each store is opened.
     #[arg(required = true)]
     bundles: Vec<PathBuf>,
-    /// Look for the store here, whatever the bundle says. The service keeps it in /var/lib/feederwide.
+    /// Look for the store here, whatever the bundle says. For /etc/feederwide the default is the service's /var/lib/feederwide.
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
 }
@@ -49,7 +49,7 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;
 
-        let data_dir = args.data_dir.clone().unwrap_or_else(|| bundle.resolve(&bundle.config.data_dir));
+        let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
         bundle.config.data_dir = std::path::absolute(&data_dir)?;
         let history = bundle.history_file();
         let folder = history.as_deref().and_then(Path::parent);
@@ -69,6 +69,9 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
             Ok(None) => "there is no store. The node would start with an empty one".to_owned(),
             Err(StoreError::InUse) => "a running node is too busy with the store for a check".to_owned(),
             Err(StoreError::OtherFleet) => {
+                if let Ok(Some(copy)) = feederwide_node::copy_store(&data_dir) {
+                    feederwide_node::check_former_fleet(&bundle, copy.path()).map_err(bad_input)?;
+                }
                 "the store is of another fleet. The node would set it aside, and start with an empty one"
                     .to_owned()
             }

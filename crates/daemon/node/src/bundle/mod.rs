@@ -26,7 +26,7 @@ pub use earlier::OLDEST_BUNDLE_VERSION;
 pub use endpoint::Endpoint;
 pub use failover::FailoverPlan;
 pub use files::BundleError;
-pub use part::{FormerLink, FormerSite, Part};
+pub use part::{FormerLink, FormerSite, KeptUntimed, Part};
 pub use zones::{ZonedHost, describe_zone_losses, enclosing_zones};
 
 use crate::StoreOwner;

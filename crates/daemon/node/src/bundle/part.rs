@@ -66,6 +66,24 @@ pub struct Part {
     /// Those of them that hold no setpoint by the operator's word, whatever the node has recorded.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub released: BTreeSet<DeviceId>,
+    /// Devices without a revert timer that a former fleet has driven, and that have been switched out throughout this one.
+    /// They may hold setpoints, which their hosts end once they have supply.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub inherited_untimed: BTreeSet<DeviceId>,
+}
+
+/// The devices without a revert timer that a bundle keeps in its care, with any serial numbers that it names.
+#[derive(Default)]
+pub struct KeptUntimed<'a>(pub BTreeMap<DeviceId, Option<&'a str>>);
+
+impl KeptUntimed<'_> {
+    /// Whether one of them is the device that has been known by this number and serial. A new import may have renumbered it.
+    pub fn includes(&self, id: DeviceId, serial: Option<&str>) -> bool {
+        match (self.0.get(&id), serial) {
+            (Some(None), _) | (Some(_), None) => true,
+            _ => serial.is_some() && self.0.values().any(|&named| named == serial),
+        }
+    }
 }
 
 /// A bus that has been switched out.
@@ -96,7 +114,20 @@ impl Part {
     /// Its devices without a revert timer, also at buses that are switched out.
     pub fn untimed_devices(&self) -> impl Iterator<Item = DeviceId> {
         let sites = self.sites.iter().chain(self.former_sites.iter().map(|former| &former.site));
-        sites.flat_map(|site| &site.devices).filter(|device| !device.has_timer()).map(|device| device.id)
+        let own = sites.flat_map(|site| &site.devices).filter(|device| !device.has_timer());
+        own.map(|device| device.id).chain(self.inherited_untimed.iter().copied())
+    }
+
+    /// Those that stay in its care under this `[devices]`.
+    pub fn untimed_under<'a>(&self, devices: &'a DevicesConfig) -> KeptUntimed<'a> {
+        let with_serial = |id| match devices {
+            DevicesConfig::Advisory {} => None,
+            DevicesConfig::Sunspec(table) if !self.inherited_untimed.contains(&id) => {
+                Some((id, table.unit_of(id)?.serial.as_deref().filter(|serial| !serial.is_empty())))
+            }
+            _ => Some((id, None)),
+        };
+        KeptUntimed(self.untimed_devices().filter_map(with_serial).collect())
     }
 
     /// Reads that of the bundle in `dir`, without checking it.

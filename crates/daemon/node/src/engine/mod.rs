@@ -58,8 +58,9 @@ impl Engine {
     /// Boots the bundle's host from its store. Nothing is sent before [`run`](Self::run).
     pub fn boot(bundle: Bundle, extensions: Extensions, commit: &'static str) -> Result<(Self, Handle)> {
         let wire = Wire::bind(&bundle, extensions.scheduler)?;
-        untimed::check_former_fleet(&bundle)?;
-        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir), bundle.store_owner())?;
+        let data_dir = bundle.resolve(&bundle.config.data_dir);
+        untimed::check_former_fleet(&bundle, &data_dir)?;
+        let (store, saved) = Store::open(&data_dir, bundle.store_owner())?;
         untimed::check_start(&bundle, &saved)?;
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())

@@ -4,11 +4,12 @@
 //! lifted before its bundles arrive, so the last word is the node's, by its own records.
 
 use crate::store::{Saved, read_foreign_store};
-use crate::{Bundle, BundleError, DevicesConfig, SITES_FILE};
+use crate::{Bundle, BundleError, SITES_FILE};
 use feederwide_controller::{Records, Slot};
 use feederwide_model::DeviceId;
 use feederwide_supervisor::DeviceRecord;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 type DeviceRecords = BTreeMap<DeviceId, DeviceRecord>;
 
@@ -18,11 +19,9 @@ pub(super) fn check_reload(
     records: &DeviceRecords,
     drives: &BTreeSet<DeviceId>,
 ) -> Result<(), BundleError> {
-    // An old disk, or a standby's copy, may be from before the hand-back that `change` has seen.
-    let counting = records.iter().filter(|(id, record)| {
-        drives.contains(id) || record.saved_at >= bundle.part.handed_back_at.get(id).copied()
-    });
-    refuse_abandoned(bundle, counting, |list| format!("run `feederwide change` with `--released {list}`"))
+    refuse_abandoned(bundle, records, drives, |list| {
+        format!("run `feederwide change` with `--released {list}`")
+    })
 }
 
 /// Refuses a bundle that abandons a device without a timer, which by the `saved` records may hold a setpoint.
@@ -30,11 +29,12 @@ pub fn check_start(bundle: &Bundle, saved: &Saved) -> Result<(), BundleError> {
     check_reload(bundle, &newest_in(saved), &BTreeSet::new())
 }
 
-/// Likewise against the disk of the fleet that this one replaces, before that is set aside.
-pub(super) fn check_former_fleet(bundle: &Bundle) -> Result<(), BundleError> {
+/// Likewise against the disk of the fleet that this one replaces, before that is set aside. The files in
+/// `store_dir` are opened, so all but the node give a [copy](crate::copy_store).
+pub fn check_former_fleet(bundle: &Bundle, store_dir: &Path) -> Result<(), BundleError> {
     let dir = bundle.resolve(&bundle.config.data_dir);
-    let records = newest_in(&read_foreign_store(&dir, bundle.part.fleet).unwrap_or_default());
-    refuse_abandoned(bundle, records.iter(), |_| {
+    let records = newest_in(&read_foreign_store(store_dir, bundle.part.fleet).unwrap_or_default());
+    refuse_abandoned(bundle, &records, &BTreeSet::new(), |_| {
         format!("move the former fleet's state.db* out of {}", dir.display())
     })
 }
@@ -50,20 +50,18 @@ fn newest_in(saved: &Saved) -> DeviceRecords {
     records.into_iter().collect()
 }
 
-fn refuse_abandoned<'a>(
+fn refuse_abandoned(
     bundle: &Bundle,
-    records: impl Iterator<Item = (&'a DeviceId, &'a DeviceRecord)>,
+    records: &DeviceRecords,
+    drives: &BTreeSet<DeviceId>,
     last_resort: impl Fn(&str) -> String,
 ) -> Result<(), BundleError> {
-    let driven = driven_as_untimed(bundle);
-    // A new import may have given it another number.
-    let is_driven = |id, serial: Option<&str>| match (driven.get(id), serial) {
-        (Some(None), _) | (Some(_), None) => true,
-        _ => serial.is_some() && driven.values().any(|&named| named == serial),
-    };
-    let abandoned = records.filter(|&(id, record)| {
+    let kept = bundle.part.untimed_under(&bundle.config.devices);
+    let abandoned = records.iter().filter(|&(id, record)| {
+        // An old disk, or a standby's copy, may be from before the hand-back that `change` has seen.
+        let counts = drives.contains(id) || record.saved_at >= bundle.part.handed_back_at.get(id).copied();
         let may_hold = record.is_untimed && !record.is_handed_back && !bundle.part.released.contains(id);
-        may_hold && !is_driven(id, record.serial.as_deref())
+        counts && may_hold && !kept.includes(*id, record.serial.as_deref())
     });
     let list = Vec::from_iter(abandoned.map(|(id, _)| id.to_string())).join(",");
     if list.is_empty() {
@@ -75,14 +73,4 @@ fn refuse_abandoned<'a>(
         last_resort(&list)
     );
     Err(BundleError::new(bundle.dir.join(SITES_FILE), problem))
-}
-
-/// The devices that the bundle can release and knows to lack a timer, with any serial numbers that it names.
-fn driven_as_untimed(bundle: &Bundle) -> BTreeMap<DeviceId, Option<&str>> {
-    let DevicesConfig::Sunspec(table) = &bundle.config.devices else {
-        let is_driven = !matches!(bundle.config.devices, DevicesConfig::Advisory {});
-        return bundle.part.untimed_devices().filter(|_| is_driven).map(|id| (id, None)).collect();
-    };
-    let serial_of = |id| Some(table.unit_of(id)?.serial.as_deref().filter(|serial| !serial.is_empty()));
-    bundle.part.untimed_devices().filter_map(|id| Some((id, serial_of(id)?))).collect()
 }

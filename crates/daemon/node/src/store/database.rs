@@ -336,10 +336,15 @@ fn files_in(dir: &Path) -> impl Iterator<Item = &'static str> {
 }
 
 /// What its `owner` would find in the store in `dir`, if there is one, or why it could not read it.
-///
-/// SQLite writes to the files that it opens, and a running node has locked them. So this tries a copy. If the files
-/// keep changing, every copy may be torn, and the answer is [`StoreError::InUse`].
 pub fn read_store(dir: &Path, owner: Owner) -> Result<Option<Saved>, StoreError> {
+    copy_store(dir)?.map(|copy| Ok(Database::load(&copy.path().join(FILE), owner)?.1)).transpose()
+}
+
+/// A private copy of the store in `dir`, if there is one.
+///
+/// SQLite writes to the files that it opens, and a running node has locked them. If they keep changing, every copy may
+/// be torn, and the answer is [`StoreError::InUse`].
+pub fn copy_store(dir: &Path) -> Result<Option<tempfile::TempDir>, StoreError> {
     const TRIES: usize = 10;
     if !dir.join(FILE).try_exists()? {
         return Ok(None);
@@ -357,7 +362,7 @@ pub fn read_store(dir: &Path, owner: Owner) -> Result<Option<Saved>, StoreError>
             let private = fs::Permissions::from_mode(0o700);
             let copy = tempfile::Builder::new().permissions(private).tempdir()?;
             files.iter().try_for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes))?;
-            return Database::load(&copy.path().join(FILE), owner).map(|(_, saved)| Some(saved));
+            return Ok(Some(copy));
         }
     }
     Err(StoreError::InUse)

@@ -11,7 +11,7 @@ mod power_loss;
 mod torn;
 mod upgrade;
 
-pub use database::{STORE_VERSION, StoreError, read_store};
+pub use database::{STORE_VERSION, StoreError, copy_store, read_store};
 pub(crate) use database::{Saved, read_foreign_store};
 pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner, upgraded as upgraded_records};
 
