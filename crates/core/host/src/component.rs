@@ -123,6 +123,8 @@ impl<T: Tap> Host<T> {
 
     /// A shard learns of a successor from its neighbours, unless they have restarted and forgotten it. Then a device with the
     /// successor's mark is all the evidence that its controllers have missed sessions, and must not speak as survivors.
+    ///
+    /// That is no word of a second copy, which the host would reckon with for good. A moved device can have such a mark too.
     pub(crate) fn give_way_to_forgotten(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
         let shard = &self.shards[index];
         let mut marked = shard.marked_over.iter().filter_map(|&bus| self.place_of(bus));
@@ -131,7 +133,7 @@ impl<T: Tap> Host<T> {
         });
         if let Some((place, epoch)) = place.zip(shard.epoch()) {
             self.shards[index].components.iter_mut().for_each(|component| component.met_restart_at = None);
-            self.give_way(place, epoch, true, now, out);
+            self.displace(place, epoch, true, now, out);
         }
     }
 

@@ -61,10 +61,25 @@ impl<T: Tap> Host<T> {
             shard.places.iter().for_each(|&place| self.buses[place].stop());
             (self.has_seen_second_copy, self.has_boots_pending) = (true, true);
         } else {
-            shard.displace(bus.component, rival, had_caught_up);
             self.has_seen_second_copy |= had_caught_up;
-            out.extend([Output::Stopped(shard.home), Output::LeftDevices(shard.home)]);
+            self.displace(place, rival, had_caught_up, now, out);
         }
+        self.review_due = now;
+    }
+
+    /// Without standbys: stops the shard of the bus at `place`, until it may outbid the `rival`.
+    pub(crate) fn displace(
+        &mut self,
+        place: usize,
+        rival: Epoch,
+        had_caught_up: bool,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let bus = &self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        shard.displace(bus.component, rival, had_caught_up);
+        out.extend([Output::Stopped(shard.home), Output::LeftDevices(shard.home)]);
         self.review_due = now;
     }
 
