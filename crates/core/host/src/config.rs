@@ -127,11 +127,15 @@ impl<T: Tap> Host<T> {
                 Some(bus) => {
                     bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
                 }
-                None => Bus::new(config, BTreeMap::new()),
+                None => {
+                    let stored = self.absent.remove(&config.site.bus).unwrap_or_default();
+                    Bus::new(config, stored.after_absence(self.disk.synced()))
+                }
             };
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
+        self.absent.extend(former.into_iter().map(|(number, bus)| (number, bus.into_stored())));
 
         self.settings = settings;
         self.forwards.clear();
