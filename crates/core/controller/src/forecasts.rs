@@ -205,11 +205,6 @@ impl Forecasts {
         is_news
     }
 
-    /// Drops the provisional ones, since real ones may have been refused without a [note](Self::note_refused).
-    pub fn drop_provisional(&mut self) {
-        self.records.retain(|kept| kept.kind == ForecastKind::Real);
-    }
-
     /// The provisional one that may be used in `session`, which was `issued` at this time.
     pub(crate) fn stand_in(&self, session: SessionId, issued: UnixTime) -> Option<&ForecastRecord> {
         self.iter()

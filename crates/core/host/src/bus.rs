@@ -61,38 +61,17 @@ pub(crate) struct Supervising {
     pub epoch: Epoch,
 }
 
-/// What the disk holds for a bus, or is about to. A host has it also of those that its bundle lacks, so a bus that comes back
-/// by a reload knows as much as one that comes back by a restart. It may still owe the report of a forecast.
-#[derive(Default)]
-pub(crate) struct Stored {
-    records: Records,
-    inbox: Inbox,
-    followed: Followed,
-    saved_devices: SavedDevices,
-}
-
-impl Stored {
-    pub fn open(bus: BusId, mut records: BTreeMap<Slot, Record>) -> Self {
-        let inbox = Inbox::open(bus, &mut records);
-        let followed = records.remove(&Slot::Followed).and_then(|record| Followed::open(bus, &record));
-        let saved_devices = SavedDevices::open(bus, records.remove(&Slot::Devices).as_ref());
-        Self { records: Records::new(records), inbox, followed: followed.unwrap_or_default(), saved_devices }
-    }
-
-    /// The bus is back, and by now this many of the host's writes are `synced`.
-    pub fn after_absence(mut self, synced: u64) -> Self {
-        self.records.on_synced(synced, |_| {});
-        Self { inbox: self.inbox.after_absence(), ..self }
-    }
-}
-
 impl Bus {
-    pub fn new(config: BusConfig, Stored { records, inbox, followed, saved_devices }: Stored) -> Self {
+    pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
+        let inbox = Inbox::open(config.site.bus, &mut records);
+        let followed =
+            records.remove(&Slot::Followed).and_then(|record| Followed::open(config.site.bus, &record));
+        let saved_devices = SavedDevices::open(config.site.bus, records.remove(&Slot::Devices).as_ref());
         Self {
             config,
             saved_devices,
-            followed,
-            records,
+            followed: followed.unwrap_or_default(),
+            records: Records::new(records),
             inbox,
             unreported: None,
             shard: 0,
@@ -109,13 +88,6 @@ impl Bus {
             since: None,
             running: None,
         }
-    }
-
-    /// It has left the bundle. The records of its devices are the host's, which saves them anew if the bus comes back.
-    pub fn into_stored(mut self) -> Stored {
-        self.stop();
-        let Self { records, inbox, followed, .. } = self;
-        Stored { records, inbox, followed, saved_devices: SavedDevices::default() }
     }
 
     /// Drops its controller and its supervisor, which leaves the devices as they are.

@@ -127,15 +127,11 @@ impl<T: Tap> Host<T> {
                 Some(bus) => {
                     bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
                 }
-                None => {
-                    let stored = self.absent.remove(&config.site.bus).unwrap_or_default();
-                    Bus::new(config, stored.after_absence(self.disk.synced()))
-                }
+                None => Bus::new(config, BTreeMap::new()),
             };
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
-        self.absent.extend(former.into_iter().map(|(number, bus)| (number, bus.into_stored())));
 
         self.settings = settings;
         self.forwards.clear();

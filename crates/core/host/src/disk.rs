@@ -48,11 +48,6 @@ impl Disk {
         }
     }
 
-    /// How many writes are durable.
-    pub fn synced(&self) -> u64 {
-        self.synced
-    }
-
     /// Takes note if a write is overdue. The disk then does not work until a later write has been in time.
     pub fn check(&mut self, now: Instant) {
         self.has_stalled = !self.works(now);

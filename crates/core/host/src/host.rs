@@ -1,7 +1,7 @@
 //! A host's state, and its inputs.
 
 use crate::block::Block;
-use crate::bus::{Bus, Running, Stored};
+use crate::bus::{Bus, Running};
 use crate::clocks::ClockWatch;
 use crate::copies::Strays;
 use crate::copying::is_stored_at_once;
@@ -32,8 +32,6 @@ pub struct Host<T = ()> {
     pub(crate) buses: Vec<Bus>,
     /// Their numbers, apart from the rest so that a search stays in the cache.
     pub(crate) bus_numbers: Vec<BusId>,
-    /// The buses that have records here, and that the bundle lacks.
-    pub(crate) absent: BTreeMap<BusId, Stored>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) blocks: Vec<Block>,
     /// By place: from when a bus in a block has use for a step.
@@ -107,16 +105,13 @@ impl<T: Tap> Host<T> {
         let (own, former): (Vec<_>, Vec<_>) = saved.keys().partition(|bus| numbers.contains(bus));
         let open = |bus: &BusId| SavedDevices::open(*bus, saved[bus].get(&Slot::Devices)).records();
         let devices = former.into_iter().chain(own).flat_map(open).collect();
-        let mut stored =
-            BTreeMap::from_iter(saved.into_iter().map(|(bus, records)| (bus, Stored::open(bus, records))));
-        let bus = |bus: &BusConfig| Bus::new(bus.clone(), stored.remove(&bus.site.bus).unwrap_or_default());
+        let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
-            absent: stored,
             shards: Vec::new(),
             blocks: Vec::new(),
             steps_wanted: Vec::new(),

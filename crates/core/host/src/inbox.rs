@@ -38,12 +38,6 @@ impl Inbox {
         Self { held: held.unwrap_or_default(), ..Self::default() }
     }
 
-    /// For a bus that the bundle has lacked. Its host has refused all its forecasts meanwhile, and it must catch up again.
-    pub fn after_absence(mut self) -> Self {
-        self.held.drop_provisional();
-        Self { held: self.held, ..Self::default() }
-    }
-
     /// Judges a forecast for a controller that may start later.
     fn admit(&mut self, record: &ForecastRecord, clocks: HostClocks) -> Result<(), ForecastError> {
         if record.kind == ForecastKind::Provisional {

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// Beyond this many pending writes, one that nobody waits for is forgotten as soon as a newer one replaces it.
 const PENDING_MAX: usize = 512;
 
-#[derive(Default)]
 pub(crate) struct Records {
     durable: BTreeMap<Slot, Record>,
     /// Oldest first.

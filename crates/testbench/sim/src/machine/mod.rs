@@ -524,8 +524,9 @@ impl Machine {
                 if process.host.is_newer_than(&bundle) && !self.faults.forces_old_bundle() {
                     return;
                 }
-                for bus in &mut self.buses {
+                for (place, bus) in self.buses.iter_mut().enumerate() {
                     if process.buses.binary_search(&bus.id).is_err() {
+                        process.host.tap.abandon_disk(place);
                         bus.client.on_crash(DiskDamage::Empty);
                     }
                 }

@@ -55,6 +55,13 @@ impl Probe {
         }
     }
 
+    /// The bundle lacks this bus.
+    pub fn abandon_disk(&mut self, place: usize) {
+        if let Some(inspector) = &mut self.buses[place].inspector {
+            inspector.abandoned.clone_from(&inspector.on_disk);
+        }
+    }
+
     /// Returns the bus's place.
     fn inspect(&mut self, site: &Site, look: impl FnOnce(&mut Inspector)) -> usize {
         let place = self.buses.binary_search_by_key(&site.bus, |own| own.bus).expect("every bus is watched");
