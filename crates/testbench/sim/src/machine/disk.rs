@@ -36,6 +36,12 @@ impl Disk {
         &self.durable
     }
 
+    /// What `slot` holds, and all that is waiting to be written to it.
+    pub fn versions(&self, slot: Slot) -> impl Iterator<Item = &Record> {
+        let waiting = self.waiting.iter().filter(move |(own, _)| *own == slot).map(|(_, record)| record);
+        self.durable.get(&slot).into_iter().chain(waiting)
+    }
+
     pub fn restore(&mut self, contents: Contents) {
         *self = Self { durable: contents, ..Self::default() };
     }

@@ -23,8 +23,8 @@ pub(crate) struct Inspector {
     saved: SavedIterates,
     /// The iterate that is durable on the machine's disk.
     pub on_disk: Option<Record>,
-    /// One that was there while the bundle lacked the bus. To a running host, a bus that comes back is a new one.
-    pub abandoned: Option<Record>,
+    /// Those that were there, or on their way, while the bundle lacked the bus. To a running host, a bus that comes back is a new one.
+    pub abandoned: Vec<Record>,
     site: Fingerprint,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
@@ -50,7 +50,8 @@ impl Inspector {
         self.site = Fingerprint::of(site);
         let key = self.on_disk.as_ref().map(|bytes| (self.site, digest(bytes)));
         let (session, solver) = iterate(controller);
-        let key = key.filter(|_| self.on_disk != self.abandoned || session != Session(0));
+        let is_abandoned = self.on_disk.as_ref().is_some_and(|bytes| self.abandoned.contains(bytes));
+        let key = key.filter(|_| !is_abandoned || session != Session(0));
         let expected = key.and_then(|key| self.saved.lock().get(&key).copied());
         if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
             let saved = expected.map_or(Session(0), |(session, _)| session);

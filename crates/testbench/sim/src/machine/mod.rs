@@ -526,7 +526,7 @@ impl Machine {
                 }
                 for (place, bus) in self.buses.iter_mut().enumerate() {
                     if process.buses.binary_search(&bus.id).is_err() {
-                        process.host.tap.abandon_disk(place);
+                        process.host.tap.abandon_disk(place, &bus.disk);
                         bus.client.on_crash(DiskDamage::Empty);
                     }
                 }

@@ -56,9 +56,9 @@ impl Probe {
     }
 
     /// The bundle lacks this bus.
-    pub fn abandon_disk(&mut self, place: usize) {
+    pub(super) fn abandon_disk(&mut self, place: usize, disk: &Disk) {
         if let Some(inspector) = &mut self.buses[place].inspector {
-            inspector.abandoned.clone_from(&inspector.on_disk);
+            inspector.abandoned = disk.versions(Slot::Iterate).cloned().collect();
         }
     }
 
