@@ -4,13 +4,14 @@
 //! connected within the host need only the hosts next to them, which they need for a session too.
 
 use crate::bus::Bus;
-use crate::shard::Guard;
+use crate::shard::{Guard, YOUTH};
 use crate::{Host, Output, Tap};
 use feederwide_failover::lease::Joint;
 use feederwide_failover::{Failover, Lease};
 use feederwide_model::timings::SILENCE;
 use feederwide_model::{BusId, Epoch, HostId, Instant, Port};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// What buses that no other host has a say in grant themselves.
 pub(crate) const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
@@ -112,6 +113,27 @@ impl<T: Tap> Host<T> {
                 .map(move |port| self.buses[own].running.as_ref()?.controller.heard_at(port))
         });
         heard_at.max().is_some_and(|latest| latest < lost_at)
+    }
+
+    /// How long the bus at `place` waits before it takes this `neighbour` from another incarnation, which has a lower epoch.
+    ///
+    /// Epochs come from wall clocks, so that one may be its successor, if it has been cut off since its start. So the rule for
+    /// [outbidding](crate::shard::Shard::start_if_due) holds here too: once it is no longer young, it needs a witness's grant.
+    /// A witness that has granted to another copy soon says so. One that only sends an outage notice says nothing at all.
+    pub(crate) fn deference(&self, place: usize, neighbour: BusId, now: Instant) -> Duration {
+        let bus = &self.buses[place];
+        let shard = &self.shards[bus.shard];
+        let grants = |&witness: &HostId| self.failover.lease_from(witness, now).is_some();
+        let has_right = shard.guard != Guard::Witnesses
+            || bus.running.as_ref().is_none_or(|running| running.is_caught_up)
+            || bus.since.is_none_or(|since| now < since + YOUTH)
+            || self.is_in_shard(neighbour, bus.shard)
+            || shard.components[bus.component].adjacent.iter().any(grants);
+        match (has_right, self.has_seen_second_copy) {
+            (true, _) => Duration::ZERO,
+            (false, false) => YOUTH,
+            (false, true) => Duration::MAX,
+        }
     }
 
     /// Those of the bus at `place` that lead out of its shard.

@@ -161,6 +161,7 @@ impl<T: Tap> Host<T> {
             return Ok(());
         }
         let place = self.place_of(to).ok_or(Refusal::Stray)?;
+        let deference = self.deference(place, from, now);
         let Bus { config, shard, running, .. } = &mut self.buses[place];
         let port = config.site.neighbours.iter().position(|&other| other == from).ok_or(Refusal::Stray)?;
         if version_of(datagram) != Some(FRAMING) {
@@ -169,6 +170,7 @@ impl<T: Tap> Host<T> {
         if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
+            controller.set_deference(port, deference);
             let has_restarted = controller.on_datagram(now, port, datagram);
             // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
             let (is_caught_up, shard) = (*is_caught_up, *shard);

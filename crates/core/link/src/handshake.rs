@@ -27,6 +27,7 @@
 //! Epochs come from wall clocks, so a neighbour that has lost its disk can accept a successor with a *lower* one. The higher
 //! end has then missed what those two did, and must not come back as if it had been there. It is displaced too, if it has
 //! lost the incarnation that it knew. That tells it from the neighbour, which sees just the same of it.
+//! If it has never known one, it cannot tell a successor from a dead predecessor, and gives its host time to find that out.
 
 use crate::delays::Stamp;
 use crate::keys::{Key, LinkKeys};
@@ -68,6 +69,9 @@ pub(crate) struct Handshake {
     rival: Option<Epoch>,
     /// Whether the accepted incarnation has been asked after, and has not answered.
     pub is_unanswered: bool,
+    /// For how long it leaves the neighbour to a lower incarnation of this bus, and when it first heard of one.
+    pub deference: Duration,
+    deferring_since: Option<Instant>,
     /// An incarnation above this is not accepted, since no successor could outrank it.
     pub highest_credible: Epoch,
     attempt: u32,
@@ -134,6 +138,8 @@ impl Handshake {
             mutual: false,
             rival: None,
             is_unanswered: false,
+            deference: Duration::ZERO,
+            deferring_since: None,
             highest_credible: Epoch(u64::MAX),
             attempt: 0,
             retry: FIRST_RETRY,
@@ -195,7 +201,8 @@ impl Handshake {
             return None;
         }
 
-        if let Some(other) = hello.accepted.filter(|other| !has_accepted_us && other.name != ANY_NAME)
+        let other = hello.accepted.filter(|other| !has_accepted_us && other.name != ANY_NAME);
+        if let Some(other) = other
             && self.is_unanswered
             && self.mutual
             && Some(incarnation) > self.accepted
@@ -204,6 +211,10 @@ impl Handshake {
             self.rival = echo.and(Some(other.epoch));
             self.own.heard = None;
             self.own.reply_to(host, now);
+            return None;
+        }
+        if other.is_some() && now - *self.deferring_since.get_or_insert(now) < self.deference {
+            // Without this end's key the neighbour cannot accept it. The next join brings another hello.
             return None;
         }
 

@@ -131,6 +131,14 @@ impl Link {
         }
     }
 
+    /// Says how long to wait before it joins a neighbour that follows another incarnation of this bus. At first it does not.
+    #[inline]
+    pub fn set_deference(&mut self, deference: Duration) {
+        if let End::Remote(remote) = &mut self.end {
+            remote.set_deference(deference);
+        }
+    }
+
     /// Sends hellos until the neighbour is next heard, to find out whether it has accepted another incarnation.
     #[inline]
     pub fn inquire(&mut self, now: Instant) {

@@ -100,6 +100,10 @@ impl Remote {
         self.handshake.accepted_epoch()
     }
 
+    pub fn set_deference(&mut self, deference: Duration) {
+        self.handshake.deference = deference;
+    }
+
     pub fn inquire(&mut self, now: Instant) {
         self.doubted_at = Some(now);
         self.schedule();

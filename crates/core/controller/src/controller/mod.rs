@@ -359,6 +359,11 @@ impl Controller {
         self.links[port].inquire(now);
     }
 
+    /// Says how long to wait before it joins the neighbour on `port`, if that follows another incarnation of this bus.
+    pub fn set_deference(&mut self, port: Port, deference: Duration) {
+        self.links[port].set_deference(deference);
+    }
+
     /// When anything fresh last came from the neighbour on `port`, which then followed this incarnation.
     pub fn heard_at(&self, port: Port) -> Option<Instant> {
         self.links[port].heard_at()

@@ -63,3 +63,14 @@ fn every_reply_to_a_new_incarnation_goes_to_its_host() {
     replace(&mut pair);
     assert!(pair.ends[1].hosts.len() >= 2 && pair.ends[1].hosts.iter().all(|host| *host == Some(HostId(5))));
 }
+
+#[test]
+fn a_higher_end_leaves_the_neighbour_to_a_lower_one_for_as_long_as_it_is_told() {
+    let mut pair = Pair::settled(Profile::Lan);
+    pair.restart_as(0, KEY.into(), Epoch(5));
+    pair.ends[0].link.set_deference(millis(10_000));
+    pair.run(millis(9900));
+    assert_eq!(pair.ends[1].link.accepted_epoch(), Some(Epoch(0)));
+    pair.run(millis(2500));
+    assert_eq!(pair.ends[1].link.accepted_epoch(), Some(Epoch(5)));
+}

@@ -1,6 +1,6 @@
 //! Without standbys, a host is replaced while it runs, and a disk that should remember that is old or full.
 
-use super::{assert_recovers, with_witnesses};
+use super::{assert_recovers, assert_recovers_in_both_layouts, with_witnesses};
 use feederwide_channel::Profile;
 
 /// Bus 0 comes back with a disk from before its commit, and then hears the former copy of bus 1.
@@ -21,7 +21,8 @@ fn a_former_copy_beside_a_replaced_witness_writes_no_old_setpoint() {
     assert_recovers("former-copy-beside-a-replaced-witness", with_witnesses(300, Profile::Lan, 5, 471008247));
 }
 
-/// The centre's disk fills as it commits. Its host is replaced in that changeover, and again two sessions later.
+/// The centre's disk fills as it commits. Its host is replaced in that changeover, which the former copy finishes. The successor
+/// can save the commit only two sessions later, as it is replaced in turn, and then releases for it.
 #[test]
 #[should_panic(expected = "dropped its setpoints, although its disk was sound")]
 fn known_issue_a_host_that_is_replaced_twice_on_a_full_disk_drops_its_setpoints() {
@@ -32,4 +33,20 @@ fn known_issue_a_host_that_is_replaced_twice_on_a_full_disk_drops_its_setpoints(
 #[test]
 fn a_former_copys_vote_does_not_make_a_survivor_of_its_paused_successor() {
     assert_recovers("paused-successors", with_witnesses(70, Profile::Field, 2, 471006868));
+}
+
+/// Both copies start with the epoch 0 while their only witness is down, and two reloads have raised that of the former.
+#[test]
+fn a_former_copy_that_has_never_joined_leaves_the_neighbour_to_its_successor() {
+    assert_recovers_in_both_layouts(
+        "former-copy-after-reloads",
+        with_witnesses(150, Profile::Bursty, 2, 571003566),
+    );
+}
+
+/// The successor hears the commit and dies before it has a lease, so it has marked no device. The centre then loses its disk.
+#[test]
+#[should_panic(expected = "applied another vote than the committed one")]
+fn known_issue_a_former_copy_lets_a_wiped_centre_commit_a_session_again() {
+    assert_recovers("former-copy-outlives-its-successor", with_witnesses(300, Profile::Field, 2, 571008397));
 }
