@@ -280,6 +280,13 @@ impl Forecasts {
         }
     }
 
+    /// Only the real ones that are yet to be put on record, if there are any.
+    pub fn into_unrecorded(self) -> Option<Self> {
+        let Self { mut records, unrecorded, .. } = self;
+        records.retain(|kept| kept.kind == ForecastKind::Real && unrecorded.contains(&kept.session()));
+        (!records.is_empty()).then(|| Self { records, unrecorded, ..Self::default() })
+    }
+
     /// Notes what it has reported. A commit also ends all older sessions.
     ///
     /// Returns whether they must be saved, because it has released a session whose real one it lacks.

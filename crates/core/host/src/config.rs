@@ -129,9 +129,15 @@ impl<T: Tap> Host<T> {
                 }
                 None => Bus::new(config, BTreeMap::new()),
             };
+            if let Some(unrecorded) = self.unrecorded.remove(&bus.config.site.bus) {
+                bus.inbox.held = unrecorded;
+            }
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
+        let left = former.into_iter();
+        self.unrecorded
+            .extend(left.filter_map(|(number, bus)| Some((number, bus.inbox.held.into_unrecorded()?))));
 
         self.settings = settings;
         self.forwards.clear();

@@ -61,14 +61,46 @@ fn known_issue_two_live_hosts_with_different_clocks_refuse_a_late_forecast() {
 }
 
 #[test]
-#[should_panic(expected = "no bus received the forecast")]
-fn known_issue_buses_that_are_switched_out_while_joining_log_no_session() {
-    assert_recovers("switched-out-before-joining", with_witnesses(70, Profile::Field, 3, 571007693));
+fn buses_that_are_switched_out_while_joining_log_the_session_when_they_are_back() {
+    assert_recovers_in_both_layouts(
+        "switched-out-before-joining",
+        with_witnesses(70, Profile::Field, 3, 571007693),
+    );
+}
+
+/// Bus 1 has restarted, and both other hosts are down. It is switched out before it has waited its minute for them.
+#[test]
+fn the_only_bus_that_is_up_keeps_its_forecast_while_it_is_switched_out() {
+    assert_recovers_in_both_layouts(
+        "switched-out-beside-dead-hosts",
+        with_witnesses(150, Profile::Field, 3, 571010772),
+    );
+}
+
+/// Two of four hosts are paused. The others hold the forecast, and their buses are switched out and in again.
+#[test]
+fn hosts_without_a_lease_keep_the_forecast_of_buses_that_are_switched_out() {
+    assert_recovers_in_both_layouts(
+        "switched-out-without-a-lease",
+        with_standbys(70, Profile::Field, 4, 572000696),
+    );
+}
+
+#[test]
+fn a_bus_resumes_from_an_iterate_that_was_pending_when_it_was_switched_out() {
+    assert_recovers_in_both_layouts(
+        "switched-out-on-a-full-disk",
+        with_standbys(150, Profile::Field, 3, 451039),
+    );
 }
 
 /// Both hosts mark a moved device just after one has restarted, which is how a forgotten successor looks.
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_a_device_that_moves_as_a_neighbour_restarts_leaves_doubt_behind() {
-    assert_recovers("mark-beside-a-restart", with_witnesses(150, Profile::Lan, 2, 571008468));
+fn a_device_that_moves_as_a_neighbour_restarts_leaves_no_doubt_behind() {
+    let (case, options) = read("mark-beside-a-restart", with_witnesses(150, Profile::Lan, 2, 571008468));
+    assert_eq!(
+        crate::endings(&case, &options),
+        [Verdict::Failed; 5],
+        "no session of this case has a solution"
+    );
 }

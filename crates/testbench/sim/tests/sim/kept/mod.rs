@@ -137,10 +137,16 @@ fn a_forecast_that_is_lost_after_a_misdated_one_has_replaced_it_counts_as_held_u
     assert_recovers_in_both_layouts("wiped-after-a-false-time", options);
 }
 
-/// Only bus 1 gets the forecast, while it waits for its paused neighbour. It is then switched out, and comes back without it.
+/// Bus 1 is paused for a minute just after the tree has started. Its monotonic clock stands still, and no datagram waits for it.
 #[test]
-#[should_panic(expected = "no bus received the forecast")]
-fn known_issue_a_joining_bus_that_is_switched_out_leaves_a_session_unreported() {
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_clock_that_stands_still_before_the_first_session_makes_the_boot_seem_later() {
+    assert_recovers("stop-before-the-first-session", with_witnesses(20, Profile::Field, 3, 471003797));
+}
+
+/// Only bus 1 gets the forecast, while it waits for its paused neighbour. It is then switched out, and comes back.
+#[test]
+fn a_joining_bus_that_is_switched_out_still_reports_its_session() {
     assert_recovers_with_witnesses("switched-out-while-joining", 70, Profile::Field, 2);
 }
 
