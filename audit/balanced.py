@@ -106,12 +106,14 @@ class BalancedProblem(Problem):
         return np.sqrt(v), np.sqrt(l)
 
     def limits(self):
-        """By kind, the index of each limit's bus, and its value."""
-        return {limit: (range(len(self.net.buses)), getattr(self.net, limit)) for limit in TOLERANCES}
+        return self.net.v_max, self.net.v_min, self.net.i_max
 
     def set_limits(self, *values):
-        self.net = copy(self.net)
+        """The margins stay where they are."""
+        margins, self.net = [kinks for kinks in self.net.kinks() if kinks.is_margin], copy(self.net)
         self.net.v_max, self.net.v_min, self.net.i_max = values
+        excesses = [kinks for kinks in self.net.kinks() if not kinks.is_margin]
+        self.net.kinks = lambda: margins + excesses
 
     def judge(self, p, q, declared=None):
         """`declared` has, by bus and limit, the further tolerances that are allowed."""

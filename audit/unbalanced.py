@@ -127,8 +127,7 @@ class UnbalancedProblem(Problem):
         return abs(self.B @ V) / self.nominal, abs(I)
 
     def limits(self):
-        """By kind, the index of each limit's bus, and its value."""
-        return dict(v_max=(self.owner, self.v_max), v_min=(self.owner, self.v_min), i_max=(self.net.owner, self.i_max))
+        return self.v_max, self.v_min, self.i_max
 
     def set_limits(self, *values):
         self.v_max, self.v_min, self.i_max = values

@@ -40,7 +40,7 @@ def outwards(problem: Any, powers: Any) -> Any:
     """For each limit, the magnitude that it bounds, signed so that more is worse."""
     flow = problem.power_flow(powers.real, powers.imag)
     if flow is None:
-        return np.full(sum(len(values) for _, values in problem.limits().values()), np.inf)
+        return np.full(sum(map(len, problem.limits())), np.inf)
     voltage, current = problem.magnitudes(*flow)
     return np.concatenate([voltage, -voltage, current])
 
@@ -55,18 +55,14 @@ def worst_corners(problem: Any, expected: Any, corners: dict[int, list[complex]]
 
 
 def gap_with_room(record: Any, session: int) -> float:
-    """The cost above that of the optimum whose limits are nearer by what the ranges need, but by no more than the commit leaves.
-
-    An exposed limit gets no room.
-    """
+    """The cost above that of the optimum whose limits are nearer by what the ranges need, but by no more than the commit leaves."""
     problem, (expected, corners) = record.problem(session), ranges(record, session)
     if not corners:
         return np.inf
-    (_, v_max), (_, v_min), (_, i_max) = problem.limits().values()
-    limits, committed, marks = np.concatenate([v_max, -v_min, i_max]), outwards(problem, expected), exposed(record, session)
+    v_max, v_min, i_max = problem.limits()
+    limits, committed = np.concatenate([v_max, -v_min, i_max]), outwards(problem, expected)
     needed = np.max([outwards(problem, powers) for powers in worst_corners(problem, expected, corners)], axis=0) - committed
-    has_room = [(problem.net.buses[bus], limit) not in marks for limit, (buses, _) in problem.limits().items() for bus in buses]
-    room = np.where(has_room, np.maximum(np.minimum(needed, limits - committed), 0), 0)
+    room = np.maximum(np.minimum(needed, limits - committed), 0)
     problem.set_limits(*np.split(abs(limits - room), [len(v_max), 2 * len(v_max)]))
     best, cost = problem.optimum(), problem.judge(expected.real, expected.imag).cost
     return float(problem.gap(cost, best[0], record.decision(session).get("is_unproved"))) if best else np.inf
