@@ -6,6 +6,7 @@ use crate::inverters::{Chain, Inverters, Seen, write_case};
 use crate::support::{Bench, assert_says, wait_until};
 use rustix::process::Signal;
 use std::fs;
+use std::time::{Duration, Instant};
 
 /// The lower of a device's setpoint and its limit.
 fn most_kw(seen: &Seen) -> f64 {
@@ -328,22 +329,58 @@ fn a_section_that_was_switched_out_returns_under_the_orders_that_were_given_mean
     }
 }
 
-#[test]
-fn a_cap_stays_in_an_inverter_whose_host_has_all_its_buses_switched_out() {
+/// Buses 2 and 3 are the last host's. Only the inverter of the first can keep a cap by itself.
+fn orders_reach_a_section_that_is_switched_out(buses: &[&str], has_standbys: bool) {
     let bench = Bench::new(3);
-    write_case(&bench, ["solar"; 2].into_iter());
+    write_case(&bench, ["solar"; 3].into_iter());
     bench.write("case/switches.csv", "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n");
-    let hosts = bench.provision_buses(&["0 1", "2"].map(String::from), "--links lan");
-    let inverters = Inverters::start("inverters.py", "127.0.0.1", &["704-capped"; 2]);
-    for (at, host) in hosts.iter().enumerate() {
-        host.drive(&format!("revert_s = 8\nwrite_delay_s = 2\n{}", inverters.units("127.0.0.1", at..at + 1)));
+    let options = if has_standbys { "--links lan --failover" } else { "--links lan" };
+    let hosts = bench.provision_buses(&Vec::from_iter(buses.iter().map(|&own| own.to_owned())), options);
+    let inverters = Inverters::start("inverters.py", "127.0.0.1", &["704-capped", "704-capped", "123"]);
+    let last = hosts.last().unwrap();
+    for host in &hosts {
+        let own = if host.name() == last.name() { 1..3 } else { 0..1 };
+        let units = inverters.units("127.0.0.1", if has_standbys { 0..3 } else { own });
+        host.drive(&format!("revert_s = 8\nwrite_delay_s = 2\n{units}"));
     }
     start_all(&hosts);
+    let is_within = |at: usize, kw: f64| most_kw(&inverters.look()[at]) <= kw + 0.001;
+    let watch_until = |what, is_so: &dyn Fn() -> bool| {
+        wait_until(what, || {
+            assert!(is_within(1, 140.0), "{:?}", inverters.look());
+            is_so()
+        })
+    };
     bench.succeed("order cap bundles --kw 140");
     bench.succeed("change case --bundles bundles --open 1");
     hosts.iter().for_each(|host| host.signal(Signal::HUP));
-    wait_until("it has no setpoint", || inverters.look()[1].p.is_none());
-    assert!(most_kw(&inverters.look()[1]) <= 140.001, "{:?}", inverters.look());
+    let reloaded = Instant::now();
+    watch_until("the release is over, and a timer too", &|| reloaded.elapsed() > Duration::from_secs(30));
+    assert_says(&bench.succeed("order status bundles"), "3 of 3 devices have complied");
+    assert!(is_within(2, 140.0), "{:?}", inverters.look());
+
+    hosts.iter().for_each(Host::kill);
+    watch_until("model 123 has lost it", &|| !is_within(2, 140.0));
+    last.start();
+    watch_until("its host has the order from its disk", &|| is_within(2, 140.0));
+    hosts[..hosts.len() - 1].iter().for_each(Host::start);
+    let restarted = Instant::now();
+    watch_until("they have released it again", &|| restarted.elapsed() > Duration::from_secs(20));
+    assert_says(&bench.succeed("order cap bundles --kw 70"), "3 of 3 devices have complied");
+    assert!((0..3).all(|at| is_within(at, 70.0)), "{:?}", inverters.look());
+
+    bench.succeed("order lift bundles --all");
+    wait_until("no cap is left", || inverters.look().iter().all(|seen| most_kw(seen) == f64::INFINITY));
+}
+
+#[test]
+fn orders_reach_a_host_whose_buses_are_all_switched_out() {
+    orders_reach_a_section_that_is_switched_out(&["0 1", "2 3"], false);
+}
+
+#[test]
+fn orders_reach_a_shard_with_standbys_whose_buses_are_all_switched_out() {
+    orders_reach_a_section_that_is_switched_out(&["0", "1", "2 3"], true);
 }
 
 #[test]
@@ -357,7 +394,7 @@ fn the_devices_of_a_silent_host_are_counted_and_listed() {
 }
 
 #[test]
-fn a_cap_that_has_run_out_at_a_site_without_a_majority_is_not_said_to_hold() {
+fn a_site_without_a_majority_caps_its_devices_after_a_pause_and_after_a_restart() {
     let chain = Chain::running_with_standbys();
     let Chain { bench, hosts, inverters } = &chain;
     bench.succeed("order cap bundles --kw 0 --device 1");
@@ -365,7 +402,13 @@ fn a_cap_that_has_run_out_at_a_site_without_a_majority_is_not_said_to_hold() {
     hosts[2].signal(Signal::STOP);
     wait_until("its timer has run out", || most_kw(&inverters.look()[1]) > 0.0);
     hosts[2].signal(Signal::CONT);
-    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "0 of 1 devices have complied");
+    wait_until("it is capped again", || most_kw(&inverters.look()[1]) == 0.0);
+
+    hosts[2].kill();
+    hosts[2].start();
+    wait_until("it answers", || hosts[2].status().is_object());
+    assert_says(&bench.exits("order cap bundles --kw 70 --wait-s 10", 1), "2 of 2 devices have complied");
+    assert_eq!(Vec::from_iter(inverters.look().iter().map(|seen| most_kw(seen).round())), [70.0, 0.0]);
 }
 
 #[test]

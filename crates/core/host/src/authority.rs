@@ -15,7 +15,9 @@ pub(crate) enum Authority {
     /// It keeps up the setpoints that it finds, until then. Its controller has yet to catch up, or no neighbour answers.
     Renewing { until: Instant },
     /// With standbys, its lease has ended and it knows of no successor. It keeps up what it finds with its own mark.
-    HoldingOver { confirmed_at: Instant, until: Instant, rank: Option<usize> },
+    HoldingOver { confirmed_at: Instant, until: Instant, rank: Option<usize>, is_unheld: bool },
+    /// Nobody is known to drive them, and it holds them to an operator's cap.
+    Capping { rank: Option<usize> },
     /// The bus has been switched out, and it releases the devices under the lease that they would have had.
     Releasing { lease: Lease, rank: Option<usize> },
     /// It leaves them alone.
@@ -61,12 +63,16 @@ impl Authority {
                 all_heard_since: tenure.all_heard_since,
                 formers_renew_until: standbys.map_or(least.formers_renew_until, |others| others.renew_until),
                 is_holdover: false,
+                is_unheld: false,
                 others_timing: standbys.map_or(least.others_timing, |others| others.timing),
                 rank: standbys.and_then(|others| others.rank),
             },
-            Self::Renewing { until } => Terms { renew_until: until, ..least },
-            Self::HoldingOver { confirmed_at, until, rank } => {
-                Terms { renew_until: until, confirmed_at, is_holdover: true, rank, ..least }
+            Self::Renewing { until } => Terms { renew_until: until, is_unheld: true, ..least },
+            Self::HoldingOver { confirmed_at, until, rank, is_unheld } => {
+                Terms { renew_until: until, confirmed_at, is_holdover: true, is_unheld, rank, ..least }
+            }
+            Self::Capping { rank } => {
+                Terms { renew_until: least.change_until, is_holdover: true, is_unheld: true, rank, ..least }
             }
             Self::Releasing { lease, rank } => {
                 Terms { change_until: lease.expires, confirmed_at: lease.confirmed_at(), rank, ..least }
@@ -88,6 +94,7 @@ impl<T: Tap> Host<T> {
             return Authority::HoldingOver {
                 confirmed_at: holdover.confirmed_at,
                 until: holdover.confirmed_at + self.longest_own_holdover(),
+                is_unheld: self.is_unheld(shard.home, now),
                 rank: failover.rank(shard.home),
             };
         }

@@ -107,6 +107,8 @@ impl<T: Tap> Host<T> {
             config;
         let settings =
             Settings { speaks: self.settings.speaks, inner_links: self.settings.inner_links, ..settings };
+        self.cappings.end_all_but(&BTreeSet::new(), out);
+        self.cappings.former_sites.clone_from(&former_sites);
         self.part_from(&unsupplied, former_sites.clone(), former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))

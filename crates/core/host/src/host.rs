@@ -2,6 +2,7 @@
 
 use crate::block::Block;
 use crate::bus::{Bus, Running};
+use crate::capping::Cappings;
 use crate::clocks::ClockWatch;
 use crate::copies::Strays;
 use crate::copying::is_stored_at_once;
@@ -49,6 +50,7 @@ pub struct Host<T = ()> {
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
     pub(crate) orders: Orders,
+    pub(crate) cappings: Cappings,
     pub(crate) devices: DeviceRecords,
     /// The buses that have a write of those pending.
     pub(crate) saving_devices: Vec<BusId>,
@@ -127,6 +129,7 @@ impl<T: Tap> Host<T> {
             partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
             orders,
+            cappings: Cappings::default(),
             devices,
             saving_devices: Vec::new(),
             other_hosts: None,
@@ -219,8 +222,12 @@ impl<T: Tap> Host<T> {
 
     /// Takes a device's answer to a request. One for a supervisor that has stopped since is dropped.
     pub fn on_answer(&mut self, asker: Asker, answer: Answer) {
-        let Some(place) = self.place_of(asker.bus) else {
-            if self.partings.on_answer(asker, answer) {
+        let Some(place) = self.place_of(asker.bus).filter(|_| !asker.only_caps()) else {
+            let is_taken = match asker.only_caps() {
+                true => self.cappings.on_answer(asker, answer),
+                false => self.partings.on_answer(asker, answer),
+            };
+            if is_taken {
                 self.review_due = self.last_step.instant;
             }
             return;

@@ -111,6 +111,15 @@ impl Asker {
     pub fn is_of_former_site(self) -> bool {
         self.epoch == Self::OF_FORMER_SITE
     }
+
+    /// Nor has a shard any from this on. They are for the supervisors that only cap devices.
+    pub(crate) const OF_FIRST_CAPPING: Epoch = Epoch(1 << 63);
+
+    /// Whether it is one of those. Its shard has not been [started](Output::Started), and another host may be driving
+    /// the device. So a client that fetches its orders must not be served for it.
+    pub fn only_caps(self) -> bool {
+        (Self::OF_FIRST_CAPPING..Self::OF_FORMER_SITE).contains(&self.epoch)
+    }
 }
 
 /// Why a datagram was not taken.

@@ -24,6 +24,7 @@
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `drain` | emptying it for maintenance |
 //! | `orders`, `order_book` | an operator's caps and hand-backs |
+//! | `capping` | putting those caps in devices that nobody is known to drive |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copying`, `copies` | which of its records it copies to standbys, and which copies of another host's it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
@@ -32,6 +33,7 @@
 mod authority;
 mod block;
 mod bus;
+mod capping;
 mod clocks;
 mod component;
 mod config;

@@ -11,7 +11,7 @@ use feederwide_controller::{Records, Slot};
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, HostId, InjectionRange, Instant, Site, UnixTime,
 };
-use feederwide_supervisor::{DeviceRecord, DeviceStatus, Restraint};
+use feederwide_supervisor::{DeviceRecord, DeviceStatus, Restraint, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The books of a host's shards.
@@ -25,6 +25,22 @@ pub(crate) struct Orders {
     uncopied: BTreeMap<HostId, Instant>,
     /// While there are books: each device, also if it is switched out, after its home and its bus.
     devices: BTreeMap<DeviceId, (HostId, BusId, Device)>,
+    /// When the operator last delivered each order in force to this process, and when it ends.
+    delivered: BTreeMap<u64, (Instant, UnixTime)>,
+    /// What they asked of the devices that are switched out, when those were last seen to.
+    of_former: BTreeMap<DeviceId, Restraint>,
+}
+
+/// What the orders ask of each of a bus's devices, and when one of those was last delivered.
+pub(crate) struct ToldOrders(Vec<(Option<Restraint>, Option<Instant>)>);
+
+impl ToldOrders {
+    pub fn tell(self, supervisor: &mut Supervisor, now: Instant) {
+        for (position, (restraint, delivered_at)) in self.0.into_iter().enumerate() {
+            supervisor.restrain(position, restraint, now);
+            delivered_at.into_iter().for_each(|at| supervisor.note_order_delivered(position, at));
+        }
+    }
 }
 
 impl Orders {
@@ -41,6 +57,10 @@ impl Orders {
             }
         }
         orders
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.books.is_empty()
     }
 
     fn all(&self) -> OrderBook {
@@ -99,7 +119,12 @@ impl<T: Tap> Host<T> {
         if self.shards.is_empty() {
             self.keep_for_later(number, order, now.instant, out);
         }
-        Ok(self.devices_under(number).abs_diff(before))
+        let after = self.devices_under(number);
+        self.orders.delivered.retain(|&other, &mut (_, until)| other != number && time < until);
+        self.orders.delivered.extend((after > 0).then_some((number, (now.instant, order.until))));
+        self.cappings.note_orders();
+        self.review_due = now.instant;
+        Ok(after.abs_diff(before))
     }
 
     /// A host whose buses are all switched out keeps one book, which each shard gets as it returns.
@@ -155,12 +180,18 @@ impl<T: Tap> Host<T> {
         book.in_force(bus, device, self.order_time()).map(|(number, _)| number).collect()
     }
 
-    /// Each device that it can drive, and that has orders in force.
+    /// Each device that it can drive, and that has orders in force, also if it is switched out.
     pub fn ordered_devices(&self, now: Instant) -> Vec<OrderedDevice<'_>> {
         let mut all = Vec::new();
-        for bus in &self.buses {
-            let site = &bus.config.site;
-            let mut statuses = bus.supervising.iter().flat_map(|own| own.supervisor.statuses(now));
+        let buses = self
+            .buses
+            .iter()
+            .map(|bus| (&bus.config.site, bus.supervising.as_ref().map(|own| own.supervisor.statuses(now))));
+        let former = self.cappings.former_sites.iter().map(|one| &one.site);
+        for (site, statuses) in buses.chain(former.map(|site| (site, self.partings.statuses(site.bus, now))))
+        {
+            let mut statuses =
+                statuses.or_else(|| self.cappings.statuses(site.bus, now)).into_iter().flatten();
             for device in &site.devices {
                 let (orders, status) = (self.orders_of(device.id), statuses.next());
                 if !orders.is_empty() {
@@ -174,12 +205,39 @@ impl<T: Tap> Host<T> {
     /// Tells a bus's supervisor which orders are in force now.
     pub(crate) fn restrain(&mut self, place: usize, now: Instant) {
         self.note_copied(self.buses[place].shard, now);
-        for position in 0..self.buses[place].config.site.devices.len() {
-            let restraint = self.restraint_of(self.buses[place].config.site.devices[position].id);
-            if let Some(own) = &mut self.buses[place].supervising {
-                own.supervisor.restrain(position, restraint, now);
+        let told = self.told_orders(self.buses[place].config.site.equipment());
+        if let Some(own) = &mut self.buses[place].supervising {
+            told.tell(&mut own.supervisor, now);
+        }
+    }
+
+    pub(crate) fn told_orders(&self, equipment: impl Iterator<Item = DeviceId>) -> ToldOrders {
+        let delivered_at = |device| {
+            self.orders_of(device)
+                .iter()
+                .filter_map(|number| Some(self.orders.delivered.get(number)?.0))
+                .max()
+        };
+        ToldOrders(equipment.map(|device| (self.restraint_of(device), delivered_at(device))).collect())
+    }
+
+    pub(crate) fn has_cap(&self, site: &Site) -> bool {
+        site.devices.iter().any(|device| self.restraint_of(device.id).is_some_and(Restraint::has_bound))
+    }
+
+    /// Only a release loosens or removes what a device keeps by itself. So a bus that is switched out gets one when that may be needed.
+    pub(crate) fn release_former_for_orders(&mut self) {
+        let mut asked = BTreeMap::new();
+        for former in &self.cappings.former_sites {
+            for id in former.site.equipment() {
+                asked.extend(self.restraint_of(id).map(|restraint| (id, restraint)));
+                let (before, after) = (self.orders.of_former.get(&id), asked.get(&id));
+                if before != after && (before.is_some() || after.is_some_and(|new| !new.has_bound())) {
+                    self.partings.release_again(former);
+                }
             }
         }
+        self.orders.of_former = asked;
     }
 
     /// A standby that is away stops believing a cap by itself, in time.

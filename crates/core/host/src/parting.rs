@@ -13,7 +13,7 @@ use crate::shard::{YOUTH, clock_epoch};
 use crate::{Asker, BusConfig, FormerLink, FormerSite, Host, Now, Output, Tap};
 use feederwide_controller::{Address, Identity, Order, OutageNotice, Ticket, Transmission};
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Train};
-use feederwide_supervisor::{Answer, Output as Supervised, Supervisor};
+use feederwide_supervisor::{Answer, DeviceStatus, Output as Supervised, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -65,6 +65,10 @@ impl Partings {
         release.map(|release| release.supervisor.on_answer(asker.position, answer)).is_some()
     }
 
+    pub fn statuses(&self, bus: BusId, now: Instant) -> Option<Vec<DeviceStatus>> {
+        self.releases.get(&bus).map(|release| release.supervisor.statuses(now))
+    }
+
     /// Returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Output>) -> Instant {
         let mut wake = Instant::NEVER;
@@ -78,8 +82,22 @@ impl Partings {
         wake
     }
 
-    fn end_releases(&mut self, out: &mut Vec<Output>) {
-        out.extend((!std::mem::take(&mut self.releases).is_empty()).then_some(Output::LeftUnsupplied));
+    pub fn is_releasing(&self, bus: BusId) -> bool {
+        self.releases.contains_key(&bus)
+    }
+
+    /// Has a site released once more, which also takes out of its devices what the orders no longer want there.
+    pub fn release_again(&mut self, former: &FormerSite) {
+        if self.sites.iter().all(|waiting| waiting.site.bus != former.site.bus) {
+            self.sites.push(former.clone());
+        }
+    }
+
+    /// Returns whether there were any.
+    fn end_releases(&mut self, out: &mut Vec<Output>) -> bool {
+        let had_any = !std::mem::take(&mut self.releases).is_empty();
+        out.extend(had_any.then_some(Output::LeftUnsupplied));
+        had_any
     }
 }
 
@@ -155,8 +173,12 @@ impl<T: Tap> Host<T> {
     /// Begins, polls and ends the releases.
     pub(crate) fn review_releases(&mut self, now: Instant, out: &mut Vec<Output>) {
         if self.partings.releases.values().all(|release| release.until <= now) {
-            self.partings.end_releases(out);
+            let has_ended = self.partings.end_releases(out);
             self.release_former_sites(now, out);
+            // The two share a driver.
+            if has_ended || !self.partings.releases.is_empty() {
+                self.cappings.end(None, out);
+            }
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
         for (&bus, Release { supervisor, epoch, equipment, source, until }) in &mut releases {
@@ -165,6 +187,7 @@ impl<T: Tap> Host<T> {
                 Source::Lease(home) => self.authority_over_former(home, now),
             };
             let Some(terms) = authority.terms() else { continue };
+            self.told_orders(equipment.iter().copied()).tell(supervisor, now);
             let mut outputs = Vec::new();
             let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
             self.review_due = self.review_due.min(wake).min(*until);

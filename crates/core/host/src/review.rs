@@ -28,6 +28,7 @@ impl<T: Tap> Host<T> {
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
         self.review_notices(now);
         self.review_releases(now.instant, out);
+        self.review_cappings(now.instant, out);
         self.review_due = self.review_due.min(self.partings.poll(now.instant, out));
         for action in actions {
             match action {
@@ -134,6 +135,9 @@ impl<T: Tap> Host<T> {
             }
         }
         let started = shard.start_if_due(now);
+        if started.is_some() {
+            self.cappings.end(Some(shard.home), out);
+        }
         out.extend(has_stopped.then_some(Output::Stopped(shard.home)));
         if has_stopped && shard.is_holding_over() {
             for &place in &shard.places {

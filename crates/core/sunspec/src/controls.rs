@@ -122,11 +122,12 @@ impl Controls {
         let curved = self.volt_var.as_ref().map(|curves| curves.levels);
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         let (mut capability, mut cap_mw) = (self.capability, self.lasting_mw);
+        let mut limit_mw = None;
         if let Some(limit) = &self.power_limit {
-            cap_mw = limit.lasting(device).await?.map_or(cap_mw, |limit| (limit * self.growth).min(cap_mw));
-            if self.is_limit_foreign
-                && let Some(limit) = limit.now(device).await?
-            {
+            let (now_mw, lasting_mw) = (limit.now(device).await?, limit.lasting(device).await?);
+            limit_mw = now_mw.zip(lasting_mw).map(|(now_mw, lasting_mw)| now_mw.max(lasting_mw));
+            cap_mw = lasting_mw.map_or(cap_mw, |limit| (limit * self.growth).min(cap_mw));
+            if let Some(limit) = now_mw.filter(|_| self.is_limit_foreign) {
                 capability.p_max = capability.p_max.min(limit);
             }
         } else if let Some(&Control { cap: Some(cap), levels, .. }) = capping {
@@ -145,6 +146,7 @@ impl Controls {
         }
         Ok(Reading {
             cap_mw: Some(cap_mw),
+            limit_mw,
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
             is_half: has_reactive && !real.is_in_force,
@@ -283,6 +285,9 @@ impl Controls {
         setpoint: Setpoint,
         shed_mw: Option<f64>,
     ) -> Result<(), Fault> {
+        if session == Session(0) {
+            self.lower_limit(writer, shed_mw.unwrap_or(setpoint.told_p())).await?;
+        }
         let real_counts = self.prepare(writer, setpoint, shed_mw).await?;
         if let Some(control) = &self.displaced {
             writer.ensure(control.enable, DISABLED).await?;
@@ -316,6 +321,15 @@ impl Controls {
             control.enable(writer).await?;
         }
         writer.ensure_all(&self.leftovers).await
+    }
+
+    /// A limit that keeps the fallback cap is always on, and its timer is restarted before it gets a value. An order's value
+    /// goes first, so that a request which stops there has kept no session's setpoint up.
+    async fn lower_limit(&self, writer: &mut Writer<'_>, mw: f64) -> Result<(), Fault> {
+        if self.real.cap.is_some() && mw < self.real.read(writer.device).await?.value {
+            self.real.set_value(writer, self.real.counts_of(mw)?).await?;
+        }
+        Ok(())
     }
 
     /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.

@@ -3,6 +3,7 @@
 mod bridging;
 mod halves;
 mod restraint;
+mod unclaimed;
 
 use crate::ability::Ability;
 use crate::delivery::{Judge, Measured, Miss, Told};
@@ -146,6 +147,7 @@ pub(crate) struct DeviceVisits {
     lacks_cap: bool,
     pub shedding: Shedding,
     restrained: restraint::Restrained,
+    attempt: unclaimed::Attempt,
     bridging: Option<bridging::Bridging>,
     /// When it may last have been given one, by any incarnation, unless it has been found without since.
     bridged_at: Option<Instant>,
@@ -207,6 +209,7 @@ impl DeviceVisits {
             lacks_cap: false,
             shedding: Shedding::new(device),
             restrained: Default::default(),
+            attempt: Default::default(),
             bridging: None,
             bridged_at: device.has_timer().then_some(now),
             has_refused_bridge: false,
@@ -405,13 +408,16 @@ impl DeviceVisits {
 
     /// When a visit can next lead to a write, if ever. Any other would only take the device's gateway from a successor.
     fn next_use_in_holdover(&self, now: Instant, terms: Terms) -> Option<Instant> {
-        if self.may_be_left_with_half(now) {
+        let is_capping = self.restrained.can_cap_unclaimed(terms);
+        if self.may_be_left_with_half(now) || (is_capping && terms.is_unheld) {
             return Some(now);
         }
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
         let can_wait = has_own_marks(self.timing, self.rank) && !self.is_order_open(now);
-        (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now })
+        let renewal =
+            (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now });
+        renewal.into_iter().chain(is_capping.then_some(now + CLOSEST_WATCH)).min()
     }
 
     fn take_reading(
@@ -429,7 +435,9 @@ impl DeviceVisits {
                 self.permit.left(contents);
             }
             if matches!(change, Change::Hold(..) | Change::Renew | Change::Bridge(_)) {
-                self.renewals.schedule(asked, self.timer().revert, &reading, self.timing);
+                // It may have been parked under another host's claim.
+                let lasts = if self.restrained.is_parking { contents.lasts } else { self.lasts };
+                self.renewals.schedule(asked, lasts.unwrap_or_default(), &reading, self.timing);
                 self.lapse.set_untimed(contents.lasts.is_none());
             }
         }
@@ -736,7 +744,10 @@ impl DeviceVisits {
         if !matches!(change, Change::Release | Change::Fallback) {
             self.lapse.note_timer_started(turn.now);
             let delay = if writes == Writes::InDoubt { self.timing.write_delay } else { Duration::ZERO };
-            self.renewals.count(self.timer().longest_hold() + delay, turn.now, turn.terms);
+            // Parking keeps no setpoint up, and may go on for ever.
+            if !self.restrained.is_parking {
+                self.renewals.count(self.timer().longest_hold() + delay, turn.now, turn.terms);
+            }
         }
     }
 

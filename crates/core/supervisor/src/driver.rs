@@ -94,6 +94,9 @@ pub struct Reading {
     pub lacks_cap: bool,
     /// The most that it injects without a setpoint, as its registers show, if they show that.
     pub cap_mw: Option<f64>,
+    /// The limit that it keeps to now, and also once nobody renews anything. Unlike that cap, it rises as a derating passes.
+    #[serde(default)]
+    pub limit_mw: Option<f64>,
     /// Why it cannot keep the cap that the case gives it.
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.
@@ -215,6 +218,12 @@ impl Failure {
     pub fn silence(request: Request) -> Self {
         let writes = if request == Request::Read { Writes::None } else { Writes::InDoubt };
         Self { cause: Cause::Unanswered("no answer in time".into()), writes }
+    }
+
+    /// The device fetches its orders, and the asker must not offer it any.
+    pub fn not_served() -> Self {
+        let problem = "only a host that runs its bus may serve its client";
+        Self { cause: Cause::Faulty(problem.into()), writes: Writes::None }
     }
 
     /// The driver was replaced while it served `request`, which is no fault of the device.

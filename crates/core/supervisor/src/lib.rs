@@ -217,6 +217,13 @@ impl Supervisor {
         }
     }
 
+    /// The operator has last delivered one of those to this process `at` this time, so it had not been lifted then.
+    pub fn note_order_delivered(&mut self, position: usize, at: Instant) {
+        if let Some(device) = self.devices.get_mut(position) {
+            device.note_order_delivered(at);
+        }
+    }
+
     /// Takes news of the lines between the bus and its source.
     pub fn shed(&mut self, overload: Overload) {
         self.devices.iter_mut().for_each(|device| device.shedding.hear(overload));

@@ -26,6 +26,11 @@ impl Restraint {
             Self::HandBack => None,
         }
     }
+
+    /// Whether it bounds the real power either way.
+    pub fn has_bound(self) -> bool {
+        self.cap().is_some_and(|cap| cap != Cap::default())
+    }
 }
 
 /// Bounds on real power, in MW. They enclose 0.

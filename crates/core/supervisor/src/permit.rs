@@ -34,6 +34,8 @@ pub struct Terms {
     pub formers_renew_until: Instant,
     /// Whether this incarnation is such a former holder.
     pub is_holdover: bool,
+    /// Whether it lacks the lease and knows of nobody who has it. An operator's cap then needs no claim on the device.
+    pub is_unheld: bool,
     /// The longest timings of the other hosts that can hold the lease. A device may still have such a timer.
     pub others_timing: DeviceTiming,
     /// With standbys: this host's place among those that can hold the lease, which decides the marks that it may use.
@@ -52,6 +54,7 @@ impl Terms {
         all_heard_since: PAST,
         formers_renew_until: PAST,
         is_holdover: false,
+        is_unheld: false,
         others_timing: DeviceTiming::NONE,
         rank: None,
     };
@@ -133,7 +136,11 @@ impl Permit {
 
     /// Whether a host whose witnesses are silent may take back its own setpoint. That only forestalls the timer.
     pub fn allows_release_without_lease(&self, terms: Terms) -> bool {
-        terms.former_until.is_none() && !terms.is_holdover && matches!(self.seen, Some((_, None)))
+        terms.former_until.is_none() && !terms.is_holdover && self.is_as_left()
+    }
+
+    pub fn is_as_left(&self) -> bool {
+        matches!(self.seen, Some((_, None)))
     }
 }
 

@@ -220,6 +220,11 @@ impl Rig {
         self.at(self.homes[&device], |own, queue| own.ask_device(device, request, queue))
     }
 
+    /// The real power that a device's registers hold it at or under, in MW.
+    pub fn bound_mw(&mut self, device: DeviceId) -> Option<f64> {
+        self.at(self.homes[&device], |own, _| own.bound_mw(device))
+    }
+
     /// The datagrams that are on their way to a machine.
     pub fn in_flight(&self, machine: usize) -> Vec<Vec<u8>> {
         self.engine.datagrams_for(machine)

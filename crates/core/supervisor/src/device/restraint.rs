@@ -4,12 +4,12 @@
 //! or at 0 if its power is no mere limit. That is part of no session, so it counts as released.
 //!
 //! These writes only move a device towards what was ordered, so they need no more right than a renewal: the device must
-//! still have the claim under which this host has had it.
+//! still have the claim under which this host has had it. Without even that, a host can [still park it](super::unclaimed).
 
-use super::{DeviceVisits, Goal, Progress};
+use super::{DeviceVisits, Goal, Progress, Stage};
 use crate::delivery::Judge;
 use crate::permit::mark_after;
-use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Turn, Values};
+use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Terms, Turn, Values};
 use feederwide_model::{Capability, DeviceKind, Instant, KW_PER_MW, Power, Session, Setpoint};
 use std::time::Duration;
 
@@ -20,10 +20,17 @@ const CLOSE_WATCH: Duration = Duration::from_secs(60);
 pub(super) struct Restrained {
     wanted: Option<Restraint>,
     since: Instant,
+    /// Whether it was under a cap until then.
+    was_capped: bool,
     /// What it was last told in place of no setpoint.
     parked_at: Option<Setpoint>,
+    /// Whether the last write was to park it, or to keep it so.
+    pub is_parking: bool,
     /// Whether the last reading showed the order in its registers.
-    is_read_back: bool,
+    pub is_read_back: bool,
+    /// Whether that rests on a setpoint which this host does not renew.
+    may_run_out: bool,
+    is_polled: bool,
     /// Whether a hand-back has taken a committed setpoint from it.
     has_lost_setpoint: bool,
 }
@@ -39,6 +46,11 @@ impl Restrained {
 
     pub fn bars_setpoints(&self) -> bool {
         matches!(self.wanted, Some(Restraint::HandBack | Restraint::CapOnly(_)))
+    }
+
+    /// A client that polls several hosts would follow this one, which cannot see what the others tell it.
+    pub fn can_cap_unclaimed(&self, terms: Terms) -> bool {
+        self.wanted.is_some_and(Restraint::has_bound) && !(self.is_polled && terms.is_holdover)
     }
 
     pub fn narrow(&self, able: Capability) -> Capability {
@@ -58,7 +70,9 @@ impl DeviceVisits {
         if wanted == self.restrained.wanted {
             return;
         }
-        self.restrained = Restrained { wanted, since: now, is_read_back: false, ..self.restrained };
+        let was_capped = self.restrained.cap().is_some();
+        self.restrained =
+            Restrained { wanted, since: now, was_capped, is_read_back: false, ..self.restrained };
         (self.needs_reading, self.judge) = (true, Judge::default());
         if self.restrained.bars_setpoints() && self.goal != Goal::Release {
             self.assign(if matches!(self.goal, Goal::Hold(..)) { self.goal } else { Goal::Release }, false);
@@ -67,6 +81,15 @@ impl DeviceVisits {
         // What now differs from the goal is nobody else's doing.
         if self.progress == Progress::Held && matches!(self.goal, Goal::Hold(..) | Goal::Release) {
             self.progress = Progress::Met;
+        }
+    }
+
+    pub fn note_order_delivered(&mut self, at: Instant) {
+        if self.attempt.note_delivery(at)
+            && !self.restrained.is_read_back
+            && let Stage::Resting { until } = &mut self.stage
+        {
+            *until = at.min(*until);
         }
     }
 
@@ -90,7 +113,25 @@ impl DeviceVisits {
         Power { p, q: self.device.q_per_p.unwrap_or(0.0) * p }.into()
     }
 
-    fn is_parked(&self, reading: &Reading) -> bool {
+    pub(super) fn has_parking_values(&self, reading: &Reading) -> bool {
+        reading.has_values(Values::of(self.parking(), None, reading.resolution))
+    }
+
+    /// Whether another host has parked or limited an inverter below where this one would. That may be for a newer order.
+    pub(super) fn is_held_lower(&self, reading: &Reading) -> bool {
+        let (parking, found) = (Values::of(self.parking(), None, reading.resolution), reading.contents);
+        let is_own = |own| reading.has_values(Values::of(own, None, reading.resolution));
+        let seems_parked = found.is_in_force && reading.has_values(Values { p: found.values.p, ..parking });
+        let least_mw = parking.p - reading.resolution.p.map_or(0.0, |levels| levels.step / 2.0);
+        // Its own limit is rounded down to other steps, and is then set up.
+        let limit_mw = reading.limit_mw.filter(|_| reading.lacks_cap);
+        self.device.kind == DeviceKind::Solar
+            && !self.permit.is_as_left()
+            && !self.restrained.parked_at.is_some_and(is_own)
+            && limit_mw.into_iter().chain(seems_parked.then_some(found.values.p)).any(|mw| mw < least_mw)
+    }
+
+    pub(super) fn is_parked(&self, reading: &Reading) -> bool {
         self.restrained.cap().is_some()
             && self.restrained.parked_at == Some(self.parking())
             && reading.holds(Values::of(self.parking(), None, reading.resolution))
@@ -103,7 +144,12 @@ impl DeviceVisits {
         if self.restrained.hands_back() && !self.needs_reading {
             self.reporter.record.is_handed_back |= !reading.contents.is_in_force && !reading.lacks_fallback;
         }
-        let is_held = reading.contents.is_whole && self.capped(reading.contents.values.p).is_none();
+        let is_limited = self.device.kind == DeviceKind::Solar
+            && reading.limit_mw.is_some_and(|mw| self.capped(mw).is_none());
+        let is_set = reading.contents.is_whole && self.capped(reading.contents.values.p).is_none();
+        let is_held = is_limited || is_set;
+        self.restrained.may_run_out = is_set && !is_limited && !is_parked;
+        self.restrained.is_polled = reading.is_polled;
         self.restrained.is_read_back =
             if self.restrained.hands_back() { self.reporter.record.is_handed_back } else { is_held };
         reading.contents.is_in_force &= !is_parked && !self.reporter.record.is_handed_back;
@@ -125,6 +171,7 @@ impl DeviceVisits {
             let is_parking = session == Session(0) && shed_mw.is_none() && setpoint == self.parking();
             self.restrained.parked_at = is_parking.then_some(setpoint);
         }
+        self.restrained.is_parking = false;
     }
 
     /// Makes the write that the orders need, if any. `done` is the one that `reading` came from. Returns whether the visit is seen to.
@@ -137,14 +184,24 @@ impl DeviceVisits {
     ) -> bool {
         let is_permitted = self.permit.allows_change(turn.terms, turn.now);
         let renew_until = self.renew_until(turn.now, turn.terms);
+        let has_right = is_permitted || (reading.contents.holder == self.holder && turn.now < renew_until);
+        self.restrained.may_run_out &= !has_right || !self.follows(reading);
+        let is_just_lifted =
+            self.restrained.was_capped && turn.now < self.restrained.since + self.timing.revert;
         let change = match self.restrained.wanted {
-            _ if !is_permitted && (reading.contents.holder != self.holder || renew_until <= turn.now) => None,
+            _ if !has_right && turn.terms.is_unheld && self.restrained.can_cap_unclaimed(turn.terms) => {
+                self.change_without_claim(reading, asked, done, turn)
+            }
+            _ if !has_right => None,
             Some(Restraint::Cap(_) | Restraint::CapOnly(_)) => {
                 self.change_for_cap(reading, is_permitted, done, turn)
             }
             Some(Restraint::HandBack) if self.reporter.record.is_handed_back => None,
             Some(Restraint::HandBack) if reading.contents.is_in_force => Some(Change::Release),
             Some(Restraint::HandBack) => Some(Change::Fallback),
+            None if is_just_lifted && !is_permitted && !turn.terms.is_holdover && reading.lacks_cap => {
+                self.set_up_anew(reading, turn)
+            }
             None => None,
         };
         let Some(change) = change.filter(|&change| !reading.awaits(change)) else { return false };
@@ -152,7 +209,11 @@ impl DeviceVisits {
             self.fail_at(None, "it does not keep the order that is written to it".into(), asked, turn);
         } else {
             self.permitted_until = is_permitted.then_some(turn.terms.change_until);
-            self.write(change, reading, self.permitted_until.unwrap_or(renew_until), turn);
+            let until = if has_right { renew_until } else { turn.now + super::READING_LASTS };
+            self.write(change, reading, self.permitted_until.unwrap_or(until), turn);
+            // It renews no setpoint, so the end of a holdover does not cut it short.
+            self.renewing_until = None;
+            self.restrained.is_parking = [Change::Renew, self.park()].contains(&change);
         }
         true
     }
@@ -166,20 +227,12 @@ impl DeviceVisits {
     ) -> Option<Change> {
         let (contents, follows) = (reading.contents, self.follows(reading));
         let is_within = self.capped(contents.values.p).is_none();
-        let has = |setpoint| {
-            let written = [self.shed_read, self.shed_written];
-            contents.is_in_force
-                && written.iter().any(|&mw| reading.has_values(Values::of(setpoint, mw, reading.resolution)))
-        };
+        let is_last_renewal = turn.terms.renew_until < turn.now + self.timing.revert
+            || !self.renewals.allow(self.timer(), turn.terms);
         match self.goal {
-            // Without a claim it would have no timer.
-            _ if contents.holder == Claim::default() && self.device.has_timer() => {
-                return Some(Change::Claim(self.mark.unwrap_or(mark_after(
-                    contents.holder,
-                    self.timing,
-                    self.rank,
-                ))));
-            }
+            _ if let Some(claim) = self.claim_for_timer(reading) => return Some(claim),
+            // Its timer would soon free it.
+            _ if turn.terms.is_holdover && turn.terms.is_unheld && is_last_renewal => {}
             Goal::Hold(..) if follows && is_within => return None,
             // What a former holder has parked must not outlast the order.
             Goal::Keep(_)
@@ -193,19 +246,47 @@ impl DeviceVisits {
                 return Some(Change::Shed(setpoint, self.lowered(setpoint)));
             }
             Goal::Hold(..) if is_permitted => return None,
-            Goal::Hold(_, setpoint) if has(setpoint) => {
-                return Some(Change::Hold(Session(0), setpoint, self.lowered(setpoint)));
-            }
+            Goal::Hold(..) if let Some(change) = self.set_up_anew(reading, turn) => return Some(change),
             Goal::Hold(..) | Goal::Release => {}
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => {
                 (self.goal, self.progress) = (Goal::Release, Progress::Met)
             }
         }
+        self.keep_parked(reading, done, turn).filter(|_| is_permitted || !self.is_held_lower(reading))
+    }
+
+    /// An order and its end both change an inverter's fallback cap, and a setpoint is renewed only once that is set up.
+    /// This sets it up beside the setpoint that the device still has.
+    fn set_up_anew(&self, reading: &Reading, turn: &Turn) -> Option<Change> {
+        let Goal::Hold(_, setpoint) = self.goal else { return None };
+        let has = |mw| reading.has_values(Values::of(setpoint, mw, reading.resolution));
+        let may_renew = reading.contents.is_in_force && self.renewals.allow(self.timer(), turn.terms);
+        (may_renew && (has(self.shed_read) || has(self.shed_written)))
+            .then(|| Change::Hold(Session(0), setpoint, self.lowered(setpoint)))
+    }
+
+    /// Without a claim it would have no timer.
+    pub(super) fn claim_for_timer(&self, reading: &Reading) -> Option<Change> {
+        let mark = self.mark.unwrap_or(mark_after(Claim::default(), self.timing, self.rank));
+        (reading.contents.holder == Claim::default() && self.device.has_timer())
+            .then_some(Change::Claim(mark))
+    }
+
+    fn park(&self) -> Change {
+        Change::Hold(Session(0), self.parking(), None)
+    }
+
+    pub(super) fn keep_parked(&self, reading: &Reading, done: Option<Change>, turn: &Turn) -> Option<Change> {
         if !self.is_parked(reading) {
-            return Some(Change::Hold(Session(0), self.parking(), None));
+            return Some(self.park());
         }
-        (done.is_none() && self.device.has_timer() && self.renewals.due(turn.terms) <= turn.now)
+        (done.is_none() && self.device.has_timer() && self.parking_due(turn) <= turn.now)
             .then_some(Change::Renew)
+    }
+
+    /// These renewals are not counted, so a holdover need not make them last.
+    fn parking_due(&self, turn: &Turn) -> Instant {
+        self.renewals.due(Terms { is_holdover: false, ..turn.terms })
     }
 
     /// Whether it has yet to comply with a recent order.
@@ -217,14 +298,15 @@ impl DeviceVisits {
     /// When the orders need the next reading.
     pub(super) fn restraint_due(&self, turn: &Turn) -> Option<Instant> {
         self.restrained.wanted?;
-        let watch = self.is_order_open(turn.now).then_some(turn.now + super::CLOSEST_WATCH);
-        watch.or(Some(self.renewals.due(turn.terms)).filter(|&due| due > turn.now))
+        let may_run_out = self.restrained.may_run_out && turn.now < self.restrained.since + CLOSE_WATCH;
+        let watch = (may_run_out || self.is_order_open(turn.now)).then_some(turn.now + super::CLOSEST_WATCH);
+        watch.or(Some(self.parking_due(turn)).filter(|&due| due > turn.now))
     }
 
     pub fn order_status(&self, now: Instant) -> Option<OrderStatus> {
         let (status, record) = (&self.reporter.status, &self.reporter.record);
         let cap = self.restrained.wanted.map(|_| self.restrained.cap())?;
-        let is_failing = matches!(self.stage, super::Stage::Retrying { .. })
+        let is_failing = matches!(self.stage, Stage::Retrying { .. })
             || (status.problem.is_some() && status.p_kw.is_none());
         // A host that holds over visits no more once it has missed a renewal, and the cap may have run out since.
         let is_stale = self.read_at + self.timing.revert < now && self.restrained.is_read_back;

@@ -57,6 +57,8 @@ pub struct Extension {
     /// The serial number that its device has given before.
     serial: Option<String>,
     restraint: Option<Restraint>,
+    /// Whether the asker [only caps](feederwide_host::Asker::only_caps).
+    only_caps: bool,
     /// What a driver has last noted of its device.
     memo: Option<Vec<u8>>,
     /// A reading of the host's clocks, as the other hosts correct them.
@@ -68,8 +70,8 @@ impl Extension {
         Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), ..Self::default() }
     }
 
-    pub(crate) fn under(self, restraint: Option<Restraint>) -> Self {
-        Self { restraint, ..self }
+    pub(crate) fn under(self, restraint: Option<Restraint>, only_caps: bool) -> Self {
+        Self { restraint, only_caps, ..self }
     }
 
     pub(crate) fn with(self, memo: Option<&[u8]>, clocks: Now) -> Self {

@@ -139,17 +139,21 @@ impl Devices {
     }
 
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request, host: &Host) {
-        let group = if asker.is_of_former_site() { Group::Former } else { self.group_of[&device] };
+        let group = match self.group_of.get(&device) {
+            _ if asker.is_of_former_site() => Group::Former,
+            None | Some(Group::Unsupplied) if asker.only_caps() => Group::Former,
+            _ => self.group_of[&device],
+        };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| group == Group::Unsupplied) {
             self.running.insert(group, Some(Running::new(&*driver, &sites)));
         }
-        if group == Group::Former && !self.running.contains_key(&group) {
+        if (group == Group::Former || asker.only_caps()) && !self.running.contains_key(&group) {
             self.start_group(group);
         }
         let running = self.running.get_mut(&group).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys, host.serial_of(device))
-            .under(host.restraint_of(device))
+            .under(host.restraint_of(device), asker.only_caps())
             .with(host.memo_of(device), host.last_time());
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));

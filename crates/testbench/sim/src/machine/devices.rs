@@ -208,6 +208,13 @@ impl Machine {
         &mut self.equipment(bus).devices[position]
     }
 
+    /// The real power that the registers of one of its own devices hold that at or under.
+    pub fn bound_mw(&mut self, device: DeviceId) -> Option<f64> {
+        let (bus, position) = self.atlas.devices[&device];
+        let Equipment { devices, maps, .. } = self.equipment(bus);
+        maps.get(position).map_or(devices[position].bound_mw(), RegisterMap::bound_mw)
+    }
+
     pub(super) fn equipment(&mut self, bus: BusId) -> &mut Equipment {
         let place = self.place_of(bus);
         let equipment = &mut self.buses[place].equipment;

@@ -9,7 +9,7 @@ use feederwide_csip::{EndDevice, Offer, Report, Setup, UNVISITED};
 use feederwide_host::Asker;
 use feederwide_model::{DeviceId, HostId, Instant};
 use feederwide_plant::Registers;
-use feederwide_supervisor::{Change, Claim, Request};
+use feederwide_supervisor::{Change, Claim, Failure, Request};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -89,6 +89,10 @@ impl Machine {
         let (Some(poll), Some(target)) = (self.world.poll, self.atlas.targets.get(&device)) else {
             return false;
         };
+        if asker.only_caps() {
+            self.answer(asker, Err(Failure::not_served()));
+            return true;
+        }
         let timing = self.config.settings.devices.expect("only a host with a driver asks");
         let (setup, now) = (Setup { device: target.device, timing, poll }, self.read(queue.now));
         let process = self.process.as_mut().expect("only a live process asks");

@@ -58,7 +58,7 @@ fn a_host_whose_buses_are_all_switched_out_keeps_an_order_for_their_return() {
         };
         let order = passed(&sunny(8, 7, 5), &options).summary.order.unwrap();
         assert!(
-            (30.0..900.0).contains(&order.given_s) && order.lifted_s.is_none() && !order.lapses.is_empty()
+            (30.0..900.0).contains(&order.given_s) && order.lifted_s.is_none() && order.lapses.is_empty()
         );
     }
 }

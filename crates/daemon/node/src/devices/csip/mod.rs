@@ -136,6 +136,9 @@ impl Visits {
     }
 
     async fn answer(&mut self, mut request: Request, extension: Extension) -> Answer {
+        if extension.only_caps {
+            return Err(Failure::not_served());
+        }
         let server = self.server.get_or_insert_with(|| {
             // The record may still be that of a device which this one has replaced.
             let memo = extension.memo.as_deref().filter(|_| extension.serial == self.unit.serial);

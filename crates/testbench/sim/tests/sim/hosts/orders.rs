@@ -2,7 +2,7 @@
 
 use super::*;
 use feederwide_host::{Demand, Scope, StandingOrder};
-use feederwide_supervisor::{Cap, Request};
+use feederwide_supervisor::{Cap, Compliance, Request};
 use rand::{Rng, SeedableRng};
 
 const FOR_GOOD: UnixTime = StandingOrder::FOR_GOOD;
@@ -293,15 +293,142 @@ fn a_host_that_holds_over_does_not_wait_for_its_next_renewal_to_cap_a_device() {
     }
 }
 
+/// Gives only this machine an order for the middle device.
+fn cap_at(fleet: &mut Fleet, machine: usize, number: u64, kw: f64) {
+    let cap = Cap { export_mw: Some(kw / 1e3), import_mw: None };
+    fleet.rig.order(machine, number, &order(&[2], Demand::Cap(cap), FOR_GOOD));
+}
+
+fn compliance(fleet: &mut Fleet, machine: usize) -> Option<Compliance> {
+    Some(fleet.rig.ordered_device(machine, DeviceId(2))?.order?.compliance)
+}
+
 #[test]
-#[should_panic(expected = "it is not capped")]
-fn known_issue_a_host_that_has_restarted_without_its_group_caps_nothing() {
+fn a_host_that_has_restarted_without_its_group_caps_its_devices_for_as_long_as_it_runs() {
+    for wait_s in [0, 45] {
+        let mut fleet = with_standbys();
+        (0..5).for_each(|machine| fleet.kill(machine));
+        fleet.start(2);
+        fleet.run_for(wait_s);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(4);
+        watch(&mut fleet, 500, &[2], 1.0, "alone");
+        assert!(compliance(&mut fleet, 2) >= Some(Compliance::Unmeasured));
+        fleet.start(2);
+        watch(&mut fleet, 60, &[2], 1.0, "with the order from its disk");
+        cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+        fleet.run_for(31);
+        assert_eq!(held_kw(&mut fleet, 2), None);
+    }
+}
+
+#[test]
+fn a_cap_outlasts_a_holdover_and_reaches_a_device_that_returns_in_one() {
+    for is_lost in [false, true] {
+        let mut fleet = with_a_lonely_site(30);
+        cut_all(&mut fleet, true);
+        fleet.machines[2].out_of_reach.extend(is_lost.then_some(2));
+        fleet.run_for(60);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(100);
+        fleet.machines[2].out_of_reach.clear();
+        fleet.run_for(3);
+        watch(&mut fleet, 500, &[2], 1.0, "cut off");
+    }
+}
+
+#[test]
+fn a_standby_without_a_majority_caps_the_devices_of_a_home_that_has_just_died() {
     let mut fleet = with_standbys();
-    cut_all(&mut fleet, true);
-    fleet.kill(2);
-    fleet.start(2);
-    fleet.run_for(45);
+    let standby = first_standby(&fleet, 2);
+    (0..5).filter(|&machine| machine != standby).for_each(|machine| fleet.kill(machine));
     cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(9);
+    watch(&mut fleet, 60, &[2], 1.0, "by its standby");
+}
+
+#[test]
+fn a_host_without_a_lease_keeps_up_no_setpoint_that_is_within_the_cap() {
+    let mut fleet = with_standbys();
+    (0..5).for_each(|machine| fleet.kill(machine));
+    fleet.start(2);
+    cap(&mut fleet, 1, &[2], 45.0, FOR_GOOD);
     fleet.run_for(10);
-    assert!(is_within(&mut fleet, 2, 1.0), "it is not capped");
+    assert_eq!(fleet.held([2]), [Some(1)]);
+    fleet.run_for(22);
+    watch(&mut fleet, 60, &[2], 0.0, "after its timer");
+}
+
+#[test]
+fn a_host_that_has_missed_a_lifting_leaves_the_holder_s_setpoints_alone() {
+    let mut fleet = with_standbys();
+    let standby = first_standby(&fleet, 2);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(5);
+    fleet.kill(standby);
+    cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+    fleet.run_for(30);
+    fleet.machines[standby].is_cut = true;
+    fleet.start(standby);
+    for session in 2..=3 {
+        for _ in 0..3000 {
+            fleet.step();
+            assert!(held_kw(&mut fleet, 2) > Some(5.0), "it is capped at {:?}", fleet.now());
+        }
+        assert_eq!(compliance(&mut fleet, standby), Some(Compliance::Pending));
+        fleet.run_session(session);
+        assert_eq!(fleet.held([2]), [Some(session)]);
+    }
+}
+
+#[test]
+fn a_host_without_a_lease_gives_way_to_a_holder_that_lacks_the_order() {
+    for has_setpoint in [true, false] {
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
+        fleet.machines[2].out_of_reach.extend((!has_setpoint).then_some(2));
+        fleet.run_for(60);
+        fleet.run_session(1);
+        fleet.machines[2].out_of_reach.clear();
+        let standby = first_standby(&fleet, 2);
+        fleet.machines[standby].is_cut = true;
+        fleet.run_for(30);
+        cap_at(&mut fleet, standby, 1, 1.0);
+        let mut capped = Vec::from_iter((0..10_000).map(|_| {
+            fleet.step();
+            is_within(&mut fleet, 2, 1.0)
+        }));
+        capped.dedup();
+        assert_eq!(capped.iter().filter(|&&is_capped| is_capped).count(), if has_setpoint { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn a_host_with_an_older_order_does_not_loosen_a_tighter_cap() {
+    for (request_ms, is_restarted) in [(0, false), (0, true), (5, false), (5, true)] {
+        let request_time = Duration::from_millis(request_ms);
+        let mut fleet = Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], true, request_time);
+        fleet.run_session(1);
+        let standby = first_standby(&fleet, 2);
+        (0..5).for_each(|machine| cap_at(&mut fleet, machine, 1, 8.0));
+        fleet.run_for(5);
+        cut_all(&mut fleet, true);
+        if is_restarted {
+            fleet.start(2);
+        }
+        fleet.run_for(15);
+        cap_at(&mut fleet, standby, 2, 2.0);
+        fleet.run_for(3);
+        for second in 0..120 {
+            // Only a real inverter keeps the cap by itself.
+            if second == 60 && request_ms > 0 {
+                fleet.kill(standby);
+            }
+            cap_at(&mut fleet, 2, 1, 8.0);
+            for _ in 0..50 {
+                fleet.step();
+                let bound_kw = fleet.rig.bound_mw(DeviceId(2)).map(|mw| (mw * 1e3).round());
+                assert_eq!(bound_kw, Some(2.0), "after {second} s, {request_ms} ms, {is_restarted}");
+            }
+        }
+    }
 }
