@@ -3,6 +3,7 @@
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
+use crate::replication::Fragment;
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
@@ -98,6 +99,7 @@ pub struct Failover {
     /// It is not [quiet] before this.
     busy_until: Instant,
     stores: Vec<Action>,
+    notes: Vec<(HostId, Vec<u8>)>,
 }
 
 impl Failover {
@@ -128,6 +130,7 @@ impl Failover {
             wake: now,
             busy_until: now,
             stores: Vec::new(),
+            notes: Vec::new(),
         }
     }
 
@@ -339,6 +342,21 @@ impl Failover {
         self.peers.iter().any(|peer| peer.host == host)
     }
 
+    /// Copies come only from a holder. These `notes`, of up to 768 bytes each, go to a shard's other candidates while it
+    /// does not run here: in any order, and again to each that restarts or has been out of touch. They replace the last ones.
+    pub fn set_notes(&mut self, shard: HostId, notes: Vec<Vec<u8>>) {
+        let notes = Vec::from_iter(notes.into_iter().filter_map(|bytes| Fragment::note(shard, bytes)));
+        if let Some(seat) = self.seat_mut(shard).filter(|seat| seat.notes != notes) {
+            seat.notes = notes;
+            seat.noted.clear();
+        }
+    }
+
+    /// Those that have come since the last call, each with its shard.
+    pub fn take_notes(&mut self) -> Vec<(HostId, Vec<u8>)> {
+        std::mem::take(&mut self.notes)
+    }
+
     /// Copies a record of a shard that runs here. It leaves `by` then, and takes all earlier ones along.
     pub fn copy(&mut self, shard: HostId, key: RecordKey, copied: Copied, by: Instant) {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
@@ -445,6 +463,7 @@ impl Failover {
         let copies_due =
             self.seats.iter_mut().filter_map(|seat| seat.send_copies(&mut self.peers, now)).min();
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
+        self.seats.iter_mut().for_each(|seat| seat.send_notes(&mut self.peers, now));
         let is_quiet = self.is_quiet(now);
         if !is_quiet {
             self.peers.iter_mut().for_each(Peer::end_quiet);
@@ -500,6 +519,7 @@ impl Failover {
             let is_revised = peer.state.revisions.get(&seat.home()) != revisions.get(&seat.home());
             if arrival == Arrival::First || is_revised {
                 seat.copy_all_to(peer.host, Duration::ZERO, now);
+                seat.noted.remove(&peer.host);
             }
         }
         let credible = Epoch::highest_credible(self.wall_clock.corrected(now));
@@ -521,6 +541,10 @@ impl Failover {
                 seat.home() == shard && are_candidates
             };
             let Some(seat) = self.seats.iter_mut().find(is_standing_by) else { continue };
+            if fragment.epoch == Fragment::OF_NOTE {
+                self.notes.push((shard, fragment.bytes));
+                continue;
+            }
             seat.inbox.take(fragment, now, |key, record| {
                 let store = || Action::Store { shard, key, record: record.to_vec() };
                 self.stores.extend(is_stored_at_once(key).then(store));

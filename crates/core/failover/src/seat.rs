@@ -2,11 +2,11 @@
 
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
-use crate::replication::{Inbox, RECENT, Stream};
+use crate::replication::{Fragment, Inbox, RECENT, Stream};
 use crate::wire::{Fitness, Message};
 use crate::{Group, Lease};
 use feederwide_model::{Epoch, HostId, Instant};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A shard goes to a better host only once that has been so for this long, lest it keep coming and going. That also
@@ -39,6 +39,9 @@ pub(crate) struct Seat {
     deferring: BTreeMap<HostId, (u32, Instant)>,
     /// When each other candidate last said that it could not gain the lease.
     unable_at: BTreeMap<HostId, Instant>,
+    /// What the other candidates are to be told while the shard does not run here, and those for whom that has been queued.
+    pub notes: Vec<Fragment>,
+    pub noted: BTreeSet<HostId>,
 }
 
 /// The shard's controllers have been started here.
@@ -65,6 +68,8 @@ impl Seat {
             keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
+            notes: Vec::new(),
+            noted: BTreeSet::new(),
         }
     }
 
@@ -248,6 +253,19 @@ impl Seat {
             standbys.into_iter().for_each(|peer| peer.send_fragments(&fragments, heard, now));
         }
         Some(stream.due())
+    }
+
+    /// A host gets them only once it has acknowledged all before, which bounds its queue.
+    pub fn send_notes(&mut self, peers: &mut [Peer], now: Instant) {
+        if self.running.is_some() || self.notes.is_empty() {
+            return self.noted.clear();
+        }
+        for peer in peers.iter_mut() {
+            let is_ready = peer.takes_copies(now) && peer.outbox.backlog(self.home()) == 0;
+            if self.has_candidate(peer.host) && is_ready && self.noted.insert(peer.host) {
+                peer.send_fragments(&self.notes, 1, now);
+            }
+        }
     }
 
     /// Passes the last copies from a holder that has fallen silent on to the other standbys.

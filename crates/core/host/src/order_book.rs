@@ -148,6 +148,29 @@ impl OrderBook {
         self
     }
 
+    pub fn get(&self, number: u64) -> Option<&StandingOrder> {
+        self.0.get(&number)
+    }
+
+    /// Books whose lists have at most `length` entries, and which merge to this one's order with this `number`.
+    pub fn pieces_of(&self, number: u64, length: usize) -> Vec<Self> {
+        fn split<T: Copy + Ord>(list: &Option<BTreeSet<T>>, length: usize) -> Vec<Option<BTreeSet<T>>> {
+            let Some(all) = list.as_ref().map(|all| Vec::from_iter(all.iter().copied())) else {
+                return vec![None];
+            };
+            all.chunks(length).map(|part| Some(part.iter().copied().collect())).collect()
+        }
+        let Some(order) = self.get(number).filter(|order| !order.scope.is_empty()) else { return Vec::new() };
+        let (buses, devices) = (split(&order.scope.buses, length), split(&order.scope.devices, length));
+        let pairs = buses.iter().cycle().zip(devices.iter().cycle()).take(buses.len().max(devices.len()));
+        let piece = |(buses, devices): (&Option<_>, &Option<_>)| {
+            let (is_subtree, spared_kinds) = (order.scope.is_subtree, order.scope.spared_kinds.clone());
+            let scope = Scope { buses: buses.clone(), devices: devices.clone(), is_subtree, spared_kinds };
+            Self([(number, StandingOrder { scope, ..*order })].into())
+        };
+        pairs.map(piece).collect()
+    }
+
     /// Adds to each subtree all that it feeds, given the `children` of each bus.
     pub fn grow_subtrees(&mut self, children: &BTreeMap<BusId, Vec<BusId>>) {
         let subtrees = self.0.values_mut().filter(|order| order.scope.is_subtree);
@@ -222,6 +245,17 @@ mod tests {
         let expected = [Some(Restraint::CapOnly(cap(0.5))), Some(Restraint::HandBack), None];
         assert_eq!([100.0, 200.0, 300.0].map(|time_s| restraint(&book, time_s)), expected);
         assert_eq!(book.0.len(), 2 + ENDED_MAX);
+    }
+
+    #[test]
+    fn an_order_s_pieces_merge_to_it() {
+        let (buses, devices) = ((0..70).map(BusId).collect(), (0..200).map(DeviceId).collect());
+        let scope = Scope { buses: Some(buses), devices: Some(devices), ..Scope::default() };
+        let order = StandingOrder { demand: Demand::Cap(cap(0.0)), scope, until: StandingOrder::FOR_GOOD };
+        let (book, mut merged) = (OrderBook([(1, order)].into()), OrderBook::default());
+        let pieces = book.pieces_of(1, 30);
+        pieces.iter().rev().for_each(|piece| merged.merge(piece, StandingOrder::LIFTED));
+        assert_eq!((pieces.len(), merged), (7, book));
     }
 
     #[test]

@@ -4,6 +4,8 @@
 //! cap in its record. So the record never has a lower one than the orders [could leave](OrderBook::highest_fallback_mw), and the
 //! case's own cap is taken away only once every standby has that record.
 
+mod telling;
+
 use crate::order_book::{OrderBook, StandingOrder};
 use crate::shard::Guard;
 use crate::{FormerSite, Host, Now, Output, Record, Tap};
@@ -27,6 +29,8 @@ pub(crate) struct Orders {
     devices: BTreeMap<DeviceId, (HostId, BusId, Device)>,
     /// When the operator last delivered each order in force to this process, and when it ends.
     delivered: BTreeMap<u64, (Instant, UnixTime)>,
+    /// By shard: the caps, or ends of caps, that this process has from the operator, and has seen in no holder's copy.
+    untold: BTreeMap<HostId, BTreeSet<u64>>,
     /// What they asked of the devices that are switched out, when those were last seen to.
     of_former: BTreeMap<DeviceId, Restraint>,
 }
@@ -114,7 +118,9 @@ impl<T: Tap> Host<T> {
             self.check_room(number, order)?;
         }
         for shard in 0..self.shards.len() {
-            self.amend_book(shard, |book| book.enter(number, order, time), now.instant, out);
+            if self.amend_book(shard, |book| book.enter(number, order, time), now.instant, out) {
+                self.tell_candidates(shard, number);
+            }
         }
         if self.shards.is_empty() {
             self.keep_for_later(number, order, now.instant, out);
@@ -273,23 +279,26 @@ impl<T: Tap> Host<T> {
         self.devices.get_mut(&id).filter(is_too_low).map(|record| record.cap_mw = highest_mw).is_some()
     }
 
-    /// Saves, copies and carries out a `change` of a shard's book, if it is any.
+    /// Saves, copies and carries out a `change` of a shard's book, if it is any. Returns whether it is.
     fn amend_book(
         &mut self,
         shard: usize,
         change: impl FnOnce(&mut OrderBook),
         now: Instant,
         out: &mut Vec<Output>,
-    ) {
+    ) -> bool {
         let home = self.shards[shard].home;
         let before = self.orders.books.get(&home).cloned().unwrap_or_default();
         let mut book = before.clone();
         change(&mut book);
-        if book != before {
+        let is_changed = book != before;
+        if is_changed {
             book.grow_subtrees(&self.children());
             self.orders.books.insert(home, book);
             self.put_book_in_force(shard, now, out);
+            self.cappings.note_orders();
         }
+        is_changed
     }
 
     fn put_book_in_force(&mut self, shard: usize, now: Instant, out: &mut Vec<Output>) {
@@ -335,12 +344,17 @@ impl<T: Tap> Host<T> {
         let opened =
             Records::of_bus(self.bus_numbers[place]).open::<(HostId, OrderBook)>(Slot::Orders, record);
         let Some((_, theirs)) = opened else { return };
+        self.merge_book(self.buses[place].shard, theirs.clone(), now, out);
+        self.note_told(self.buses[place].shard, &theirs);
+    }
+
+    fn merge_book(&mut self, shard: usize, theirs: OrderBook, now: Instant, out: &mut Vec<Output>) {
         if self.orders.devices.is_empty() {
             self.list_devices(&[]);
         }
         let theirs = theirs.cut_to(&self.bus_numbers, &self.orders.devices.keys().copied().collect());
         let time = self.order_time();
-        self.amend_book(self.buses[place].shard, |book| book.merge(&theirs, time), now, out);
+        self.amend_book(shard, |book| book.merge(&theirs, time), now, out);
     }
 
     /// After a start or a reload. A shard that is new here gets all the orders that the host has.

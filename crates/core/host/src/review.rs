@@ -24,6 +24,7 @@ impl<T: Tap> Host<T> {
             self.woke_at = Some(now.instant);
             (0..self.buses.len()).for_each(|place| self.schedule.mark(Task::Supervisor(place)));
         }
+        self.take_told_orders(now.instant, out);
         // A shard stops before the datagram leaves that gives up its lease.
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
         self.review_notices(now);

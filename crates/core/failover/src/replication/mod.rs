@@ -53,6 +53,17 @@ pub(crate) struct Fragment {
     pub bytes: Vec<u8>,
 }
 
+impl Fragment {
+    /// No lease has this epoch. Such a fragment is of no stream, and holds one whole [note](crate::Failover::set_notes).
+    pub const OF_NOTE: Epoch = Epoch(0);
+
+    /// Nothing if it is too long.
+    pub fn note(shard: HostId, bytes: Vec<u8>) -> Option<Self> {
+        let note = Self { shard, epoch: Self::OF_NOTE, beginning: 0, number: 0, ends_frame: true, bytes };
+        (note.bytes.len() <= FRAGMENT_BYTES).then_some(note)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -432,3 +432,29 @@ fn a_host_with_an_older_order_does_not_loosen_a_tighter_cap() {
         }
     }
 }
+
+#[test]
+fn a_home_that_returns_without_an_order_does_not_lift_its_standby_s_cap() {
+    let mut fleet = with_standbys();
+    let standby = first_standby(&fleet, 2);
+    let others = || (0..5).filter(|&machine| machine != standby);
+    others().for_each(|machine| fleet.kill(machine));
+    fleet.run_for(20);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(2);
+    others().for_each(|machine| fleet.start(machine));
+    watch(&mut fleet, 150, &[2], 1.0, "as the others return");
+    assert!(fleet.statuses(2).iter().any(|status| status.bus == BusId(2)), "it has its bus back");
+}
+
+#[test]
+fn a_cap_and_its_end_reach_a_holder_through_its_standby() {
+    let mut fleet = with_standbys();
+    let (standby, before) = (first_standby(&fleet, 2), held_kw(&mut fleet, 2));
+    cap_at(&mut fleet, standby, 1, 1.0);
+    fleet.run_for(2);
+    watch(&mut fleet, 40, &[2], 1.0, "told by its standby");
+    fleet.rig.order(standby, 1, &order(&[2], Demand::Cap(Cap::default()), LIFTED));
+    fleet.run_for(2);
+    assert_eq!(held_kw(&mut fleet, 2), before);
+}
