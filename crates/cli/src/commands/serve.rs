@@ -56,8 +56,11 @@ pub fn run(args: Args) -> Result<Exit> {
         listen,
     } = args;
     let (memory, prices) = (hosts.memory_dir(), [energy_price, loss_price]);
+    let hosts = std::sync::Arc::new(hosts);
+    let same_hosts = hosts.clone();
     let fleet = Box::new(move || hosts.open(true));
     feederwide_service::run(Settings {
+        fleet_for_orders: Box::new(move || same_hosts.open_for_orders()),
         forecasts,
         memory,
         period_s,

@@ -186,21 +186,22 @@ impl<T: Tap> Host<T> {
         book.in_force(bus, device, self.order_time()).map(|(number, _)| number).collect()
     }
 
-    /// Each device that it can drive, and that has orders in force, also if it is switched out.
+    /// Each device that it can drive, and that has orders in force. One that is switched out counts only for a cap.
     pub fn ordered_devices(&self, now: Instant) -> Vec<OrderedDevice<'_>> {
         let mut all = Vec::new();
         let buses = self
             .buses
             .iter()
             .map(|bus| (&bus.config.site, bus.supervising.as_ref().map(|own| own.supervisor.statuses(now))));
-        let former = self.cappings.former_sites.iter().map(|one| &one.site);
+        let former = self.cappings.former_sites.iter().map(|one| &one.site).filter(|site| self.has_cap(site));
         for (site, statuses) in buses.chain(former.map(|site| (site, self.partings.statuses(site.bus, now))))
         {
             let mut statuses =
                 statuses.or_else(|| self.cappings.statuses(site.bus, now)).into_iter().flatten();
             for device in &site.devices {
                 let (orders, status) = (self.orders_of(device.id), statuses.next());
-                if !orders.is_empty() {
+                let is_capped = self.restraint_of(device.id).is_some_and(Restraint::has_bound);
+                if is_capped || (!orders.is_empty() && self.place_of(site.bus).is_some()) {
                     all.push(OrderedDevice { site, device: device.id, orders, status });
                 }
             }

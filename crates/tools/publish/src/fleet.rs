@@ -111,6 +111,16 @@ impl Fleet {
         &self.hosts[place].own_buses
     }
 
+    /// For each host, the buses without supply that it could run. It still holds their devices to an order's cap.
+    pub fn unsupplied_buses(&self) -> Vec<BTreeSet<BusId>> {
+        let mut all = vec![BTreeSet::new(); self.hosts.len()];
+        for (home, host) in self.hosts.iter().enumerate() {
+            let own = &host.own_buses & &self.unsupplied;
+            self.standbys_of(home).chain([home]).for_each(|place| all[place].extend(&own));
+        }
+        all
+    }
+
     /// The places of the hosts that can run any of these buses.
     pub fn hosts_of(&self, buses: &BTreeSet<BusId>) -> BTreeSet<usize> {
         (0..self.hosts.len()).filter(|&place| !self.hosts[place].buses.is_disjoint(buses)).collect()

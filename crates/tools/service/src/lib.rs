@@ -58,6 +58,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Reads the roster, with a client of each host. It is called anew for each session, so a change needs no restart.
     pub fleet: Box<dyn Fn() -> Result<(Fleet, Route)> + Send + Sync>,
+    /// The same with the hosts whose buses are all switched out.
+    pub fleet_for_orders: Box<dyn Fn() -> Result<(Fleet, Route)> + Send + Sync>,
 }
 
 struct Service {
@@ -126,7 +128,8 @@ impl Service {
 /// Takes the orders to each host as soon as it returns. One that has lost its disk gets them when this begins again.
 fn deliver_orders(service: &Service) -> Result<()> {
     const HOUR_S: f64 = 3600.0;
-    let ((fleet, route), book) = ((service.settings.fleet)()?, Book::in_folder(&service.settings.memory));
+    let ((fleet, route), book) =
+        ((service.settings.fleet_for_orders)()?, Book::in_folder(&service.settings.memory));
     let (mut courier, began_s) = (Courier::new(&fleet, &route), now_unix_s());
     while service.is_active.load(Relaxed) {
         let (orders, now_s) = (book.orders()?, now_unix_s());

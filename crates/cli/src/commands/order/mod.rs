@@ -118,7 +118,8 @@ pub fn run(command: &Command) -> Result<Exit> {
         all.extend(unsaved);
         all
     };
-    let hosts = hosts_concerned(&fleet, &entries);
+    let meant = if entries.is_empty() { &known } else { &entries };
+    let hosts = &hosts_concerned(&fleet, &entries) | &hosts_of_capped_sections(&fleet, meant);
     let is_meant = |device: &DeviceCompliance| {
         entries.is_empty() || entries.iter().any(|order| device.orders.contains(&order.number))
     };
@@ -130,7 +131,6 @@ pub fn run(command: &Command) -> Result<Exit> {
             .collect()
     };
     courier.run(Duration::from_secs(delivery.wait_s.into()), orders, awaited)?;
-    let meant = if entries.is_empty() { &known } else { &entries };
     let meant = Vec::from_iter(meant.iter().filter(|order| order.is_in_force(now_unix_s())));
     let outcome = report::Outcome::new(&fleet, &courier.standing, &hosts, &meant, is_meant);
     outcome.print(&orders())?;
@@ -182,6 +182,18 @@ fn liftings(numbers: &[u64], known: &[Order], courier: &mut Courier) -> Result<V
     } else {
         numbers.iter().map(lifting).collect()
     }
+}
+
+/// Those with a bus that is switched out and under one of these caps. It may still have supply.
+fn hosts_of_capped_sections(fleet: &Fleet, orders: &[Order]) -> BTreeSet<usize> {
+    let placed = BTreeSet::from_iter(fleet.placed_devices().map(|(_, device)| device));
+    let caps = Vec::from_iter(orders.iter().filter(|order| {
+        let is_for_placed = order.devices.as_ref().is_some_and(|named| named.is_subset(&placed));
+        order.action != Action::HandBack && order.is_in_force(now_unix_s()) && !is_for_placed
+    }));
+    let is_capped = |bus| caps.iter().any(|cap| cap.buses.as_ref().is_none_or(|buses| buses.contains(&bus)));
+    let hosts = fleet.unsupplied_buses().into_iter().enumerate();
+    hosts.filter_map(|(host, buses)| buses.into_iter().any(is_capped).then_some(host)).collect()
 }
 
 /// Without `orders`, all that have devices.

@@ -2,7 +2,7 @@
 
 use crate::{Fleet, Route, now_unix_s};
 use anyhow::Result;
-use feederwide_model::DeviceId;
+use feederwide_model::{BusId, DeviceId};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::orders::{Compliance, DeviceCompliance, Order, OrderReport, Orders};
 use rumqttc::{AsyncClient, Event, EventLoop, Packet, PublishOptions, QoS};
@@ -65,6 +65,8 @@ pub struct Courier<'a> {
     route: &'a Route,
     /// For each host, the devices that it may speak for.
     devices: Vec<BTreeSet<DeviceId>>,
+    /// Likewise the buses that are switched out. The roster does not list their devices.
+    unsupplied: Vec<BTreeSet<BusId>>,
     /// What is being delivered. Its `request` changes whenever the orders do.
     sent: Orders,
     /// The answers to that.
@@ -80,7 +82,8 @@ impl<'a> Courier<'a> {
     /// Nothing has been delivered yet.
     pub fn new(fleet: &'a Fleet, route: &'a Route) -> Self {
         let standing = Standing { reports: vec![None; fleet.hosts.len()], broker_problem: None };
-        Self { fleet, route, devices: fleet.devices().collect(), sent: Orders::default(), standing }
+        let (devices, unsupplied) = (fleet.devices().collect(), fleet.unsupplied_buses());
+        Self { fleet, route, devices, unsupplied, sent: Orders::default(), standing }
     }
 
     /// Sends every host that has not confirmed them the `orders`, and then asks the `awaited` hosts every second, until
@@ -151,7 +154,11 @@ impl<'a> Courier<'a> {
             report.request == self.sent.request || (report.request == 0 && report.error.is_some())
         };
         if let Some(mut report) = report.filter(is_current) {
-            report.devices.retain(|one| self.devices[host].contains(&one.device));
+            let is_placed = |device| self.devices.iter().any(|own| own.contains(&device));
+            report.devices.retain(|one| {
+                self.devices[host].contains(&one.device)
+                    || (self.unsupplied[host].contains(&one.bus) && !is_placed(one.device))
+            });
             self.standing.reports[host] = Some(report);
         }
     }
@@ -159,7 +166,7 @@ impl<'a> Courier<'a> {
     /// A host learns only of its own buses and devices, and of the buses that feed those.
     fn ask(&self, host: usize, broker: Option<&AsyncClient>, tell: &UnboundedSender<News>) {
         let recipient = &self.fleet.hosts[host];
-        let known = &(&recipient.buses | &recipient.own_buses) | &recipient.fed_from;
+        let known = &(&recipient.buses | &self.unsupplied[host]) | &recipient.fed_from;
         let cut = |order: &Order| Order {
             buses: order.buses.as_ref().map(|buses| buses & &known),
             devices: order.devices.as_ref().map(|devices| devices & &self.devices[host]),
