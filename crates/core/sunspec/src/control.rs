@@ -144,10 +144,26 @@ impl Control {
             let is_left = self.rests_at_former_cap(writer.device).await?;
             return if is_left { self.release(writer).await } else { Ok(()) };
         };
+        if self.rests_at_other_cap(writer.device).await? {
+            self.move_cap(writer).await?;
+        }
         for &(register, value) in self.settings.iter().chain(&[(self.value, cap), (self.enable, ENABLED)]) {
             writer.ensure(register, value).await?;
         }
         Ok(())
+    }
+
+    /// Whether it stands at the value to which it would revert, and is to keep another cap than that.
+    pub async fn rests_at_other_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
+        let Some(&(reverted, cap)) = self.cap.and(self.settings.first()) else { return Ok(false) };
+        let counts = device.read(self.value).await?;
+        Ok(counts != cap && device.holds(&[(reverted, counts), (self.enable, ENABLED)]).await?)
+    }
+
+    /// Between two writes it would seem to hold a setpoint, which no timer ends. So this makes one, if the device takes that.
+    pub async fn move_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        let Some(&(reverted, cap)) = self.settings.first() else { return Ok(()) };
+        writer.try_span([self.value, reverted], cap, |quirks| &mut quirks.takes_pairs).await.map(drop)
     }
 
     /// Whether it is to keep no cap, as under a `WMax` below that, and stands at one to which it would revert.

@@ -287,6 +287,10 @@ impl Controls {
     ) -> Result<(), Fault> {
         if session == Session(0) {
             self.lower_limit(writer, shed_mw.unwrap_or(setpoint.told_p())).await?;
+        } else if self.real.rests_at_other_cap(writer.device).await?
+            && !self.has_reactive(writer.device).await?
+        {
+            self.real.move_cap(writer).await?;
         }
         let real_counts = self.prepare(writer, setpoint, shed_mw).await?;
         if let Some(control) = &self.displaced {
@@ -332,6 +336,14 @@ impl Controls {
         Ok(())
     }
 
+    async fn has_reactive(&self, device: &mut Connection) -> Result<bool, Fault> {
+        Ok(match (&self.reactive, &self.volt_var) {
+            (Some(control), _) => control.read(device).await?.is_in_force,
+            (None, Some(volt_var)) => volt_var.read(device).await?.0.is_in_force,
+            (None, None) => false,
+        })
+    }
+
     /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.
     async fn switch_both(&self, writer: &mut Writer<'_>, to: i32) -> Result<bool, Fault> {
         let Some(reactive) = self
@@ -341,11 +353,11 @@ impl Controls {
         else {
             return Ok(false);
         };
-        writer.try_span([self.real.enable, reactive.enable], to).await
+        writer.try_span([self.real.enable, reactive.enable], to, |quirks| &mut quirks.takes_spans).await
     }
 
     /// The cap comes back before the setpoint goes, unless that is the switch to `keep`. A control that fails does not keep the others in force,
-    /// and gives the inner error. The outer one ends the request, so that real power which waits for its timer keeps its reactive power.
+    /// and gives the inner error. The outer one ends the request, so that real power which stays in force keeps its reactive power.
     pub async fn switch_off(
         &self,
         writer: &mut Writer<'_>,
@@ -361,9 +373,8 @@ impl Controls {
                 outcome = outcome.and(self.switch_both(writer, DISABLED).await.map(drop));
             }
             if control.read(writer.device).await?.is_in_force {
-                let is_timed_real = control.enable == self.real.enable && control.timer.is_some();
                 match control.release(writer).await {
-                    Err(fault) if is_timed_real => return outcome.and(Err(fault)),
+                    Err(fault) if control.enable == self.real.enable => return outcome.and(Err(fault)),
                     released => outcome = outcome.and(released),
                 }
             }

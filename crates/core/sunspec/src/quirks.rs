@@ -18,6 +18,8 @@ pub(crate) struct Quirks {
     pub needs_function_6: Option<bool>,
     /// Whether it takes a write that spans points which it may not let be written, once that has been tried.
     pub takes_spans: Option<bool>,
+    /// Likewise one of a limit together with the value that this reverts to.
+    pub takes_pairs: Option<bool>,
     pub latch: Latch,
 }
 
@@ -32,7 +34,13 @@ pub(crate) enum Latch {
 
 impl Default for Quirks {
     fn default() -> Self {
-        Self { most_words: MOST_WORDS, needs_function_6: None, takes_spans: None, latch: Latch::Unseen }
+        Self {
+            most_words: MOST_WORDS,
+            needs_function_6: None,
+            takes_spans: None,
+            takes_pairs: None,
+            latch: Latch::Unseen,
+        }
     }
 }
 

@@ -73,8 +73,14 @@ impl Writer<'_> {
     }
 
     /// Gives two registers of one model a value in one write, with all between them as it was. Returns whether the device took it.
-    pub async fn try_span(&mut self, ends @ [first, last]: [Register; 2], value: i32) -> Result<bool, Fault> {
-        if self.quirks.takes_spans == Some(false) {
+    /// That is remembered in this `quirk`.
+    pub async fn try_span(
+        &mut self,
+        ends @ [first, last]: [Register; 2],
+        value: i32,
+        quirk: fn(&mut Quirks) -> &mut Option<bool>,
+    ) -> Result<bool, Fault> {
+        if *quirk(self.quirks) == Some(false) {
             return Ok(false);
         }
         let word = |address| first.word_at(address);
@@ -89,7 +95,7 @@ impl Writer<'_> {
             return Err(Fault::Outdated);
         }
         // Silence counts as a refusal only if it has never taken one.
-        self.quirks.takes_spans.get_or_insert(false);
+        quirk(self.quirks).get_or_insert(false);
         let (before, is_accepted) = match sent {
             Err(fault) if *self.writes == Writes::InDoubt => return Err(fault),
             Err(_) => (*self.writes, false),
@@ -98,8 +104,8 @@ impl Writer<'_> {
         // It may have carried out a part.
         let found = self.device.snapshot(&ends).await?;
         self.settle(&Vec::from_iter(found.iter().copied().filter(|&(_, found)| found == value)), before);
-        self.quirks.takes_spans = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
-        Ok(self.quirks.takes_spans == Some(true))
+        *quirk(self.quirks) = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
+        Ok(*quirk(self.quirks) == Some(true))
     }
 
     /// Makes a write, which is in doubt until it is [settled](Self::settle). Returns how the earlier ones stood.

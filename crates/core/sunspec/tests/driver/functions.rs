@@ -149,3 +149,16 @@ fn a_battery_s_charge_comes_from_model_802_or_else_124_and_its_power_from_802_at
         assert!(reading.conflict.unwrap().contains("ChaGriSet"));
     }
 }
+
+#[test]
+fn an_untimed_device_keeps_its_reactive_power_while_its_real_power_cannot_be_released() {
+    let (rig, controls) = Rig::without_timers();
+    let [real, reactive] = [at(controls, Model123::W_MAX_LIM_ENA), at(controls, Model123::V_AR_PCT_ENA)];
+    let mut unit = rig.unit(UNTIMED);
+    unit.visit_unmarked(told(4.0, -2.0));
+    rig.served().rule = Box::new(move |span| !span.contains(&real));
+    unit.read().unwrap();
+    assert!(unit.write(Change::Release).is_err());
+    let served = rig.served();
+    assert_eq!([served.words[real], served.words[reactive]], [1, 1]);
+}
