@@ -20,8 +20,8 @@ const CLOSE_WATCH: Duration = Duration::from_secs(60);
 pub(super) struct Restrained {
     wanted: Option<Restraint>,
     since: Instant,
-    /// Whether it was under a cap until then.
-    was_capped: bool,
+    /// Whether a cap has been lifted, and the device has not been found with the fallback cap of its case since.
+    is_cap_left: bool,
     /// What it was last told in place of no setpoint.
     parked_at: Option<Setpoint>,
     /// Whether the last write was to park it, or to keep it so.
@@ -70,9 +70,9 @@ impl DeviceVisits {
         if wanted == self.restrained.wanted {
             return;
         }
-        let was_capped = self.restrained.cap().is_some();
+        let is_cap_left = wanted.is_none() && self.restrained.cap().is_some();
         self.restrained =
-            Restrained { wanted, since: now, was_capped, is_read_back: false, ..self.restrained };
+            Restrained { wanted, since: now, is_cap_left, is_read_back: false, ..self.restrained };
         (self.needs_reading, self.judge) = (true, Judge::default());
         if self.restrained.bars_setpoints() && self.goal != Goal::Release {
             self.assign(if matches!(self.goal, Goal::Hold(..)) { self.goal } else { Goal::Release }, false);
@@ -141,6 +141,7 @@ impl DeviceVisits {
     pub(super) fn read_restraint(&mut self, reading: &mut Reading) {
         self.resolution = reading.resolution;
         let is_parked = self.is_parked(reading);
+        self.overlook_lifted_cap(reading);
         if self.restrained.hands_back() && !self.needs_reading {
             self.reporter.record.is_handed_back |= !reading.contents.is_in_force && !reading.lacks_fallback;
         }
@@ -153,6 +154,19 @@ impl DeviceVisits {
         self.restrained.is_read_back =
             if self.restrained.hands_back() { self.reporter.record.is_handed_back } else { is_held };
         reading.contents.is_in_force &= !is_parked && !self.reporter.record.is_handed_back;
+    }
+
+    /// A setpoint that was found is never written, so neither is the fallback cap beside it. It is within the lifted cap,
+    /// and is renewed as before. A limit that stands at that cap looks like no setpoint.
+    fn overlook_lifted_cap(&mut self, reading: &mut Reading) {
+        self.restrained.is_cap_left &= reading.lacks_cap || self.needs_reading;
+        let Goal::Keep(values) = self.goal else { return };
+        let is_kept = reading.contents.is_in_force
+            && reading.has_values(values)
+            && (!reading.is_half || reading.limit_mw == Some(values.p));
+        if self.restrained.is_cap_left && is_kept {
+            (reading.contents.is_whole, reading.is_half) = (true, false);
+        }
     }
 
     /// Whether the orders leave room for a change that the goal needs.
@@ -186,8 +200,6 @@ impl DeviceVisits {
         let renew_until = self.renew_until(turn.now, turn.terms);
         let has_right = is_permitted || (reading.contents.holder == self.holder && turn.now < renew_until);
         self.restrained.may_run_out &= !has_right || !self.follows(reading);
-        let is_just_lifted =
-            self.restrained.was_capped && turn.now < self.restrained.since + self.timing.revert;
         let change = match self.restrained.wanted {
             _ if !has_right && turn.terms.is_unheld && self.restrained.can_cap_unclaimed(turn.terms) => {
                 self.change_without_claim(reading, asked, done, turn)
@@ -199,7 +211,7 @@ impl DeviceVisits {
             Some(Restraint::HandBack) if self.reporter.record.is_handed_back => None,
             Some(Restraint::HandBack) if reading.contents.is_in_force => Some(Change::Release),
             Some(Restraint::HandBack) => Some(Change::Fallback),
-            None if is_just_lifted && !is_permitted && !turn.terms.is_holdover && reading.lacks_cap => {
+            None if self.restrained.is_cap_left && !is_permitted && !turn.terms.is_holdover => {
                 self.set_up_anew(reading, turn)
             }
             None => None,

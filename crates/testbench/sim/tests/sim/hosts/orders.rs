@@ -458,3 +458,41 @@ fn a_cap_and_its_end_reach_a_holder_through_its_standby() {
     fleet.run_for(2);
     assert_eq!(held_kw(&mut fleet, 2), before);
 }
+
+#[test]
+fn a_lifting_costs_a_host_without_its_lease_no_setpoint() {
+    for is_restarted in [false, true] {
+        let mut fleet =
+            Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], false, Duration::from_millis(5));
+        cap(&mut fleet, 1, &[1, 2], 5.0, FOR_GOOD);
+        fleet.run_session(1);
+        cut_all(&mut fleet, true);
+        [1, 2].into_iter().filter(|_| is_restarted).for_each(|machine| fleet.start(machine));
+        fleet.run_for(45);
+        cap(&mut fleet, 1, &[1, 2], 5.0, LIFTED);
+        fleet.run_for(120);
+        assert!([1, 2].iter().all(|&bus| fleet.held([bus]) != [None]), "restarted: {is_restarted}");
+    }
+}
+
+#[test]
+fn a_host_without_its_lease_caps_a_device_without_a_timer() {
+    for has_standbys in [false, true] {
+        let case = chains(&[5]).with_each_bus(|spec| {
+            spec.devices.iter_mut().for_each(|device| device.control = ControlMode::Untimed)
+        });
+        let mut fleet = Fleet::new(case, &[0, 1, 2, 3, 4], has_standbys);
+        fleet.run_session(1);
+        let before = held_kw(&mut fleet, 2);
+        cut_all(&mut fleet, true);
+        fleet.run_for(45);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        watch(&mut fleet, 60, &[2], 1.0, "cut off");
+        cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+        cut_all(&mut fleet, false);
+        fleet.run_for(60);
+        fleet.run_session(2);
+        assert!(held_kw(&mut fleet, 2) >= before);
+    }
+}
