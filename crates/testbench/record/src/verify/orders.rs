@@ -52,6 +52,20 @@ pub fn shuts_out(history: &History, faults: &Faults, session: Session, device: u
         && is_known(order, faults, session, bus) != Some(false)
 }
 
+/// Whether the cap is just reaching a device whose controller has restarted and applied nothing since. That does not know the
+/// setpoint which it has found, and so cannot lower it.
+pub fn parks_found_setpoint(history: &History, faults: &Faults, device: usize, time_s: f64) -> bool {
+    let (id, bus) = history.device(device);
+    let is_reaching =
+        |order: &OrderedCap| order.devices.contains(&id) && (order.given_s..order.due_s).contains(&time_s);
+    let started = history.changes.iter().rfind(|&&(at_s, at, _)| at == bus && at_s <= time_s);
+    faults.allowances.order.as_ref().is_some_and(is_reaching)
+        && started.is_some_and(|&(started_s, ..)| {
+            let mut own = history.moves.iter().filter(|event| event.bus == bus);
+            !own.any(|event| event.kind == crate::Kind::Apply && (started_s..time_s).contains(&event.time_s))
+        })
+}
+
 /// Whether `bus` had the order as it voted in `session`, if that can be told.
 fn is_known(order: &OrderedCap, faults: &Faults, session: Session, bus: usize) -> Option<bool> {
     let Range { start: issued_s, end: deadline_s } = faults.since_issue(session, DEADLINE.as_secs_f64());

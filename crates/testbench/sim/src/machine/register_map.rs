@@ -74,6 +74,8 @@ pub(super) struct RegisterMap {
     /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
     order: (Session, Setpoint),
     is_shedding: bool,
+    /// Whether the real power was last written for an operator's cap.
+    is_capped: bool,
     /// Whether a bridge has been written since the last setpoint.
     is_bridging: bool,
     rating_mw: f64,
@@ -167,6 +169,7 @@ impl RegisterMap {
             measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
             order: Default::default(),
             is_shedding: false,
+            is_capped: false,
             is_bridging: false,
             rating_mw: device.most_p(),
             mode: Mode::Local,
@@ -377,10 +380,14 @@ impl RegisterMap {
                     runs.then(|| now + Duration::from_secs(seconds.unsigned_abs().into()));
             }
         }
+        if span.contains(&self.functions[0].value.start) {
+            self.is_capped = matches!(request, Request::Write { change: Change::Hold(Session(0), ..), .. });
+        }
         match request {
             Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
                 self.is_bridging &= !self.holds_setpoint();
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
+                let is_cap_left = is_cap_left || (self.is_capped && session != Session(0));
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
             Request::Write { change: Change::Shed(..), .. } => self.is_shedding = true,
