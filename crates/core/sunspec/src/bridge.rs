@@ -80,7 +80,12 @@ impl Controls {
             Some((limit, _)) if limit.enable == self.real.enable => limit.enable(writer).await?,
             Some((limit, cap_mw)) => {
                 let counts = cap_mw.min(limit.levels.most) / limit.levels.step + ROUNDING_COUNTS;
-                limit.prepare(writer, counts.floor() as i32).await?
+                let (counts, found) = (counts.floor() as i32, limit.read(writer.device).await?);
+                // A lifted limit whose timer alone had been restarted would outlast the setpoint.
+                if found.is_in_force && found.is_set_up {
+                    limit.set_value(writer, counts).await?;
+                }
+                limit.prepare(writer, counts).await?
             }
             None => {}
         }

@@ -104,7 +104,7 @@ impl Control {
         for &(register, setting) in &self.settings {
             writer.ensure(register, setting).await?;
         }
-        if self.cap.is_some() {
+        if self.cap.is_some() && writer.timer_s > 0 {
             // Its switch is on already, so the value takes effect at once. Writing the switch starts the timer.
             if writer.device.read(self.enable).await? == DISABLED {
                 self.release(writer).await?;
@@ -133,6 +133,11 @@ impl Control {
     }
 
     pub async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        if let Some(&reversion) = self.cap.and(self.settings.first())
+            && !writer.device.holds(&[reversion]).await?
+        {
+            self.move_cap(writer).await?;
+        }
         let (register, value) = self.cap.map_or((self.enable, DISABLED), |cap| (self.value, cap));
         writer.set(register, value).await
     }

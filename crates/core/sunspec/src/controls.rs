@@ -336,10 +336,14 @@ impl Controls {
         Ok(())
     }
 
+    /// Whether a setpoint's reactive power is in force.
     async fn has_reactive(&self, device: &mut Connection) -> Result<bool, Fault> {
         Ok(match (&self.reactive, &self.volt_var) {
             (Some(control), _) => control.read(device).await?.is_in_force,
-            (None, Some(volt_var)) => volt_var.read(device).await?.0.is_in_force,
+            (None, Some(volt_var)) => {
+                let (found, _) = volt_var.read(device).await?;
+                found.is_in_force && found.is_set_up
+            }
             (None, None) => false,
         })
     }

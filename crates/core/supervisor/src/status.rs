@@ -110,6 +110,8 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
+    /// While the cap in that is an order's: what it becomes as the order ends, which waits for no session.
+    pub lifted_cap_mw: Option<f64>,
     pub unordered: Unordered,
     lingering: Option<Lingering>,
     /// As the host last got it.
@@ -124,6 +126,7 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             record: DeviceRecord::default(),
+            lifted_cap_mw: None,
             unordered: Unordered::default(),
             lingering: None,
             saved: DeviceRecord::default(),
@@ -141,7 +144,7 @@ impl Reporter {
         let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.unordered.ignores_cap);
         DeviceFacts {
             condition,
-            cap_mw,
+            cap_mw: cap_mw.map(|mw| self.lifted_cap_mw.map_or(mw, |lifted_mw| lifted_mw.max(mw))),
             limits,
             seen: seen.or(self.unordered.seen()),
             lingering: self.lingering,

@@ -120,14 +120,13 @@ impl DeviceVisits {
     /// Whether another host has parked or limited an inverter below where this one would. That may be for a newer order.
     pub(super) fn is_held_lower(&self, reading: &Reading) -> bool {
         let (parking, found) = (Values::of(self.parking(), None, reading.resolution), reading.contents);
-        let is_own = |own| reading.has_values(Values::of(own, None, reading.resolution));
         let seems_parked = found.is_in_force && reading.has_values(Values { p: found.values.p, ..parking });
         let least_mw = parking.p - reading.resolution.p.map_or(0.0, |levels| levels.step / 2.0);
         // Its own limit is rounded down to other steps, and is then set up.
         let limit_mw = reading.limit_mw.filter(|_| reading.lacks_cap);
         self.device.kind == DeviceKind::Solar
             && !self.permit.is_as_left()
-            && !self.restrained.parked_at.is_some_and(is_own)
+            && !self.has_own_parking(reading)
             && limit_mw.into_iter().chain(seems_parked.then_some(found.values.p)).any(|mw| mw < least_mw)
     }
 
@@ -142,6 +141,9 @@ impl DeviceVisits {
         self.resolution = reading.resolution;
         let is_parked = self.is_parked(reading);
         self.overlook_lifted_cap(reading);
+        let may_rise = self.restrained.cap().is_some() || self.restrained.is_cap_left;
+        self.reporter.lifted_cap_mw = (may_rise && self.device.kind == DeviceKind::Solar)
+            .then(|| self.device.fallback_mw.unwrap_or(self.device.s_max_mva));
         if self.restrained.hands_back() && !self.needs_reading {
             self.reporter.record.is_handed_back |= !reading.contents.is_in_force && !reading.lacks_fallback;
         }
@@ -211,9 +213,7 @@ impl DeviceVisits {
             Some(Restraint::HandBack) if self.reporter.record.is_handed_back => None,
             Some(Restraint::HandBack) if reading.contents.is_in_force => Some(Change::Release),
             Some(Restraint::HandBack) => Some(Change::Fallback),
-            None if self.restrained.is_cap_left && !is_permitted && !turn.terms.is_holdover => {
-                self.set_up_anew(reading, turn)
-            }
+            None if !is_permitted && !turn.terms.is_holdover => self.change_after_lifting(reading, turn),
             None => None,
         };
         let Some(change) = change.filter(|&change| !reading.awaits(change)) else { return false };
@@ -265,6 +265,21 @@ impl DeviceVisits {
             }
         }
         self.keep_parked(reading, done, turn).filter(|_| is_permitted || !self.is_held_lower(reading))
+    }
+
+    /// For a host without the lease. Ending its own parking only forestalls the timer.
+    fn change_after_lifting(&mut self, reading: &Reading, turn: &Turn) -> Option<Change> {
+        self.restrained.parked_at.take_if(|_| !reading.contents.is_in_force);
+        if self.goal == Goal::Release && turn.terms.is_unheld && self.has_own_parking(reading) {
+            return Some(Change::Release);
+        }
+        self.set_up_anew(reading, turn).filter(|_| self.restrained.is_cap_left)
+    }
+
+    fn has_own_parking(&self, reading: &Reading) -> bool {
+        self.restrained
+            .parked_at
+            .is_some_and(|own| reading.has_values(Values::of(own, None, reading.resolution)))
     }
 
     /// An order and its end both change an inverter's fallback cap, and a setpoint is renewed only once that is set up.

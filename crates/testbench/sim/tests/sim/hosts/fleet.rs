@@ -5,7 +5,7 @@ use feederwide_controller::{Event, ForecastError, ForecastKind, ForecastRecord, 
 use feederwide_grid::Case;
 use feederwide_host::Config;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Instant, Session, UnixTime};
-use feederwide_sim::{Happening, Options, Plight, Rig};
+use feederwide_sim::{DeviceOptions, Happening, Options, Plight, Rig};
 use feederwide_supervisor::{Change, Claim, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -67,8 +67,11 @@ impl Fleet {
         has_standbys: bool,
         request_time: Duration,
     ) -> Self {
-        let mut options = options(has_standbys);
-        options.devices.request_time = request_time;
+        Self::with_devices(case, homes, has_standbys, DeviceOptions { request_time, ..Default::default() })
+    }
+
+    pub fn with_devices(case: Case, homes: &[usize], has_standbys: bool, devices: DeviceOptions) -> Self {
+        let options = Options { devices, ..options(has_standbys) };
         let mut fleet = Self {
             rig: Rig::new(&case, homes, &options),
             devices: case.network().devices().iter().map(|(bus, device)| (device.id, (*bus, None))).collect(),

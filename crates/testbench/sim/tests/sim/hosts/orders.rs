@@ -2,7 +2,7 @@
 
 use super::*;
 use feederwide_host::{Demand, Scope, StandingOrder};
-use feederwide_supervisor::{Cap, Compliance, Request};
+use feederwide_supervisor::{Cap, Compliance, DeviceState, Request};
 use rand::{Rng, SeedableRng};
 
 const FOR_GOOD: UnixTime = StandingOrder::FOR_GOOD;
@@ -471,7 +471,10 @@ fn a_lifting_costs_a_host_without_its_lease_no_setpoint() {
         fleet.run_for(45);
         cap(&mut fleet, 1, &[1, 2], 5.0, LIFTED);
         fleet.run_for(120);
-        assert!([1, 2].iter().all(|&bus| fleet.held([bus]) != [None]), "restarted: {is_restarted}");
+        for machine in [1, 2] {
+            let state = fleet.rig.bus_statuses(machine)[0].1[0].state;
+            assert_eq!(state, DeviceState::Following, "restarted: {is_restarted}");
+        }
     }
 }
 
@@ -495,4 +498,17 @@ fn a_host_without_its_lease_caps_a_device_without_a_timer() {
         fleet.run_session(2);
         assert!(held_kw(&mut fleet, 2) >= before);
     }
+}
+
+#[test]
+#[should_panic(expected = "it is not capped")]
+fn known_issue_a_host_that_has_restarted_without_its_group_caps_no_client() {
+    let devices = feederwide_sim::DeviceOptions { poll: Some(Duration::from_secs(2)), ..Default::default() };
+    let mut fleet = Fleet::with_devices(chains(&[5]), &[0, 1, 2, 3, 4], true, devices);
+    (0..5).for_each(|machine| fleet.kill(machine));
+    fleet.start(2);
+    fleet.run_for(45);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(15);
+    assert!(is_within(&mut fleet, 2, 1.0), "it is not capped");
 }

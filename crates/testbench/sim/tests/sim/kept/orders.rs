@@ -1,0 +1,28 @@
+//! Failures under an operator's cap, which is drawn from the seed.
+
+use super::*;
+
+/// Each test has its folder, period, links, seed, machines and the milliseconds of a request to a device.
+macro_rules! passes {
+    ($($test:ident: $name:literal, $period_s:literal s, $links:ident, $seed:literal, $machines:literal machines, $request_ms:literal ms;)*) => {$(
+        #[test]
+        fn $test() {
+            let (period, links, machines) = (Duration::from_secs($period_s), Profile::$links, Some($machines));
+            let mut options = Options { period, links, machines, seed: $seed, witnesses: true, orders: true, ..Options::default() };
+            options.devices.request_time = Duration::from_millis($request_ms);
+            let (case, options) = read($name, options);
+            checked(&case, &options);
+        }
+    )*};
+}
+
+passes! {
+    a_device_is_capped_while_the_only_witness_has_a_stopped_clock: "cap-without-a-witness", 150 s, Bursty, 450_053, 3 machines, 0 ms;
+    a_former_fallback_cap_is_never_part_of_a_setpoint: "cap-with-a-setpoint", 70 s, Uniform, 452_083, 11 machines, 20 ms;
+    an_inverter_goes_straight_to_a_cap_below_its_fallback: "cap-below-a-fallback", 70 s, Field, 815_100_028, 9 machines, 20 ms;
+    a_host_without_its_lease_frees_what_it_has_parked: "lifted-while-parked", 70 s, Radio, 944_000_010, 8 machines, 0 ms;
+    a_release_after_a_lifting_leaves_the_limit_at_rest: "released-after-a-lifting", 20 s, Field, 944_010_012, 8 machines, 20 ms;
+    a_silent_inverter_is_not_proved_at_a_cap_that_may_be_lifted: "proved-on-an-order", 70 s, Field, 944_040_014, 2 machines, 20 ms;
+    an_untimed_inverter_does_not_pass_through_its_cap: "untimed-under-a-cap", 150 s, Field, 944_050_063, 4 machines, 20 ms;
+    a_lifted_limit_does_not_outlast_the_setpoint_if_the_host_dies_in_a_bridge: "killed-in-a-bridge", 300 s, Radio, 944_050_074, 7 machines, 20 ms;
+}
