@@ -142,12 +142,12 @@ fn an_operator_s_cap_counts_only_once_the_client_has_it() {
         (rig.status().order.unwrap().compliance, rig.facts.cap_mw),
         (Compliance::Pending, Some(0.003))
     );
+    assert!(!rig.status().order.unwrap().is_lasting);
     assert_eq!(all(&rig.obey(), "value").last(), Some(&"1000"));
     rig.obey();
-    assert_eq!(
-        (rig.status().order.unwrap().compliance, rig.facts.cap_mw),
-        (Compliance::Unmeasured, Some(0.001))
-    );
+    let order = rig.status().order.unwrap();
+    assert_eq!((order.compliance, order.is_lasting), (Compliance::Unmeasured, true));
+    assert_eq!(rig.facts.cap_mw, Some(0.003), "no proof rests on what may be lifted");
     assert_eq!(rig.status().failures, 0);
 }
 

@@ -64,6 +64,14 @@ fn an_inverter_stays_between_its_setpoints_although_they_are_switched_off() {
     }
 }
 
+/// Otherwise a request that stopped there would leave the inverter with no limit once its setpoint has run out.
+#[test]
+fn a_lifted_limit_is_lowered_before_its_timer_is_restarted() {
+    let (rig, power) = (Rig::new(), [5000, 0]);
+    holding(&rig, capped(DEVICE), power).visit(between(capped(DEVICE), power, power));
+    assert_eq!(rig.served().history[0][at(CONTROLS, Model704::W_MAX_LIM_PCT)], 50);
+}
+
 #[test]
 fn a_bridge_counts_as_in_force_and_a_release_ends_it() {
     for (device, fallback_w) in [(DEVICE, SUN_W), (capped(DEVICE), 1500), (capped(CURVED), 1500)] {

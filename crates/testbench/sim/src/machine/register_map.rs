@@ -78,6 +78,8 @@ pub(super) struct RegisterMap {
     is_capped: bool,
     /// Whether a bridge has been written since the last setpoint.
     is_bridging: bool,
+    /// Whether that has touched a limit beside `WSet`. If not, the limit is the setpoint's, and its timer runs out one write later.
+    has_bridged_limit: bool,
     rating_mw: f64,
     mode: Mode,
     changes: Vec<Mode>,
@@ -171,6 +173,7 @@ impl RegisterMap {
             is_shedding: false,
             is_capped: false,
             is_bridging: false,
+            has_bridged_limit: false,
             rating_mw: device.most_p(),
             mode: Mode::Local,
             changes: Vec::new(),
@@ -380,6 +383,10 @@ impl RegisterMap {
                     runs.then(|| now + Duration::from_secs(seconds.unsigned_abs().into()));
             }
         }
+        let is_written = |one: &Function| span.contains(&one.enable) || span.contains(&one.value.start);
+        if self.functions.iter().any(|one| one.role == Role::Cap && is_written(one)) {
+            self.has_bridged_limit = matches!(request, Request::Write { change: Change::Bridge(_), .. });
+        }
         if span.contains(&self.functions[0].value.start) {
             self.is_capped = matches!(request, Request::Write { change: Change::Hold(Session(0), ..), .. });
         }
@@ -469,7 +476,10 @@ impl RegisterMap {
         let found = Setpoint { p: other_p.unwrap_or(ordered.p), q: other_q.unwrap_or(ordered.q), ..ordered };
         let mode = match self.mode {
             _ if is_in_force && self.is_bridging && !self.holds_setpoint() => Mode::Bridge(Bridge {
-                cap_mw: self.value_of(Role::Cap).or(self.value_of(Role::Real)),
+                cap_mw: self
+                    .value_of(Role::Cap)
+                    .filter(|_| self.has_bridged_limit || otherwise != Mode::Fallback)
+                    .or(self.value_of(Role::Real)),
                 q: self.value_of(Role::Reactive).unwrap_or(0.0),
             }),
             Mode::Setpoint(before, _) if is_in_force && before != session && found != ordered => self.mode,

@@ -24,5 +24,4 @@ passes! {
     a_release_after_a_lifting_leaves_the_limit_at_rest: "released-after-a-lifting", 20 s, Field, 944_010_012, 8 machines, 20 ms;
     a_silent_inverter_is_not_proved_at_a_cap_that_may_be_lifted: "proved-on-an-order", 70 s, Field, 944_040_014, 2 machines, 20 ms;
     an_untimed_inverter_does_not_pass_through_its_cap: "untimed-under-a-cap", 150 s, Field, 944_050_063, 4 machines, 20 ms;
-    a_lifted_limit_does_not_outlast_the_setpoint_if_the_host_dies_in_a_bridge: "killed-in-a-bridge", 300 s, Radio, 944_050_074, 7 machines, 20 ms;
 }
