@@ -124,6 +124,8 @@ impl<T: Tap> Host<T> {
             needed.insert(home);
             new.extend((!self.cappings.by_bus.contains_key(&site.bus)).then(|| (home, site.clone())));
         }
+        // The releases still need their driver.
+        needed.extend(self.partings.has_releases().then_some(None));
         self.cappings.end_all_but(&needed, out);
         for (home, site) in new {
             self.cappings.begun += 1;

@@ -82,6 +82,10 @@ impl Partings {
         wake
     }
 
+    pub fn has_releases(&self) -> bool {
+        !self.releases.is_empty()
+    }
+
     pub fn is_releasing(&self, bus: BusId) -> bool {
         self.releases.contains_key(&bus)
     }
@@ -176,7 +180,7 @@ impl<T: Tap> Host<T> {
             let has_ended = self.partings.end_releases(out);
             self.release_former_sites(now, out);
             // The two share a driver.
-            if has_ended || !self.partings.releases.is_empty() {
+            if has_ended || self.partings.has_releases() {
                 self.cappings.end(None, out);
             }
         }
