@@ -471,7 +471,9 @@ impl RegisterMap {
             found.filter(|found| (found - told).abs() > 1e-3 * tolerance::DEVICE_MW)
         };
         let other_p = unless_same(self.value_of(Role::Real), ordered.told_p()).filter(|_| !self.is_shedding);
-        let other_q = unless_same(self.value_of(Role::Reactive), ordered.q);
+        // A timer that runs out may uncover a bridge's curve one write before the rest goes. That is then judged as a bridge.
+        let uncovers_bridge = self.is_bridging && otherwise == Mode::Fallback;
+        let other_q = unless_same(self.value_of(Role::Reactive), ordered.q).filter(|_| !uncovers_bridge);
         let is_in_force = self.functions.iter().any(|one| self.in_force(one).is_some());
         let found = Setpoint { p: other_p.unwrap_or(ordered.p), q: other_q.unwrap_or(ordered.q), ..ordered };
         let mode = match self.mode {
