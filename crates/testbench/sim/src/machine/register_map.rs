@@ -74,6 +74,8 @@ pub(super) struct RegisterMap {
     /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
     order: (Session, Setpoint),
     is_shedding: bool,
+    /// The last session whose values were written.
+    session: Session,
     /// Whether the real power was last written for an operator's cap.
     is_capped: bool,
     /// Whether a bridge has been written since the last setpoint.
@@ -171,6 +173,7 @@ impl RegisterMap {
             measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
             order: Default::default(),
             is_shedding: false,
+            session: Session(0),
             is_capped: false,
             is_bridging: false,
             has_bridged_limit: false,
@@ -392,12 +395,19 @@ impl RegisterMap {
         }
         match request {
             Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
+                self.session = if session == Session(0) { self.session } else { session };
                 self.is_bridging &= !self.holds_setpoint();
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
                 let is_cap_left = is_cap_left || (self.is_capped && session != Session(0));
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
-            Request::Write { change: Change::Shed(..), .. } => self.is_shedding = true,
+            Request::Write { change: Change::Shed(setpoint, _), .. } => {
+                // Another host may have parked it at just the values that this setpoint had been lowered to.
+                if self.order.0 == Session(0) && self.order.1 != setpoint {
+                    self.order = (self.session, setpoint);
+                }
+                self.is_shedding = true
+            }
             Request::Write { change: Change::Bridge(_), .. } => self.is_bridging = true,
             _ => {}
         }
