@@ -120,7 +120,10 @@ impl DeviceVisits {
     /// Whether another host has parked or limited an inverter below where this one would. That may be for a newer order.
     pub(super) fn is_held_lower(&self, reading: &Reading) -> bool {
         let (parking, found) = (Values::of(self.parking(), None, reading.resolution), reading.contents);
-        let seems_parked = found.is_in_force && reading.has_values(Values { p: found.values.p, ..parking });
+        // Another order's fallback cap keeps it from being whole. Without a timer, that cap alone counts as in force.
+        let has_real = found.is_whole
+            || (found.is_in_force && self.device.has_timer() && !reading.is_half && reading.bridge.is_none());
+        let seems_parked = has_real && reading.has_values(Values { p: found.values.p, ..parking });
         let least_mw = parking.p - reading.resolution.p.map_or(0.0, |levels| levels.step / 2.0);
         // Its own limit is rounded down to other steps, and is then set up.
         let limit_mw = reading.limit_mw.filter(|_| reading.lacks_cap);

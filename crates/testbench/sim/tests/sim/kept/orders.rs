@@ -23,5 +23,6 @@ passes! {
     a_host_without_its_lease_frees_what_it_has_parked: "lifted-while-parked", 70 s, Radio, 944_000_010, 8 machines, 0 ms;
     a_release_after_a_lifting_leaves_the_limit_at_rest: "released-after-a-lifting", 20 s, Field, 944_010_012, 8 machines, 20 ms;
     a_silent_inverter_is_not_proved_at_a_cap_that_may_be_lifted: "proved-on-an-order", 70 s, Field, 944_040_014, 2 machines, 20 ms;
+    an_untimed_inverter_s_fallback_cap_is_not_taken_for_a_tighter_order: "untimed-without-a-lease", 300 s, Bursty, 945_050_022, 10 machines, 20 ms;
     an_untimed_inverter_does_not_pass_through_its_cap: "untimed-under-a-cap", 150 s, Field, 944_050_063, 4 machines, 20 ms;
 }
