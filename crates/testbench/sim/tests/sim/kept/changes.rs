@@ -104,3 +104,38 @@ fn a_device_that_moves_as_a_neighbour_restarts_leaves_no_doubt_behind() {
         "no session of this case has a solution"
     );
 }
+
+/// Bus 5 has been out of touch since before session 2. A change then restarts it, in a tree that the session was not for.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_bus_that_is_rewired_while_out_of_touch_doubts_the_last_session() {
+    assert_recovers("reloaded-while-out-of-touch", with_witnesses(150, Profile::Uniform, 25, 671001919));
+}
+
+/// Two hosts restart while the third is switched out. One's clock is ahead, and stamps the other's boot too late.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_boot_that_two_clocks_have_stamped_too_late_leaves_doubt() {
+    assert_recovers("stamped-by-two-of-three", with_witnesses(70, Profile::Radio, 3, 671004367));
+}
+
+/// One of two hosts has a clock that is far behind, and loses its disk after a commit. The other's bus is switched out and in.
+#[test]
+#[should_panic(expected = "reported a committed session as failed")]
+fn known_issue_a_bus_that_is_switched_in_does_not_tell_a_wiped_host_of_their_commit() {
+    assert_recovers("wiped-alone-and-behind", with_witnesses(150, Profile::Field, 2, 671007146));
+}
+
+/// An old bundle makes a host forget a silent inverter. That answers 3 s into session 4, which still allows for any curve.
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_forgotten_device_that_answers_in_a_session_keeps_its_wide_range() {
+    assert_recovers("found-again-in-a-session", with_witnesses(70, Profile::Radio, 13, 671002782));
+}
+
+/// Room for two silent loads costs 42%. The bound is credited for their linear swing, which is about 2% above the true one.
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_costly_room_is_credited_beyond_what_the_ranges_need() {
+    assert_recovers("room-that-costs-much", with_witnesses(20, Profile::Uniform, 4, 671006400));
+}
