@@ -1,6 +1,7 @@
 //! What a host is told, and how it takes a new bundle while it runs.
 
 use crate::bus::Bus;
+use crate::departed::Departed;
 use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
@@ -129,17 +130,12 @@ impl<T: Tap> Host<T> {
                 Some(bus) => {
                     bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
                 }
-                None => Bus::new(config, BTreeMap::new()),
+                None => self.departed.remove(&config.site.bus).unwrap_or_default().come_back(config),
             };
-            if let Some(unrecorded) = self.unrecorded.remove(&bus.config.site.bus) {
-                bus.inbox.held = unrecorded;
-            }
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
-        let left = former.into_iter();
-        self.unrecorded
-            .extend(left.filter_map(|(number, bus)| Some((number, bus.inbox.held.into_unrecorded()?))));
+        self.departed.extend(former.into_iter().map(|(number, bus)| (number, Departed::from(bus))));
 
         self.settings = settings;
         self.forwards.clear();

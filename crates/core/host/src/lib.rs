@@ -39,6 +39,7 @@ mod component;
 mod config;
 mod copies;
 mod copying;
+mod departed;
 mod device_records;
 mod direct;
 mod disk;
