@@ -1,7 +1,6 @@
 //! What a host is told, and how it takes a new bundle while it runs.
 
 use crate::bus::Bus;
-use crate::departed::Departed;
 use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
@@ -130,12 +129,17 @@ impl<T: Tap> Host<T> {
                 Some(bus) => {
                     bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
                 }
-                None => self.departed.remove(&config.site.bus).unwrap_or_default().come_back(config),
+                None => Bus::new(config, BTreeMap::new()),
             };
+            if let Some(unrecorded) = self.unrecorded.remove(&bus.config.site.bus) {
+                bus.inbox.held = unrecorded;
+            }
             bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
-        self.departed.extend(former.into_iter().map(|(number, bus)| (number, Departed::from(bus))));
+        let left = former.into_iter();
+        self.unrecorded
+            .extend(left.filter_map(|(number, bus)| Some((number, bus.inbox.held.into_unrecorded()?))));
 
         self.settings = settings;
         self.forwards.clear();

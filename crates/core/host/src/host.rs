@@ -6,7 +6,6 @@ use crate::capping::Cappings;
 use crate::clocks::ClockWatch;
 use crate::copies::Strays;
 use crate::copying::is_stored_at_once;
-use crate::departed::Departed;
 use crate::device_records::{DeviceRecords, SavedDevices};
 use crate::disk::Disk;
 use crate::orders::Orders;
@@ -15,7 +14,7 @@ use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
-use feederwide_controller::{Action, Address, Controller, FRAMING, Slot, addressee, version_of};
+use feederwide_controller::{Action, Address, Controller, FRAMING, Forecasts, Slot, addressee, version_of};
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Supervisor};
@@ -34,8 +33,9 @@ pub struct Host<T = ()> {
     pub(crate) buses: Vec<Bus>,
     /// Their numbers, apart from the rest so that a search stays in the cache.
     pub(crate) bus_numbers: Vec<BusId>,
-    /// The buses that reloads have taken away.
-    pub(crate) departed: BTreeMap<BusId, Departed>,
+    /// The forecasts that buses had yet to put on record when they left the bundle. Nobody else may have them. But for these,
+    /// a bus that comes back is a new one: with its old records, it would doubt the last session that it had applied.
+    pub(crate) unrecorded: BTreeMap<BusId, Forecasts>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) blocks: Vec<Block>,
     /// By place: from when a bus in a block has use for a step.
@@ -117,7 +117,7 @@ impl<T: Tap> Host<T> {
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
-            departed: BTreeMap::new(),
+            unrecorded: BTreeMap::new(),
             shards: Vec::new(),
             blocks: Vec::new(),
             steps_wanted: Vec::new(),

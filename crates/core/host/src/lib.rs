@@ -39,7 +39,6 @@ mod component;
 mod config;
 mod copies;
 mod copying;
-mod departed;
 mod device_records;
 mod direct;
 mod disk;
