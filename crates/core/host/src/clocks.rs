@@ -1,4 +1,4 @@
-//! Watches the machine's clocks for the buses inside blocks, which no heartbeat wakes.
+//! Watches the machine's clocks for the buses inside blocks, which no heartbeat wakes, and for the supervisors.
 
 use crate::schedule::Task;
 use crate::{Host, Now, Tap};
@@ -13,11 +13,13 @@ pub(crate) struct ClockWatch {
     shared: Now,
     /// What the other hosts' clocks said then.
     opinion: (Option<Duration>, Duration),
+    /// The uncorrected reading up to which the supervisors know of lost time.
+    accounted: Now,
 }
 
 impl ClockWatch {
     pub fn new(now: Now) -> Self {
-        Self { last: now, shared: now, opinion: Default::default() }
+        Self { last: now, shared: now, opinion: Default::default(), accounted: now }
     }
 }
 
@@ -48,7 +50,7 @@ impl<T: Tap> Host<T> {
     /// A controller tells a wall clock that is set back from a monotonic one that leaps by how soon it sees that. So it
     /// gets the readings on both sides of the step.
     fn share_any_step(&mut self, now: Now) {
-        let ClockWatch { last, shared, opinion } = self.clocks;
+        let ClockWatch { last, shared, opinion, .. } = self.clocks;
         let then = now.wall - (now.instant - shared.instant);
         self.clocks.opinion = (self.failover.second_opinion(), self.failover.other_clock_behind());
         if (then - shared.wall).max(shared.wall - then) < CLOCK_STEP / 4 && opinion == self.clocks.opinion {
@@ -61,6 +63,18 @@ impl<T: Tap> Host<T> {
                 running.controller.set_wall_clock(reading.instant, self.settings.clock, reading.wall);
             }
             self.schedule.mark(Task::Controller(place));
+        }
+    }
+
+    /// Tells the supervisors by how much the wall clock has run ahead of the monotonic one, also if that is little at each step.
+    pub(crate) fn share_lost_time(&mut self, now: Now) {
+        let expected = self.clocks.accounted.at(now.instant);
+        if now.shows_pause_since(expected) {
+            let supervising = self.buses.iter_mut().filter_map(|bus| bus.supervising.as_mut());
+            supervising.for_each(|own| own.supervisor.on_time_lost(now.wall - expected.wall, now.instant));
+        }
+        if now.shows_pause_since(expected) || now.wall < expected.wall {
+            self.clocks.accounted = now;
         }
     }
 

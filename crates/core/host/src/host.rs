@@ -257,6 +257,7 @@ impl<T: Tap> Host<T> {
         if now.shows_pause_since(before) {
             (self.woke_at, self.review_due) = (Some(now.instant), now.instant);
         }
+        self.share_lost_time(now);
         let now = self.corrected(now);
         if self.review_due <= now.instant {
             self.review(now, out);

@@ -138,6 +138,11 @@ impl Supervisor {
         self.devices[position].set_arrived();
     }
 
+    /// The monotonic clock seems to have `lost` this much time. A bridge must end in time by the world's clocks.
+    pub fn on_time_lost(&mut self, lost: Duration, now: Instant) {
+        self.devices.iter_mut().for_each(|device| device.shorten_bridge(lost, now));
+    }
+
     /// The longest timer that a device, present or removed, has been found with and may still run on.
     pub fn found_revert(&self) -> Duration {
         let lapses = self.devices.iter().map(|own| own.lapse).chain(self.removed.map(|(lapse, _)| lapse));

@@ -60,6 +60,13 @@ impl DeviceVisits {
         self.bridging?.until.filter(|&until| until > now)
     }
 
+    /// Brings the end of that forward.
+    pub fn shorten_bridge(&mut self, by: Duration, now: Instant) {
+        if let Some(Bridging { until: Some(until), .. }) = &mut self.bridging {
+            *until = now + (*until - now).saturating_sub(by);
+        }
+    }
+
     /// Whether it has that, and no part of a setpoint.
     pub(super) fn is_on_bridge(&self, reading: &Reading) -> bool {
         self.bridge().zip(reading.bridge).is_some_and(|(wanted, found)| {

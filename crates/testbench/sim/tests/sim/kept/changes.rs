@@ -139,3 +139,12 @@ fn known_issue_a_forgotten_device_that_answers_in_a_session_keeps_its_wide_range
 fn known_issue_costly_room_is_credited_beyond_what_the_ranges_need() {
     assert_recovers("room-that-costs-much", with_witnesses(20, Profile::Uniform, 4, 671006400));
 }
+
+/// A dead host holds the changeover up, and the monotonic clock of another stands still for 18 s as its inverter is bridged.
+#[test]
+fn a_clock_that_stands_still_does_not_prolong_a_bridge() {
+    assert_recovers_in_both_layouts(
+        "clock-stops-on-a-bridge",
+        with_witnesses(150, Profile::Field, 4, 671008116),
+    );
+}
