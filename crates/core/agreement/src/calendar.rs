@@ -66,11 +66,14 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    pub fn new(clocks: Clocks, booted_at: Start, now: Instant) -> Self {
+    /// A bus that `may_be_moved` has lost its disk, and may have had its boot stamped in another tree.
+    pub fn new(clocks: Clocks, booted_at: Start, may_be_moved: bool, now: Instant) -> Self {
         let Clocks { own, agreed, has_majority, booted, paused } = clocks;
         let zero = |reading: UnixTime| Start::at(now).plus_micros(reading.as_micros().saturating_neg());
-        // Without a majority, the tree's time may be that of one clock which is ahead.
-        let time = agreed.map_or(own, |agreed| if has_majority { agreed } else { agreed.min(own) });
+        // Without a majority, the tree's time may be that of one clock which is ahead. But that other tree may have had
+        // only the one that is behind, and the stamp is then all that speaks against a forgotten commit.
+        let time =
+            agreed.map_or(own, |agreed| if has_majority || may_be_moved { agreed } else { agreed.min(own) });
         let boot_by_now = time - booted_at.age(now);
         let since_stamp_us = |boot: UnixTime| {
             let span = booted.map(|stamp| boot - stamp).filter(|&span| span > CLOCK_ERROR);

@@ -157,7 +157,7 @@ impl<P: Payload> Agreement<P> {
             recovery: Recovery::CatchingUp,
             membership,
             machine: None,
-            calendar: Calendar::new(Clocks::default(), Start::at(now), now),
+            calendar: Calendar::new(Clocks::default(), Start::at(now), false, now),
             booted_at: Start::at(now),
             heard_undated: SessionId(0),
             undecided: None,

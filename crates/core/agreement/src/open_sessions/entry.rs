@@ -34,7 +34,8 @@ pub(super) enum Part {
     Unknowable(Instant),
     /// Only buses that an old bundle has cut off can know.
     OutOfTouch,
-    /// It is proved that no vote of this bus can count so far. Later answers take nothing from that.
+    /// It is proved that no vote of this bus can count so far. Later answers take nothing from that, unless they move the
+    /// stamp that it rests on.
     NoVote,
     Voted,
 }
@@ -189,7 +190,10 @@ impl<O: Copy> Entry<O> {
         } else {
             now + patience
         };
+        let is_withdrawn = !past.covers(self.session, issued)
+            && issued.is_some_and(|issued| past.has_doubted_boot_before(issued));
         self.part = match self.part {
+            Part::NoVote if is_withdrawn && !is_ruled_out => Part::Unknown,
             Part::Unknown | Part::Unknowable(_) | Part::OutOfTouch if is_ruled_out => Part::NoVote,
             Part::Unknown if is_forgotten => Part::Unknowable(until),
             Part::Unknown if awaits_rest => Part::OutOfTouch,

@@ -93,6 +93,11 @@ impl Past<'_> {
         self.has_boot_before(issued) && self.oldest_boot.is_some_and(|boot| boot < issued)
     }
 
+    /// Whether such a stamp has been called into doubt by the clocks that a change has brought. It can arrive ahead of that news.
+    pub fn has_doubted_boot_before(&self, issued: UnixTime) -> bool {
+        self.is_revised() && self.has_boot_before(issued) && self.oldest_boot > Some(issued)
+    }
+
     /// Whether what [covers](Self::covers) `session` may be the word of another tree, which never had it.
     pub fn may_be_second_hand(&self, session: SessionId, issued: UnixTime) -> bool {
         // Old bundles can bring back a line that is older than any commit.

@@ -121,9 +121,28 @@ fn known_issue_a_boot_that_two_clocks_have_stamped_too_late_leaves_doubt() {
 
 /// One of two hosts has a clock that is far behind, and loses its disk after a commit. The other's bus is switched out and in.
 #[test]
-#[should_panic(expected = "reported a committed session as failed")]
-fn known_issue_a_bus_that_is_switched_in_does_not_tell_a_wiped_host_of_their_commit() {
-    assert_recovers("wiped-alone-and-behind", with_witnesses(150, Profile::Field, 2, 671007146));
+fn a_boot_that_one_of_two_clocks_has_stamped_too_early_disowns_no_commit() {
+    assert_recovers_in_both_layouts(
+        "wiped-before-a-switch",
+        with_witnesses(150, Profile::Uniform, 2, 671009510),
+    );
+}
+
+/// Bus 2 has the forecast too, and hears of the stamp before bus 0 has moved that.
+#[test]
+fn nor_does_such_a_stamp_that_travels_ahead_of_the_clocks() {
+    assert_recovers_in_both_layouts(
+        "stamp-ahead-of-the-clocks",
+        with_witnesses(150, Profile::Uniform, 2, 671009510),
+    );
+}
+
+#[test]
+fn nor_does_one_that_is_joined_after_the_deadline() {
+    assert_recovers_in_both_layouts(
+        "wiped-alone-and-behind",
+        with_witnesses(150, Profile::Field, 2, 671007146),
+    );
 }
 
 /// An old bundle makes a host forget a silent inverter. That answers 3 s into session 4, which still allows for any curve.
