@@ -2,6 +2,7 @@
 
 [24,000 new seeds](releasing-0.3.md#24000-new-seeds) left sixteen failures that were neither of cost nor of a second copy's stale state. Their causes had been guessed from the scripts.
 We shrank each, and printed the agreement's state, or the lease's, at every poll. Seed 910073, and what 16,000 further seeds found, were traced with them.
+The later sections have the seeds that this left, further ones, and [those that are still open](#still-open).
 
 ## Causes in the product
 | seeds | the guess | the cause | the fix |
@@ -21,15 +22,6 @@ We shrank each, and printed the agreement's state, or the lease's, at every poll
 
 Each seed passed with the batch that had its fix. The fixes were not run one by one.
 
-## Still open
-| seeds | why |
-| --- | --- |
-| 471003797 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. |
-| 473001161, 572000696 | Few hosts are up, and a clock is far behind. In the first, a late forecast cannot be told from one from the future, so it is refused. In the second, one host refuses it, and the others hold it without a lease. |
-| 571007693 | The only buses that took the forecast were joining, and were switched out 2 s later. |
-| 571008468 | A mark just after a neighbour's restart makes a host give way to a forgotten successor, and believe in a second copy for good. A moved device can make that mark. |
-| 571010772 | No bus took the forecast. It is not traced. |
-
 ## New seeds
 | sweep | before | after, with all the other mends of that day |
 | --- | --- | --- |
@@ -37,3 +29,50 @@ Each seed passed with the batch that had its fix. The fixes were not run one by 
 | `--failover` | 4 of 6,000, from 572000000 | 0 of 1,000, from 572010000 |
 
 That is too few to give a new rate.
+
+## Ten seeds that were left
+Six are mended, by three changes of the product and one of a check. Each was found on the seeds beside it, so those are no measure of it.
+
+| seeds | the guess | the cause | the fix |
+| --- | --- | --- | --- |
+| 571007693, 571010772, 572000696 | Three causes, one of them a clock. | One. Only buses that could not yet report had the forecast, and they were switched out. A bus that came back by a reload was a new one. | Its host keeps the forecasts that it had yet to put on record. |
+| 571008468 | Right. | A moved device's mark made a host give way, and then reckon with a second copy for good. | It still gives way. Only a neighbour's or a witness's word is remembered. |
+| 571003566 | The neighbour had forgotten the successor. | It had never met either copy. Both had the epoch 0, from a clock that was far behind, and two reloads had raised the former's to 2. So that outranked its live successor. | Taking a neighbour from another incarnation now follows the rule for outbidding: after the first 10 s, it needs a witness's grant. |
+| 451039 | A bus loses its saved iterate. | The check knew that a returning bus is a new one, but only for what was on its disk at the time. A full disk had held one write up. | The check counts pending writes too. |
+
+The rule for 571003566 first had no end. But a parent that only sends an outage notice grants nothing, so its child would never have heard that. Without word of a second copy, the wait now ends after 10 s.
+It costs a host that restarts during a cut one more hello, which is up to 2 s. We also thought of putting into each hello how long ago the accepted incarnation was accepted. That is exact until a clock stands still, and would then restart a host that has no copy. It was not built.
+
+### What a bus keeps while it is switched out
+| design | its own gain | verdict |
+| --- | --- | --- |
+| All its records, as after a restart (`88d7cf6d`) | The three seeds above, and 451039 under a stricter check. | After a plain switch, each such bus logged doubt about the last session that it had applied. In 1,500 seeds from 671000000, doubts rose from 6,166 to 6,540. |
+| The same with its provisional forecasts | | 7 of those seeds solved on one, although the host had refused the real one. |
+| **Its unreported forecasts** | The three seeds. | 6,157 doubts. |
+| Those and its commit (`eac87b3c`) | 671001919, below. | It was meant for 671007146, and did not mend that. Nor did it once the vote in a commit counted in the recovery replies. One needless doubt did not justify a change of every switch-in. |
+
+## Further seeds
+With those mends, 9 of the first 9,600 or so plain seeds from 671000000 failed, and none of 3,000 with `--failover` from 672000000. All nine had failed before the mends too. Three are mended.
+
+| seeds | the cause | the fix, and its own gain |
+| --- | --- | --- |
+| 671007146, 671009510 | **A committed session was reported as failed.** One of two hosts lost its disk, and stamped its boot alone with a clock that was behind, since the other's bus was switched out. Once joined, two clocks were too few to move the stamp. | A wiped bus in a changed tree goes by the later of the two. That mended the first. In the second, the stamp reached a neighbour ahead of its correction, so a proof that rests on a stamp is now withdrawn when that moves. |
+| 671008116 | A bridge lasted 70 s, since the monotonic clock stood still for 18 s. | The host adds up how far the wall clock runs ahead, and ends bridges that much sooner. A wall clock that is set forward ends them early. |
+
+The model check has no wrong clocks, so its 14 searches with changes, which pass, say little about the first fix.
+
+## Still open
+Each kind has a test that is expected to fail.
+
+| seeds | why |
+| --- | --- |
+| 571008397 | **A session is committed twice.** A successor hears the commit and dies within 0.6 s, before it has a lease or has marked a device. The centre loses its disk, and meets the former copy. Both know just what they would if the centre had died before anyone heard it. Refusing would cost that ordinary run its session, to guard against a second copy, which the contract excludes. |
+| 471009157 | The full disk was a wrong lead. A former copy finishes a changeover, and its successor releases again, which was known. The disk only delays that until the successor is a former copy itself. |
+| 671006400 | **The cost is 1.67% over the optimum with room,** and was certified at 0.94%. The room costs 42%. By a power flow, the silent loads move bus 4 by 0.00516 pu. The bound is credited for their linear swing, which we calculate at 0.00526 pu, and that is about enough to explain it. Crediting less would make all commits with ranges harder to prove, and was not tried. |
+| 471003797, 671002233 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. 671008169 has such a stop too, among 16 faults, and is not traced. |
+| 671004367 | Two of three hosts restart, and the later of their clocks is 108 s ahead. That stamps both boots too late, which is the safe side. |
+| 671001919 | A change restarts a bus that is out of touch, in a tree that the last session was not for. |
+| 473001161 | Two of three hosts are up, and one clock is far behind. A late forecast cannot be told from one from the future, so it is refused. |
+| 671002782 | A host has forgotten a silent inverter, which answers 3 s into a session. That session keeps the wide range, and the check wants the narrow one. |
+
+The last four rows are read from the events, and not followed in the code.
