@@ -200,7 +200,9 @@ def check(folder):
     group = "large" if len(record.node_of) > 1000 else "fleet" if "fleet" in record.features else "small"
     group += "".join(f", {name}" for name in ("soft", "unbalanced", "halting", "broker", "switching") if name in record.features)
     found = breaches(record, checks_of(record))
-    return dict(folder=folder, counts=counts, worst=worst, breaches=found, features=record.features, buses=len(record.node_of), group=group)
+    can_be_doctored = len(record.node_of) <= 1000 and forgeries.last(record) in record.commits
+    return dict(folder=folder, counts=counts, worst=worst, breaches=found, features=record.features, buses=len(record.node_of), group=group,
+                can_be_doctored=can_be_doctored)
 
 
 def is_noticed(name, forge, folders):
@@ -220,7 +222,7 @@ def forgery_verdicts(clean):
     suites = [(needs, suite) for needs, (_, suite) in SUITES.items()]
     excuses = fleet.forgeries.QUIET_STORMS, *fleet.forgeries.NEAR_MISSES, room.NEAR_MISSES
     for needs, suite in [*suites, *((("fleet",), suite) for suite in excuses)]:
-        models = [result for result in clean if set(needs) <= set(result["features"]) and result["buses"] <= 1000]
+        models = [result for result in clean if set(needs) <= set(result["features"]) and result["can_be_doctored"]]
         folders = [model["folder"] for model in sorted(models, key=lambda model: (len(model["features"]), abs(model["buses"] - 30)))]
         if folders:
             verdicts = {name: is_noticed(name, forge, folders) for name, forge in suite.items()}
