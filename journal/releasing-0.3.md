@@ -74,3 +74,22 @@ Failing sessions on 700 simulated and 1,500 real buses, as deep and with the sam
 
 Against `f51b563a`, which generated its own case from that seed, a build with the withdrawals of ranges took 1,292, 1,318 and 1,261 s of processor time, against 1,213, 1,180 and 1,203.
 Its cold sessions took 40.6 to 40.8 s against 41.1 to 42.4, so the withdrawals cost a deep tree no time. The failure did not come again.
+
+### Looking for that failure
+**It has not been found, so we still cannot say whether the breach was true.** `verify` does not count a failure as one.
+In a session without a commit or a declared fault, it counts only a bus that says nothing within 61 s, one that never reports the failure, and one that is in doubt without a vote. Those are all of promise 3, and concern no setpoint.
+But the breach may also have been in one of the two warm sessions.
+
+That cold session was simulated with `--machines 32 --witnesses --period-s 62` on 24 seeds of the links: 16 on `af708b4c`, and 8 on `cdb5cf66`.
+All were decided after 25.7 to 26.7 s, where the centre has about 44. So it was no near miss. The other guesses were tried on real processes of `cdb5cf66`, with 1,000 buses as deep, unless a row says otherwise.
+
+| guess | the cold session | `verify` |
+| --- | --- | --- |
+| Too few cores: the case itself, on four | fails, for want of votes | passes |
+| Every process stops for 8 or 18 s | is applied | passes |
+| For 24 or 26 s | fails, naming a bus as down | passes |
+| For 50 s, across the deadline | the same | **one breach:** the buses "reported nothing by the deadline" |
+| Every `fsync` hangs for 28, 36 or 44 s | fails, for want of votes | passes |
+| The simulated devices stop for 12 or 25 s | is applied | passes |
+
+That one breach is a false alarm, since `verify` was not told of the pause. But no row fails as `unproved`, so none explains the run.
