@@ -58,7 +58,8 @@ pub fn parks_found_setpoint(history: &History, faults: &Faults, device: usize, t
     let (id, bus) = history.device(device);
     let is_reaching =
         |order: &OrderedCap| order.devices.contains(&id) && (order.given_s..order.due_s).contains(&time_s);
-    let started = history.changes.iter().rfind(|&&(at_s, at, _)| at == bus && at_s <= time_s);
+    let started =
+        history.changes.iter().rfind(|&&(at_s, at, change)| at == bus && at_s <= time_s && change.is_start());
     faults.allowances.order.as_ref().is_some_and(is_reaching)
         && started.is_some_and(|&(started_s, ..)| {
             let mut own = history.moves.iter().filter(|event| event.bus == bus);
