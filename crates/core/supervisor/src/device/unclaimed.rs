@@ -63,9 +63,11 @@ impl DeviceVisits {
         self.note_attempt(reading, [is_held, is_driven], done.map(|_| asked), turn.now);
         // Nothing but a release would end it in a device without a timer, and none follows a hand-back that is on record.
         let is_for_good = !self.device.has_timer();
+        // Without standbys, only a second copy of this host could know more.
+        let is_sole = is_for_good && !turn.terms.is_holdover && !self.attempt.has_succeeded;
         let must_leave = self.attempt.has_given_way
             || (is_for_good && self.restrained.bars_setpoints())
-            || ((is_driven || is_for_good) && !self.attempt.may_override(turn.now))
+            || ((is_driven || is_for_good) && !is_sole && !self.attempt.may_override(turn.now))
             || self.is_held_lower(reading)
             || (is_held && !has_parking_values);
         if must_leave {
