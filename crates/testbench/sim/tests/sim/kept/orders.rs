@@ -4,8 +4,9 @@ use super::*;
 
 /// Each test has its folder, period, links, seed, machines and the milliseconds of a request to a device.
 macro_rules! passes {
-    ($($test:ident: $name:literal, $period_s:literal s, $links:ident, $seed:literal, $machines:literal machines, $request_ms:literal ms;)*) => {$(
+    ($($(#[$attribute:meta])* $test:ident: $name:literal, $period_s:literal s, $links:ident, $seed:literal, $machines:literal machines, $request_ms:literal ms;)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $test() {
             let (period, links, machines) = (Duration::from_secs($period_s), Profile::$links, Some($machines));
             let mut options = Options { period, links, machines, seed: $seed, witnesses: true, orders: true, ..Options::default() };
@@ -25,4 +26,8 @@ passes! {
     a_silent_inverter_is_not_proved_at_a_cap_that_may_be_lifted: "proved-on-an-order", 70 s, Field, 944_040_014, 2 machines, 20 ms;
     an_untimed_inverter_s_fallback_cap_is_not_taken_for_a_tighter_order: "untimed-without-a-lease", 300 s, Bursty, 945_050_022, 10 machines, 20 ms;
     an_untimed_inverter_does_not_pass_through_its_cap: "untimed-under-a-cap", 150 s, Field, 944_050_063, 4 machines, 20 ms;
+    #[should_panic(expected = "not held to its cap")]
+    known_issue_a_cap_lapses_for_a_second_in_a_move_beside_a_stopped_clock: "cap-through-a-move", 150 s, Field, 946_010_045, 3 machines, 20 ms;
+    #[should_panic(expected = "over the optimum")]
+    known_issue_a_session_under_a_cap_is_judged_too_dear: "dear-under-a-cap", 70 s, Field, 946_040_215, 3 machines, 20 ms;
 }
