@@ -145,6 +145,24 @@ fn known_issue_a_clock_that_stands_still_before_the_first_session_makes_the_boot
     assert_recovers("stop-before-the-first-session", with_witnesses(20, Profile::Field, 3, 471003797));
 }
 
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_so_does_a_clock_that_stands_still_after_a_refused_forecast() {
+    assert_recovers("stop-before-any-forecast", with_witnesses(20, Profile::Field, 2, 671002233));
+}
+
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_so_does_a_clock_that_stands_still_among_other_faults() {
+    assert_recovers("stop-in-the-first-session", with_witnesses(150, Profile::Radio, 5, 671008169));
+}
+
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_so_does_a_clock_that_stands_still_from_the_boot() {
+    assert_recovers("stop-at-the-boot", with_witnesses(300, Profile::Field, 2, 671031022));
+}
+
 /// Only bus 1 gets the forecast, while it waits for its paused neighbour. It is then switched out, and comes back.
 #[test]
 fn a_joining_bus_that_is_switched_out_still_reports_its_session() {

@@ -50,3 +50,10 @@ fn a_former_copy_that_has_never_joined_leaves_the_neighbour_to_its_successor() {
 fn known_issue_a_former_copy_lets_a_wiped_centre_commit_a_session_again() {
     assert_recovers("former-copy-outlives-its-successor", with_witnesses(300, Profile::Field, 2, 571008397));
 }
+
+/// Every host comes back with an old disk, a second after the replacement. The successor is paused, and has marked no device.
+#[test]
+#[should_panic(expected = "took in an iterate that a newer one had replaced")]
+fn known_issue_a_former_copy_is_believed_while_its_successor_is_paused() {
+    assert_recovers("former-copy-among-old-disks", with_witnesses(2, Profile::Field, 5, 671034535));
+}
