@@ -429,7 +429,7 @@ The second is a known issue. A timer for reactive power that is longer by `write
 ## An independent check of room
 `audit/run` held every commit to the optimum without room. So any trial that lost a device could fail promise 5, and nobody knew whether room was the whole excess. Only `verify` said so, and that is the product's own.
 
-The audit now runs exact power flows at the worst corner of the ranges for each limit. It moves the limit inwards by the difference, but by no more than the commit leaves, and not at all if it is exposed. Unlike `verify` it credits no further tolerances.
+The audit now runs exact power flows at the worst corner of the ranges for each limit. It moves the limit inwards by the difference, but by no more than the commit leaves. Unlike `verify` it credits no further tolerances.
 The first ten trials of seed 731400, at cdb5cf66, had three such commits:
 
 | trial | above the optimum without room | with it |
@@ -446,3 +446,32 @@ The widths are still the votes' word, beyond the way from 0 to the fallback.
 | Two devices in reach were left out | Their bus was a buffer. The next bus had just been taken over, and the audit held up the new holder's first write for 2.2 s. The check knew only of devices out of reach, and now allows this |
 | A former holder showed `in_doubt` for a second | It was cut off again, after 7.5 s in which it could have heard its successor. The guarantees allow that, and the check does not. It is left as strict as it was |
 | Inverters did shed, in 1,135 writes | The results had said that none does. That did not come again |
+
+**The first version of that check was wrong twice.** It gave an exposed limit no room, although such a limit often keeps nearly all of it. And it moved the margins with the limits, which charged the commit for them: one gap went from 20% to 44%, and is 0.00% with the margins left alone.
+
+### Seeds 731400 to 731417, at cdb5cf66
+These were 100 trials of every kind but the two large ones, in four parts on four cores, partly beside a compiler. With the checks as they are now, 88 were clean.
+Of their 947 commits, 115 left a device out, and none broke a limit at any corner of its ranges. 17 were within 1% only of the optimum with room, and cost 1.4% to 25% more than the one without.
+
+| trials | finding | what the records show |
+| --- | --- | --- |
+| 3 | **Five commits cost 1.4% to 2.2% more than the optimum with exact room** | For the three behind a dark site, the audit's own setpoints keep every limit at the worst corners too. In the worst, two lines needed 1.2 and 2.8 tolerances of room, and were left 3.5 and 9.9. We infer that the rest is the outer bound in which the ranges travel. With two more tolerances, as `verify` credits, it is 1.05%. The same seed did not show it again. It is a known issue |
+| 5 | Leases were lost, sessions failed, or shards did not go home | The audit itself stalled for 48 to 115 s in each, up to 3.9 s at a time. On quiet cores none of that came again. Two also had the former holder's `in_doubt` |
+| 1 | The former holder's `in_doubt`, as above | |
+| 1 | Nine commits of `taps` cost up to 3.5% more | The audit holds that unbalanced case to the relaxation, which is inexact there. In the first session `solve` gives 6.944 for that and 7.093 for the AC problem, and the commit cost 7.105 |
+| 1 | A host without its lease wrote real power, 1.5 s after its successor had gained that | It [shed less](bugs/a-shedding-cap-never-rose-without-the-lease.md), just before the successor's mark. That is by design, but the guarantees did not say it. The check still forbids it |
+| 1 | A healthy home lost its lease for 2 s | Two of five hosts were paused, and a third had woken 1.7 s before them, with stopped clocks |
+
+One repeat on quiet cores found something else. A commit without a mark would have been 0.0019 pu beyond a limit beside the setpoints that six dark devices still held. Their ranges lacked those, since the devices did not linger: the adjacent buses waited for them, for 7 s.
+What the devices really held meanwhile kept the limits. The contract had said that room covers any older setpoint, and now says which.
+
+On that build the reproductions passed 80 of 84 and 32 of 32, as before. Eight scenarios of `gale` with 36 buses, seeds 731501 to 731508, passed with no X4.
+
+### The second reading of the tests
+| change | verdict |
+| --- | --- |
+| cdb5cf66: a switch at 1 s need not fail its session | The old test was wrong. The centre decides at 0.750 s. Switches up to 0.7 s fail the session, those from 0.8 to 1.0 s make it late, and later ones leave it applied. The new test is as strict |
+| 65033cd1: a switched-out bus may drop an iterate that was still pending | Accepted. It could already drop one that was on its disk, and a wrong one still fails |
+| 423c7707 and 1ce45c62: what a timer uncovers in a bridge | Accepted. Both apply only as a timer runs out |
+| 9298415d: a restarted controller may park a device under a cap | Too wide, since a pause counted as a restart. Narrowed in 4f40a8a9. It is still a new excuse |
+| a53e3f58: a restored setpoint counts as its session's | Stricter |
