@@ -7,6 +7,9 @@ use feederwide_publish::{Fleet, Memory, Route, clients_of};
 use std::env;
 use std::path::{Path, PathBuf};
 
+/// Beside the roster, where a publisher keeps its memory if it can.
+pub const MEMORY_DIR: &str = ".published";
+
 #[derive(Clone, clap::Args)]
 pub struct FleetAccess {
     /// A folder with the `roster.json` that `provision` wrote beside the bundles, and its `tokens.json` unless only a broker is used.
@@ -55,7 +58,7 @@ impl FleetAccess {
     /// Where to remember what was published and ordered.
     pub fn memory_dir(&self) -> PathBuf {
         self.memory.clone().unwrap_or_else(|| {
-            let beside = self.roster.join(".published");
+            let beside = self.roster.join(MEMORY_DIR);
             let mut choices = [beside.clone()].into_iter().chain(own_folder_for(&self.roster));
             choices.find(|dir| Memory::open(dir).is_ok()).unwrap_or(beside)
         })

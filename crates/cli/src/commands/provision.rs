@@ -1,6 +1,7 @@
 //! `feederwide provision`
 
 use crate::exit::{Exit, bad_input};
+use crate::fleet_access::MEMORY_DIR;
 use crate::folders;
 use crate::hosts::HostList;
 use crate::scenario::{PolicyFlags, read_case};
@@ -13,6 +14,7 @@ use feederwide_node::{Bundle, Endpoint, ZonedHost, describe_zone_losses, mqtt};
 use feederwide_provision::{
     Division, Host, Numbering, Past, REGISTER_FILE, Register, Settings, provision_broker,
 };
+use feederwide_publish::orders::Book;
 use feederwide_testnode::EmulationConfig;
 use std::collections::BTreeSet;
 use std::fs;
@@ -190,9 +192,21 @@ pub fn run(args: &Args) -> Result<Exit> {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
+    if !args.first_fleet && !args.bench {
+        report.extend(carry_orders_over(replaced, &transaction.aside(&args.out)?)?);
+    }
     report.extend(warning_of_exposure(&division).or_else(|| warning_of_whole_tree(&division)));
     folders::commit(transaction, &report)?;
     Ok(Exit::Success)
+}
+
+/// The new nodes set their stores aside, and with them their orders. Returns what to tell the user, if any stands.
+fn carry_orders_over(replaced: &Path, out: &Path) -> Result<Option<String>> {
+    let book = Book::in_folder(&replaced.join(MEMORY_DIR));
+    book.copy_into(&out.join(MEMORY_DIR))?;
+    let advice = "The former fleet's orders are carried over. Run `order status` as the new nodes start, to deliver them.";
+    let copied = Book::in_folder(&out.join(MEMORY_DIR)).orders()?;
+    Ok(copied.iter().any(|order| !order.is_lifted).then(|| advice.to_owned()))
 }
 
 fn past(args: &Args) -> Result<Past> {

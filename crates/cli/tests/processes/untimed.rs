@@ -141,3 +141,14 @@ fn validate_refuses_a_new_fleet_that_abandons_a_device_without_a_timer() {
         bench.refuses(&format!("feederwided {command} {}", advisory.bundle), REFUSAL);
     }
 }
+
+#[test]
+fn a_new_fleet_keeps_the_orders_of_the_former() {
+    let (bench, hosts, inverters) = fleet(&["0 1 2"], "1");
+    bench.succeed("order cap bundles --kw 140");
+    let hosts = start_anew(&bench, &hosts);
+    assert_says(&bench.succeed("order status bundles"), "2 of 2 devices have complied");
+    run_session(&hosts, 2);
+    wait_until("both follow", || hosts[0].status()["devices"]["following"] == 2);
+    assert!(inverters.look().iter().all(|seen| seen.p.is_some_and(|kw| kw <= 140.001)));
+}

@@ -26,6 +26,15 @@ impl Book {
         Self(dir.join("orders.jsonl"))
     }
 
+    /// Begins the one in `dir` as a copy of this, unless this does not exist.
+    pub fn copy_into(&self, dir: &Path) -> Result<()> {
+        if self.0.exists() {
+            let copied = fs::create_dir_all(dir).and_then(|()| fs::copy(&self.0, Self::in_folder(dir).0));
+            copied.with_context(|| format!("copying {}", self.0.display()))?;
+        }
+        Ok(())
+    }
+
     /// Saves a new order, or the lifting of one.
     pub fn enter(&self, order: &Order, user: &str) -> Result<()> {
         let entry = serde_json::to_string(&Entry {
