@@ -371,6 +371,24 @@ fn orders_reach_a_section_that_is_switched_out(buses: &[&str], has_standbys: boo
 
     bench.succeed("order lift bundles --all");
     wait_until("no cap is left", || inverters.look().iter().all(|seen| most_kw(seen) == f64::INFINITY));
+
+    bench.succeed("order cap bundles --kw 70");
+    last.kill();
+    assert_says(&bench.exits("order lift bundles --all --wait-s 2", 1), "no answer from");
+}
+
+#[test]
+fn a_host_s_first_order_reaches_those_of_its_buses_that_are_switched_out() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"; 2].into_iter());
+    bench.write("case/switches.csv", "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n");
+    let host = bench.one_host();
+    let inverters = Inverters::start("inverters.py", host.ip(), &["704"; 2]);
+    host.drive(&inverters.units(host.ip(), 0..2));
+    bench.succeed("change case --bundles bundles --open 1");
+    host.start();
+    wait_until("it answers", || host.status().is_object());
+    assert_says(&bench.succeed("order cap bundles --kw 140"), "2 of 2 devices have complied");
 }
 
 #[test]

@@ -135,9 +135,19 @@ impl<T: Tap> Host<T> {
         }
     }
 
+    /// Of a bus that is switched out. Only its holder can take a cap out again, so no other host puts one in beside that.
+    fn is_left_to_another(&self, bus: BusId, now: Instant) -> bool {
+        let former = self.cappings.former_sites.iter().find(|former| former.site.bus == bus);
+        former.and_then(|former| former.home).is_some_and(|home| match self.failover.holder(home, now) {
+            Some(holder) => holder != self.number,
+            None => now < self.booted_at + WAIT_FOR_HOLDER,
+        })
+    }
+
     fn poll_capping(&self, own: &mut Capping, now: Instant, out: &mut Vec<Output>) {
         let authority = match own.home {
             Some(home) if !self.is_unheld(home, now) => Authority::None,
+            None if self.is_left_to_another(own.site.bus, now) => Authority::None,
             home => Authority::Capping { rank: home.and_then(|home| self.failover.rank(home)) },
         };
         own.due = self.cappings.check_due;

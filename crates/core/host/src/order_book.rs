@@ -152,6 +152,15 @@ impl OrderBook {
         self.0.get(&number)
     }
 
+    /// The scopes of the caps that `other` has never heard of.
+    pub fn caps_not_in(&self, other: &Self) -> Vec<&Scope> {
+        let new = self
+            .0
+            .iter()
+            .filter(|(number, one)| one.demand != Demand::HandBack && !other.0.contains_key(number));
+        new.map(|(_, order)| &order.scope).collect()
+    }
+
     /// Books whose lists have at most `length` entries, and which merge to this one's order with this `number`.
     pub fn pieces_of(&self, number: u64, length: usize) -> Vec<Self> {
         fn split<T: Copy + Ord>(list: &Option<BTreeSet<T>>, length: usize) -> Vec<Option<BTreeSet<T>>> {

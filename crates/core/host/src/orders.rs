@@ -6,7 +6,7 @@
 
 mod telling;
 
-use crate::order_book::{OrderBook, StandingOrder};
+use crate::order_book::{OrderBook, Scope, StandingOrder};
 use crate::shard::Guard;
 use crate::{FormerSite, Host, Now, Output, Record, Tap};
 use feederwide_controller::{Records, Slot};
@@ -111,7 +111,7 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Result<usize, TooManyOrders> {
         if self.orders.devices.is_empty() {
-            self.list_devices(&[]);
+            self.list_devices(&self.cappings.former_sites.clone());
         }
         let (time, before) = (self.order_time(), self.devices_under(number));
         if time < order.until {
@@ -295,11 +295,31 @@ impl<T: Tap> Host<T> {
         let is_changed = book != before;
         if is_changed {
             book.grow_subtrees(&self.children());
+            self.doubt_hand_backs(shard, &book.caps_not_in(&before), now, out);
             self.orders.books.insert(home, book);
             self.put_book_in_force(shard, now, out);
             self.cappings.note_orders();
         }
         is_changed
+    }
+
+    /// Another host may have put these caps in devices that are on record as handed back, even if they have been lifted since.
+    fn doubt_hand_backs(&mut self, shard: usize, caps: &[&Scope], now: Instant, out: &mut Vec<Output>) {
+        for place in self.shards[shard].places.clone() {
+            let (bus, mut must_save) = (&mut self.buses[place], false);
+            for (position, device) in bus.config.site.devices.iter().enumerate() {
+                let record = self.devices.get_mut(&device.id).filter(|record| record.is_handed_back);
+                if let Some(record) =
+                    record.filter(|_| caps.iter().any(|cap| cap.covers(bus.config.site.bus, device)))
+                {
+                    (record.is_handed_back, must_save) = (false, true);
+                    bus.supervising.iter_mut().for_each(|own| own.supervisor.restrain(position, None, now));
+                }
+            }
+            if must_save {
+                self.save_devices(place, now, out);
+            }
+        }
     }
 
     fn put_book_in_force(&mut self, shard: usize, now: Instant, out: &mut Vec<Output>) {
@@ -351,7 +371,7 @@ impl<T: Tap> Host<T> {
 
     fn merge_book(&mut self, shard: usize, theirs: OrderBook, now: Instant, out: &mut Vec<Output>) {
         if self.orders.devices.is_empty() {
-            self.list_devices(&[]);
+            self.list_devices(&self.cappings.former_sites.clone());
         }
         let theirs = theirs.cut_to(&self.bus_numbers, &self.orders.devices.keys().copied().collect());
         let time = self.order_time();

@@ -32,6 +32,8 @@ pub(crate) struct Partings {
     young_until: Instant,
     /// Those whose release has yet to begin.
     sites: Vec<FormerSite>,
+    /// The buses that are released again until all their devices have answered, since no timer ends a lifted cap.
+    insisted_on: BTreeSet<BusId>,
     /// They all began together.
     releases: BTreeMap<BusId, Release>,
 }
@@ -92,8 +94,20 @@ impl Partings {
 
     /// Has a site released once more, which also takes out of its devices what the orders no longer want there.
     pub fn release_again(&mut self, former: &FormerSite) {
+        self.insisted_on.insert(former.site.bus);
         if self.sites.iter().all(|waiting| waiting.site.bus != former.site.bus) {
             self.sites.push(former.clone());
+        }
+    }
+
+    fn repeat_unfinished(&mut self, sites: &[FormerSite], now: Instant) {
+        for former in sites {
+            let Some(statuses) = self.statuses(former.site.bus, now) else { continue };
+            let is_waiting = self.sites.iter().any(|waiting| waiting.site.bus == former.site.bus);
+            let has_failed = statuses.iter().any(|status| status.problem.is_some());
+            if !is_waiting && self.insisted_on.remove(&former.site.bus) && has_failed {
+                self.release_again(former);
+            }
         }
     }
 
@@ -177,6 +191,7 @@ impl<T: Tap> Host<T> {
     /// Begins, polls and ends the releases.
     pub(crate) fn review_releases(&mut self, now: Instant, out: &mut Vec<Output>) {
         if self.partings.releases.values().all(|release| release.until <= now) {
+            self.partings.repeat_unfinished(&self.cappings.former_sites, now);
             let has_ended = self.partings.end_releases(out);
             self.release_former_sites(now, out);
             // The two share a driver.

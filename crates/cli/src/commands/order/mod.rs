@@ -119,7 +119,8 @@ pub fn run(command: &Command) -> Result<Exit> {
         all
     };
     let meant = if entries.is_empty() { &known } else { &entries };
-    let hosts = &hosts_concerned(&fleet, &entries) | &hosts_of_capped_sections(&fleet, meant);
+    let current = meant.iter().filter(|order| !entries.is_empty() || order.is_in_force(now_unix_s()));
+    let hosts = &hosts_concerned(&fleet, &entries) | &hosts_of_capped_sections(&fleet, current);
     let is_meant = |device: &DeviceCompliance| {
         entries.is_empty() || entries.iter().any(|order| device.orders.contains(&order.number))
     };
@@ -185,11 +186,11 @@ fn liftings(numbers: &[u64], known: &[Order], courier: &mut Courier) -> Result<V
 }
 
 /// Those with a bus that is switched out and under one of these caps. It may still have supply.
-fn hosts_of_capped_sections(fleet: &Fleet, orders: &[Order]) -> BTreeSet<usize> {
+fn hosts_of_capped_sections<'a>(fleet: &Fleet, orders: impl Iterator<Item = &'a Order>) -> BTreeSet<usize> {
     let placed = BTreeSet::from_iter(fleet.placed_devices().map(|(_, device)| device));
-    let caps = Vec::from_iter(orders.iter().filter(|order| {
+    let caps = Vec::from_iter(orders.filter(|order| {
         let is_for_placed = order.devices.as_ref().is_some_and(|named| named.is_subset(&placed));
-        order.action != Action::HandBack && order.is_in_force(now_unix_s()) && !is_for_placed
+        order.action != Action::HandBack && !is_for_placed
     }));
     let is_capped = |bus| caps.iter().any(|cap| cap.buses.as_ref().is_none_or(|buses| buses.contains(&bus)));
     let hosts = fleet.unsupplied_buses().into_iter().enumerate();

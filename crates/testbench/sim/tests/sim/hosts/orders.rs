@@ -512,3 +512,21 @@ fn known_issue_a_host_that_has_restarted_without_its_group_caps_no_client() {
     fleet.run_for(15);
     assert!(is_within(&mut fleet, 2, 1.0), "it is not capped");
 }
+
+#[test]
+fn a_hand_back_is_repeated_after_a_cap_that_came_and_went_without_a_lease() {
+    let mut fleet = Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], true, Duration::from_millis(5));
+    give(&mut fleet, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
+    fleet.run_for(10);
+    let standby = first_standby(&fleet, 2);
+    (0..5).for_each(|machine| fleet.kill(machine));
+    fleet.start(standby);
+    for until in [FOR_GOOD, LIFTED] {
+        cap(&mut fleet, 2, &[2], 2.0, until);
+        fleet.run_for(40);
+        assert!(fleet.rig.bound_mw(DeviceId(2)).is_some());
+    }
+    (0..5).filter(|&machine| machine != standby).for_each(|machine| fleet.start(machine));
+    fleet.run_for(60);
+    assert_eq!(fleet.rig.bound_mw(DeviceId(2)), None);
+}
