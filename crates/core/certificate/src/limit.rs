@@ -137,9 +137,10 @@ impl<E> Frozen<'_, E> {
     pub(crate) fn limit_with_room(&self, leg: &Leg, kind: Limit, estimated: f64) -> Option<LimitCost> {
         let cost = self.site.limit_cost(kind)?;
         let left = (kind.sign() * (cost.limit.at - estimated)).max(0.0);
-        Some(cost.with_room(
-            left.min((self.spread.of(leg, kind).linear * self.spread.up_to_date[kind as usize]).into()),
-        ))
+        // The linear swing can be above the true one, as it can be below.
+        let swing = self.spread.of(leg, kind);
+        let needed = (swing.linear - 0.5 * swing.allowance).max(0.0);
+        Some(cost.with_room(left.min((needed * self.spread.up_to_date[kind as usize]).into())))
     }
 }
 
