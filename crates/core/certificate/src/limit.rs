@@ -139,7 +139,9 @@ impl<E> Frozen<'_, E> {
         let left = (kind.sign() * (cost.limit.at - estimated)).max(0.0);
         // The linear swing can be above the true one, as it can be below.
         let swing = self.spread.of(leg, kind);
-        let needed = (swing.linear - 0.5 * swing.allowance).max(0.0);
+        // Export at constant power damps a rise of the voltage, while load deepens a fall.
+        let share = if self.site.wiring.is_none() && kind == Limit::VoltageHigh { 0.5 } else { 0.0 };
+        let needed = (swing.linear - share * swing.allowance).max(0.0);
         Some(cost.with_room(left.min((needed * self.spread.up_to_date[kind as usize]).into())))
     }
 }
