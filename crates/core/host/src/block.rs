@@ -110,8 +110,10 @@ impl<T: Tap> Host<T> {
         if work_due <= now {
             block.worked_at = now;
         }
-        // Buses that waited for their slots would vote out of order, and each wave would take news only one bus further.
-        let wave_due = self.wave_due(index, border, now).unwrap_or(Instant::NEVER).max(border.affordable_at);
+        let mut wave_due = self.wave_due(index, border, now).unwrap_or(Instant::NEVER);
+        if wave_due <= now {
+            wave_due = self.wave_affordable_at(index);
+        }
         if sweep_due <= now {
             self.sweep(index, now);
         } else if wave_due <= now {
@@ -184,6 +186,14 @@ impl<T: Tap> Host<T> {
         Some(block.voted_at + if is_relay { interval * 3 / 2 } else { interval })
     }
 
+    /// From when every bus has a slot. Any that waited for one would vote out of order, and each wave would take news only one
+    /// bus further. A bus that could not vote has spent none, so no few can answer for the others.
+    fn wave_affordable_at(&self, index: usize) -> Instant {
+        let running =
+            self.blocks[index].order.iter().filter_map(|&(place, _)| self.buses[place].running.as_ref());
+        running.map(|running| running.controller.can_afford_turn_at()).max().unwrap_or_default()
+    }
+
     /// Most buses vote towards the first. The others lie on the way from there towards the centre.
     fn begin_wave(&mut self, index: usize, now: Instant) {
         let block = &mut self.blocks[index];
@@ -216,7 +226,6 @@ fn joined(one: Border, other: Border) -> Border {
     let least = |one: Option<u16>, other| one.into_iter().chain(other).min();
     Border {
         slow_hop: one.slow_hop.max(other.slow_hop),
-        affordable_at: one.affordable_at.max(other.affordable_at),
         waits: one.waits || other.waits,
         slack: least(one.slack, other.slack),
         entering_slack: least(one.entering_slack, other.entering_slack),

@@ -32,8 +32,6 @@ pub struct Border {
     pub slow_hop: Duration,
     /// Whether the block can cast no vote yet, for want of a word from outside.
     pub waits: bool,
-    /// From when it has a slot for another vote.
-    pub affordable_at: Instant,
     /// If the block's votes leave here, or end here, their slack.
     pub slack: Option<u16>,
     /// The least slack of the votes that enter here.
@@ -139,6 +137,11 @@ impl Controller {
         self.voting.agreement.wants_turn()
     }
 
+    /// From when it has a slot for another vote.
+    pub fn can_afford_turn_at(&self) -> Instant {
+        self.voting.agreement.can_afford_turn_at()
+    }
+
     /// Lets it vote once, if it [wants to](Self::wants_turn). Returns whether it does, and so must be polled.
     pub fn give_turn(&mut self) -> bool {
         self.voting.agreement.give_turn()
@@ -171,7 +174,6 @@ impl Controller {
         Border {
             slow_hop: ports().filter_map(|port| self.links[port].min_delay()).max().unwrap_or_default(),
             waits: ports().any(|port| agreement.waits_for(port)),
-            affordable_at: agreement.can_afford_turn_at(),
             slack: if agreement.is_centre() { Some(0) } else { leaving.map(slack) },
             entering_slack: entering().map(slack).min(),
             held_up_slack: entering().filter(|&port| agreement.holds_up_vote_from(port)).map(slack).min(),
