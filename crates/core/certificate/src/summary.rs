@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub struct Summary(Arc<[u8]>);
 
 // The documents quote this.
-const _: () = assert!(Summary::MAX_BYTES == 814);
+const _: () = assert!(Summary::MAX_BYTES == 817);
 
 impl Summary {
     /// No wire form is longer than this.

@@ -24,6 +24,10 @@ pub const UNBALANCED_SPREADS: f64 = 1.6;
 pub const DISC_SPREADS: f64 = 2.0;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.
 pub const CURRENT_RADIUS: f64 = 0.25;
+/// The radius of a drop, until some bus needs it to be less.
+pub const WIDEST_DROP_PU: f64 = 1.0;
+/// Keeps the least squares for a drop regular, as a share of the squared impedance.
+pub const DROP_DAMPING: f64 = 1e-10;
 /// An unbalanced bus that narrows its region of voltages keeps this share of the radius. It must not be above 1.
 pub const NARROW_REGION_SHARE: f64 = 0.3;
 /// A disc is not shrunk for a bound to which it contributes less than this share of the gain.

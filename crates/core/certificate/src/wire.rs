@@ -177,6 +177,13 @@ impl Writer<'_> {
         code <= u16::MAX.into()
     }
 
+    /// The same for one that is no greater than `size`, or else 0.
+    pub fn rough_down(&mut self, size: f64) {
+        let bits = (at_most(size.max(0.0)) as f32).abs().to_bits();
+        let code = (bits >> ROUGH_SHIFT).saturating_sub(ROUGH_ORIGIN);
+        self.0.extend(u16::try_from(code).unwrap_or(u16::MAX).to_le_bytes());
+    }
+
     /// Writes all 64 bits.
     pub fn exact(&mut self, number: f64) {
         self.0.extend(number.to_le_bytes());
@@ -306,6 +313,14 @@ mod tests {
             let mut input = Reader(&bytes);
             prop_assert_eq!((input.extended(), input.extended()), (Some(low), Some(high)));
             prop_assert!((low..=high).contains(&number) && high as f32 <= (low as f32).next_up());
+        }
+
+        #[test]
+        fn a_rough_radius_is_rounded_down(size in prop_oneof![-2.0..2.0, any::<f64>()]) {
+            let mut bytes = Vec::new();
+            Writer(&mut bytes).rough_down(size);
+            let read = Reader(&bytes).rough_size().unwrap();
+            prop_assert!(read <= size.max(0.0) && read >= 0.999 * size.min(1e9) - 1e-9);
         }
     }
 }

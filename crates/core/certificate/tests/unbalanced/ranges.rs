@@ -1,6 +1,6 @@
 //! The limits hold for all that devices may do within their ranges, and the proof of that gives little away.
 
-use crate::frozen_tree::FrozenTree;
+use crate::frozen_tree::{FrozenTree, case_of, matrix};
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
 use feederwide_certificate::widening_pu;
@@ -133,4 +133,41 @@ fn with_a_fifth_of_the_devices_silent_little_is_given_away() {
     let mut looseness: Vec<_> = looseness.collect();
     looseness.sort_by(f64::total_cmp);
     assert!(looseness.len() >= 20 && looseness[looseness.len() / 2] < 0.2, "{looseness:?}");
+}
+
+/// Six spans whose zero sequence has four times the impedance of the others. The inverter at the end may stop, and bus 2 has a small one.
+fn trunk_with_a_silent_plant() -> FrozenTree {
+    let line = matrix(0.01, 0.005);
+    let spans =
+        String::from_iter((1..=6).map(|bus| format!("{bus},{},123,{line},{line},,0.9,1.1,\n", bus - 1)));
+    let mut tree = FrozenTree::settled(case_of(
+        &format!("0,,123,,,,1,1,0 -120 120\n{spans}"),
+        "0,2,123,solar,3,,-15,50,10\n1,6,123,solar,3000,0,-15,50,10",
+        "1,6,,123,3000,0,,\n1,2,0,,3,,3,3\n1,6,1,,3000,,3000,3000",
+    ));
+    let range = InjectionRange::point(tree.setpoints[1]).including(Power::default());
+    tree.silence(&Silent(vec![(1, range)]));
+    tree
+}
+
+#[test]
+fn a_wide_balanced_range_is_proved_wherever_the_votes_meet() {
+    let tree = trunk_with_a_silent_plant();
+    for centre in 0..tree.sites.len() {
+        assert_limits_and_cost(&tree, &tree.certify_at(centre).unwrap());
+    }
+}
+
+#[test]
+fn a_drop_that_leaves_a_region_upstream_is_refused() {
+    let mut tree = trunk_with_a_silent_plant();
+    tree.sites[2].devices[0].control = ControlMode::Curve;
+    // The region about a curve is hardly wider than the bus's estimate of its spread makes it.
+    let spread_pu = tree.spreads[2].voltage_pu;
+    for centre in 0..tree.sites.len() {
+        for (share, is_proved) in [(0.45, false), (0.8, true)] {
+            tree.spreads[2].voltage_pu = share * spread_pu;
+            assert_eq!(tree.certify_at(centre).is_ok(), is_proved, "{share} at {centre}");
+        }
+    }
 }

@@ -5,8 +5,8 @@ use feederwide_model::{Forecast, InjectionRange, Port, Power, Site, Spread};
 use feederwide_solver::{Estimate, Solver};
 use std::time::Duration;
 
-/// What a vote's message holds beside its summary and any recovery reply is less than this.
-const ROOM_FOR_THE_AGREEMENT: usize = 224;
+/// What a vote's message holds beside its summary and any recovery reply is at most this.
+const ROOM_FOR_THE_AGREEMENT: usize = 223;
 const _: () = assert!(Summary::MAX_BYTES + ROOM_FOR_THE_AGREEMENT <= feederwide_link::MAX_VALUE_BYTES);
 
 /// As [`balanced::says_more_when_late`]. An unbalanced bus may then search longer for its lower bound.

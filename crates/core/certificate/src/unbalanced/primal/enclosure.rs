@@ -68,26 +68,16 @@ impl Region {
         self.range_radii[phasor] = *radius;
         (*radius > 0.0).then_some(())
     }
-
-    /// Shrinks the discs until `image`, a function of this variable, stays within `target`. Fails if it does not do
-    /// so even at the centre.
-    pub fn shrink_to_keep(&mut self, image: &Enclosure, target: &Self) -> Option<()> {
-        let (gains, off_centre) = (gains(&image.slope), magnitudes(&(image.value - target.centre)));
-        let room = target.radii - image.error - off_centre;
-        let range_room = target.range_radii - image.error - off_centre - image.spread.reach();
-        shrink(&mut self.radii, &gains, &room.as_slice()[..target.phases])?;
-        shrink(&mut self.range_radii, &gains, &range_room.as_slice()[..target.phases])
-    }
 }
 
-fn on_each(phases: usize, number: f64) -> PerPhasor {
+pub fn on_each(phases: usize, number: f64) -> PerPhasor {
     PerPhasor::from_fn(|at, _| if at < phases { number } else { 0.0 })
 }
 
-/// Shrinks `radii` until these `gains` make no more of them than there is `room` for.
+/// Shrinks `radii` until these `gains` make no more of them than there is `room` for. Fails if there is none.
 ///
 /// A phasor that hardly bears on a row keeps its radius, or the narrowest phase would set the radii of all.
-fn shrink(radii: &mut PerPhasor, gains: &Matrix3<f64>, room: &[f64]) -> Option<()> {
+pub fn shrink(radii: &mut PerPhasor, gains: &Matrix3<f64>, room: &[f64]) -> Option<()> {
     for (row, &room) in gains.row_iter().zip(room) {
         let of_weak = |weak| {
             (row.iter().zip(&*radii).filter(|(gain, _)| **gain <= weak))
@@ -141,6 +131,12 @@ impl Enclosure {
     /// These phasors, less a constant.
     pub fn less(&self, constant: &Vector) -> Self {
         Self { value: self.value - constant, ..self.clone() }
+    }
+
+    /// How much of these `radii` about 0 is left for the variable's offset to use.
+    pub fn room_within(&self, radii: &PerPhasor, scope: Scope) -> PerPhasor {
+        let room = radii - self.error - magnitudes(&self.value);
+        if scope == Scope::Ranges { room - self.spread.reach() } else { room }
     }
 
     /// One of these phasors.

@@ -1,11 +1,12 @@
 //! What the primal half says about one side of a cut.
 
 use super::conditions::{Condition, condense, most_conditions, slope_bytes};
-use super::enclosure::{Enclosure, Region, Scope};
+use super::enclosure::{Enclosure, Region, Scope, gains, on_each, shrink};
 use super::paraboloid::{Paraboloid, Substitution, read_vector};
 use crate::Obstacle;
+use crate::tuning::{DROP_DAMPING, WIDEST_DROP_PU};
 use crate::wire::{GREATEST_SCALE, Reader, Writer, nearest, scale_above};
-use feederwide_model::padded::{Matrix, Vector, phasors};
+use feederwide_model::padded::{self, Matrix, PerPhasor, Vector, phasors};
 use feederwide_model::{Complex, MOST_PHASES, Phasors, Port, Zonotope};
 
 /// For every input that lies in `region` and meets the `conditions`, and for all the errors that its legs' tangents
@@ -16,6 +17,11 @@ use feederwide_model::{Complex, MOST_PHASES, Phasors, Port, Zonotope};
 #[derive(Clone, Debug)]
 pub struct Side {
     pub(super) region: Region,
+    /// For the ranges, a current's offset must also keep its *drop*, `output.slope · offset`, within these radii.
+    ///
+    /// Discs of current alone must allow for the zero sequence, which moves a voltage three times as far as a balanced current
+    /// does. Discs that small cannot hold what a large dark area may draw.
+    drop_radii: Option<PerPhasor>,
     pub(super) conditions: Vec<Condition>,
     pub(super) output: Enclosure,
     pub(super) cost: Paraboloid,
@@ -28,27 +34,97 @@ impl Side {
         let (phases, coordinates) = (MOST_PHASES, 2 * MOST_PHASES);
         // A region and an output each have a phasor and a size for each phase.
         let (paraboloid, phasors) = (4 * (coordinates + 1) + 3 * phases, 4 * coordinates + 3 * phases);
-        let ranges = 3 * phases + 1 + 2 * Zonotope::BOX_NUMBERS * Zonotope::MOST_BOXES;
+        let ranges = 4 * phases + 1 + 2 * Zonotope::BOX_NUMBERS * Zonotope::MOST_BOXES;
         let slope = 1 + 3 * coordinates * coordinates;
         2 * phasors + slope + paraboloid + 3 + 1 + ranges + Condition::MAX_BYTES
     };
 
     /// A side that has nothing in it yet.
     pub(super) fn empty(region: Region, output: Enclosure) -> Self {
-        Self { cost: Paraboloid::constant(0.0), region, conditions: Vec::new(), output, fixed_load: 0.0 }
+        let cost = Paraboloid::constant(0.0);
+        Self { cost, region, drop_radii: None, conditions: Vec::new(), output, fixed_load: 0.0 }
     }
 
-    /// Takes on the limits and the cost of a `part`, whose `input` is a function of this side's. The region may shrink.
-    pub(super) fn include(&mut self, part: &Self, input: &Enclosure) -> Result<(), Obstacle> {
-        self.region.shrink_to_keep(input, &part.region).ok_or(Obstacle::Residual)?;
-        let offset = input.less(&part.region.centre);
+    /// The same for the rest of the tree, as a subtree sees it.
+    pub(super) fn empty_upstream(currents: Region, voltage: Enclosure, expects_ranges: bool) -> Self {
+        let drop_radii = expects_ranges.then(|| on_each(currents.phases, WIDEST_DROP_PU));
+        Self { drop_radii, ..Self::empty(currents, voltage) }
+    }
+
+    /// Takes on the limits and the cost of a `subtree`, whose `voltage` is a function of this side's input. The region may shrink.
+    pub(super) fn include(&mut self, subtree: &Self, voltage: &Enclosure) -> Result<(), Obstacle> {
+        let (target, before) = (&subtree.region, self.region.radii);
+        let offset = voltage.less(&target.centre);
+        self.shrink_discs(Scope::Expected, &offset, &target.radii, target.phases)?;
+        if self.drop_radii.is_some() {
+            // Discs that are wider than the ranges need would only loosen the conditions.
+            self.region.range_radii += self.region.radii - before;
+        }
+        self.keep_voltage_for_ranges(&offset, &target.range_radii, target.phases)?;
+        self.take_on(subtree, &offset);
+        Ok(())
+    }
+
+    /// The same for all that lies `upstream`, from which this `current` is drawn. It comes after the subtrees.
+    pub(super) fn include_upstream(&mut self, upstream: &Self, current: &Enclosure) -> Result<(), Obstacle> {
+        let target = &upstream.region;
+        let offset = current.less(&target.centre);
+        for scope in [Scope::Expected, Scope::Ranges] {
+            self.shrink_discs(scope, &offset, target.radii_for(scope), target.phases)?;
+        }
+        if let Some(radii) = &upstream.drop_radii {
+            self.keep_voltage_for_ranges(&offset.mapped(&upstream.output.slope), radii, target.phases)?;
+        }
+        self.take_on(upstream, &offset);
+        Ok(())
+    }
+
+    /// Shrinks those of one `scope`, until so many `phases` of an `offset` stay within these `radii`.
+    fn shrink_discs(
+        &mut self,
+        scope: Scope,
+        offset: &Enclosure,
+        radii: &PerPhasor,
+        phases: usize,
+    ) -> Result<(), Obstacle> {
+        let own = match scope {
+            Scope::Expected => &mut self.region.radii,
+            Scope::Ranges => &mut self.region.range_radii,
+        };
+        let room = offset.room_within(radii, scope);
+        shrink(own, &gains(&offset.slope), &room.as_slice()[..phases]).ok_or(Obstacle::Residual)
+    }
+
+    /// Does the same for the ranges, but by the radii of the drop if there are any.
+    ///
+    /// For any `G`, the offset's slope `B` is `G S + (B - G S)`, where `S` is the output's. The first term is bounded by
+    /// the drop, and the second by the discs. Least squares leave next to nothing in the second.
+    fn keep_voltage_for_ranges(
+        &mut self,
+        offset: &Enclosure,
+        radii: &PerPhasor,
+        phases: usize,
+    ) -> Result<(), Obstacle> {
+        let Some(drop_radii) = &mut self.drop_radii else {
+            return self.shrink_discs(Scope::Ranges, offset, radii, phases);
+        };
+        let own = &self.output.slope;
+        let normal = own * own.transpose() + DROP_DAMPING * own.norm_squared() * Matrix::identity();
+        let inverse = normal.try_inverse().map_or_else(Matrix::zeros, |inverse| own.tr_mul(&inverse));
+        let by_drop = padded::identity(self.region.phases) + (offset.slope - own) * inverse;
+        let rest = gains(&(offset.slope - by_drop * own)) * self.region.range_radii;
+        let room = offset.room_within(radii, Scope::Ranges) - rest;
+        shrink(drop_radii, &gains(&by_drop), &room.as_slice()[..phases]).ok_or(Obstacle::Residual)
+    }
+
+    /// Adds the conditions and the cost of a `part`, whose input has this `offset`.
+    fn take_on(&mut self, part: &Self, offset: &Enclosure) {
         let substitutions =
-            [Scope::Expected, Scope::Ranges].map(|scope| Substitution::new(&offset, &self.region, scope));
+            [Scope::Expected, Scope::Ranges].map(|scope| Substitution::new(offset, &self.region, scope));
         self.conditions
             .extend(part.conditions.iter().map(|one| one.after(&substitutions[one.scope as usize])));
         self.cost += part.cost.after(&substitutions[Scope::Expected as usize]);
         self.fixed_load += part.fixed_load;
-        Ok(())
     }
 
     /// Leaves few enough conditions for the wire. Where the input has no phases they are numbers, and are all checked.
@@ -76,7 +152,9 @@ impl Side {
 
     /// Whether it says anything else of the ranges than of the expected point.
     pub fn has_ranges(&self) -> bool {
-        !self.output.spread.is_zero() || self.region.range_radii != self.region.radii
+        !self.output.spread.is_zero()
+            || self.region.range_radii != self.region.radii
+            || self.drop_radii.is_some()
     }
 
     /// The voltages at the cut, as the wire carries them. The box about the spread lies along these.
@@ -116,6 +194,7 @@ impl Side {
             let rounding = |at| scale * out.fraction(output.slope[(row, at)] / scale) * widest[at / 2];
             error[row / 2] += (0..size).map(rounding).sum::<f64>();
         }
+        let drop_radii = self.drop_radii.unwrap_or(on_each(phases, WIDEST_DROP_PU)) - (error - output.error);
         (0..size).for_each(|row| error[row / 2] += out.near(output.value[row]));
         (0..phases).for_each(|at| out.short_up(error[at]));
         self.cost.write(out, region);
@@ -126,7 +205,12 @@ impl Side {
             .iter()
             .for_each(|condition| condition.write(out, region, slope_bytes(self.conditions.len())));
         if self.has_ranges() {
-            (0..phases).for_each(|at| out.short_down(region.range_radii[at]));
+            if is_subtree {
+                (0..phases).for_each(|at| out.short_down(region.range_radii[at]));
+            } else {
+                (0..phases).for_each(|at| out.rough_down(region.range_radii[at]));
+                (0..phases).for_each(|at| out.rough_down(drop_radii[at]));
+            }
             out.scaled_up(&extents);
         }
     }
@@ -150,12 +234,18 @@ impl Side {
         let conditions = (0..count)
             .map(|_| Condition::read(input, phases, slope_bytes(count.into())))
             .collect::<Option<_>>()?;
+        let mut drop_radii = None;
         if has_ranges {
-            region.range_radii = read_vector(input, phases, Reader::short_size)?;
+            if is_subtree {
+                region.range_radii = read_vector(input, phases, Reader::short_size)?;
+            } else {
+                region.range_radii = read_vector(input, phases, Reader::rough_size)?;
+                drop_radii = Some(read_vector(input, phases, Reader::rough_size)?);
+            }
             let extents = input.scaled(Zonotope::BOX_NUMBERS * boxes)?;
             output.spread =
                 Zonotope::from_box(&extents, &Self::axes(&region, &output.value, is_subtree)[..phases]);
         }
-        Some(Self { region, conditions, output, cost, fixed_load })
+        Some(Self { region, drop_radii, conditions, output, cost, fixed_load })
     }
 }
