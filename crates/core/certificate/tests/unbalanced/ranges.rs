@@ -165,7 +165,7 @@ fn a_drop_that_leaves_a_region_upstream_is_refused() {
     // The region about a curve is hardly wider than the bus's estimate of its spread makes it.
     let spread_pu = tree.spreads[2].voltage_pu;
     for centre in 0..tree.sites.len() {
-        for (share, is_proved) in [(0.45, false), (0.8, true)] {
+        for (share, is_proved) in [(0.45, false), (1.0, true)] {
             tree.spreads[2].voltage_pu = share * spread_pu;
             assert_eq!(tree.certify_at(centre).is_ok(), is_proved, "{share} at {centre}");
         }

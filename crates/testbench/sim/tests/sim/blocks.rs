@@ -4,6 +4,7 @@ use crate::{at_bus, clean_sweep, events, passed, sunny, verdicts, with_script};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_record::Kind;
 use feederwide_sim::{Options, Verdict, as_shipped};
+use std::collections::BTreeMap;
 
 fn real(machines: usize, options: Options) -> Options {
     Options { layout: LinkLayout::Real, links: Profile::Bursty, machines: Some(machines), ..options }
@@ -70,4 +71,13 @@ fn known_issue_a_centre_that_dies_before_its_neighbour_has_caught_up_loses_the_s
             "the session is lost"
         );
     }
+}
+
+/// If the buses between the source and the centre voted from the inside out, each wave would take news only one bus further.
+#[test]
+fn one_wave_takes_the_newest_vote_of_every_bus_to_the_centre() {
+    let record = passed(&sunny(120, 40, 1).unbalanced(1), &real(1, Options::default())).record;
+    let by_bus = |kind| BTreeMap::from_iter(events(&record, kind).map(|row| (row.bus, row.vote)));
+    assert!(events(&record, Kind::Voted).filter(|row| row.bus.0 == 0).count() > 1);
+    assert_eq!(by_bus(Kind::Apply), by_bus(Kind::Voted));
 }
