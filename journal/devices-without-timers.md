@@ -129,3 +129,5 @@ A new fleet's nodes checked the former fleet's store by their own bundles alone.
 Our first guess was to record the release as a section is switched out. But such a section is usually dark, so the release is usually not seen.
 `provision` now carries over what the former bundles knew. A device that is switched out stays listed in the new bundles until it has supply, since otherwise a later `change` could have removed it unasked.
 If the former bundles are lost, the refusal stands.
+
+Provisioning anew also ended every order, while `order status` exited with 0. The nodes set their stores aside, and the log stayed beside the old bundles. `provision` now copies that log. The nodes still have no order until it is next delivered.
