@@ -68,7 +68,6 @@ Each kind has a test that is expected to fail.
 | --- | --- |
 | 571008397 | **A session is committed twice.** A successor hears the commit and dies within 0.6 s, before it has a lease or has marked a device. The centre loses its disk, and meets the former copy. Both know just what they would if the centre had died before anyone heard it. Refusing would cost that ordinary run its session, to guard against a second copy, which the contract excludes. |
 | 471009157 | The full disk was a wrong lead. A former copy finishes a changeover, and its successor releases again, which was known. The disk only delays that until the successor is a former copy itself. |
-| 671006400 | **The cost is 1.67% over the optimum with room,** and was certified at 0.94%. The room costs 42%. By a power flow, the silent loads move bus 4 by 0.00516 pu. The bound is credited for their linear swing, which we calculate at 0.00526 pu, and that is about enough to explain it. Crediting less would make all commits with ranges harder to prove, and was not tried. |
 | 471003797, 671002233 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. 671008169 has such a stop too, among 16 faults, and is not traced. |
 | 671004367 | Two of three hosts restart, and the later of their clocks is 108 s ahead. That stamps both boots too late, which is the safe side. |
 | 671001919 | A change restarts a bus that is out of touch, in a tree that the last session was not for. |
