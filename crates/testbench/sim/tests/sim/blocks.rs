@@ -78,6 +78,6 @@ fn known_issue_a_centre_that_dies_before_its_neighbour_has_caught_up_loses_the_s
 fn one_wave_takes_the_newest_vote_of_every_bus_to_the_centre() {
     let record = passed(&sunny(120, 40, 1).unbalanced(1), &real(1, Options::default())).record;
     let by_bus = |kind| BTreeMap::from_iter(events(&record, kind).map(|row| (row.bus, row.vote)));
-    assert!(events(&record, Kind::Voted).filter(|row| row.bus.0 == 0).count() > 1);
-    assert_eq!(by_bus(Kind::Apply), by_bus(Kind::Voted));
+    assert!(events(&record, Kind::Converged).filter(|row| row.bus.0 == 0).count() > 1);
+    assert_eq!(by_bus(Kind::Apply), by_bus(Kind::Converged));
 }
