@@ -18,6 +18,12 @@ So hours are now taken by a stride, seeds from the front, and all real networks 
 
 Importing those networks failed at once. With its loads scaled down, one has a load of under a watt, and `add_devices` drew a device below the least rating that a case allows. Such a device is no longer added.
 
+The page is of `cdb5cf66`, with `--one-in 12 --seed 57000000`. The mends of orders, of second copies and of ranges came after it, and it was not made again.
+Its status was shortened by hand, and the model checks' table is still that of 0.2.0. The small sample flatters the family, which missed three targets in the full run of 0.2.0 and none here.
+It also undid a hope: ckt7 had made 12 of 12 sessions on other seeds, and here proves the cost of only two of four. The deep unbalanced tree's cold session fails in the same way.
+
+Its eight failing seeds fail on `79bf2b4b` too. The worst is 57208472 with `--curves --meters`, which breaks promise 2. Its script has a second copy with a damaged disk, a paused centre and a moved device in one session.
+
 ## A central solver on the same outages
 `crates/testbench/bench/examples/central.rs` reads a case and its record. It is kind to the rival on purpose: its machine never fails, it has our steppers' positions for free, and it keeps no room for the devices that it skips.
 It pays for its own solving, and 8 s for the links. Both sides are costed by one power flow, with every device that has no setpoint at its fallback.
