@@ -52,7 +52,7 @@ It costs a host that restarts during a cut one more hello, which is up to 2 s. W
 | Those and its commit (`eac87b3c`) | 671001919, below. | It was meant for 671007146, and did not mend that. Nor did it once the vote in a commit counted in the recovery replies. One needless doubt did not justify a change of every switch-in. |
 
 ## Further seeds
-With those mends, 9 of the first 9,600 or so plain seeds from 671000000 failed, and none of 3,000 with `--failover` from 672000000. All nine had failed before the mends too. Three are mended.
+With those mends, 9 of the first 9,511 plain seeds from 671000000 failed, and none of 3,000 with `--failover` from 672000000. All nine had failed before the mends too. Four are mended.
 
 | seeds | the cause | the fix, and its own gain |
 | --- | --- | --- |
@@ -61,6 +61,18 @@ With those mends, 9 of the first 9,600 or so plain seeds from 671000000 failed, 
 
 The model check has no wrong clocks, so its 14 searches with changes, which pass, say little about the first fix.
 
+### Credit for the linear swing
+Seed 671006400 committed at **1.67% over the optimum with room,** and was certified at 0.94%. The room cost 42%. By a power flow, its silent loads move bus 4 by 0.00516 pu.
+The bound was credited for their linear swing, which we calculate at 0.00526 pu. That is about enough to explain it. Export at constant power damps a rise of the voltage, while load deepens a fall.
+
+| half an allowance less credit for | result |
+| --- | --- |
+| every limit (`e17e0eb4`) | The session fails safely. But two tests of dark sites on unbalanced trees took 36 and 42 s, and two others failed. In one of those a commit declared exposed limits with no device left out, which we did not trace. |
+| **the upper voltages of balanced feeders** | The session fails safely, and those tests pass. |
+
+The second left the decisions of the reference case at 29.1 and 21.0 s (`generate --start 12 --seed 673001`, with 5% of the devices silent). On 14 feeders of 100 or 1,000 buses, with 5% or 20% silent, 73 of 112 sessions were committed before and after.
+The half was tried on this one seed, and is no proof. The swing is still taken on trust, and in full for all other limits.
+
 ## Still open
 Each kind has a test that is expected to fail.
 
@@ -68,10 +80,13 @@ Each kind has a test that is expected to fail.
 | --- | --- |
 | 571008397 | **A session is committed twice.** A successor hears the commit and dies within 0.6 s, before it has a lease or has marked a device. The centre loses its disk, and meets the former copy. Both know just what they would if the centre had died before anyone heard it. Refusing would cost that ordinary run its session, to guard against a second copy, which the contract excludes. |
 | 471009157 | The full disk was a wrong lead. A former copy finishes a changeover, and its successor releases again, which was known. The disk only delays that until the successor is a former copy itself. |
-| 471003797, 671002233 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. 671008169 has such a stop too, among 16 faults, and is not traced. |
+| 471003797, 671002233 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. 671008169 and 671031022 have such a stop too, and a wrong wall clock. |
 | 671004367 | Two of three hosts restart, and the later of their clocks is 108 s ahead. That stamps both boots too late, which is the safe side. |
 | 671001919 | A change restarts a bus that is out of touch, in a tree that the last session was not for. |
 | 473001161 | Two of three hosts are up, and one clock is far behind. A late forecast cannot be told from one from the future, so it is refused. |
 | 671002782 | A host has forgotten a silent inverter, which answers 3 s into a session. That session keeps the wide range, and the check wants the narrow one. |
+| 57202026 | It looks like the same, after a switch. |
+| 671034535 | Every host comes back with an old disk just after a replacement, and the successor is paused. A neighbour takes the former copy's iterate. |
+| 57002641, 57005222, 57006727, 57104357, 57105480, 57107619 | Not traced. Their tests say what the faults are. |
 
-The last four rows are read from the events, and not followed in the code.
+All but the first two rows are read from the faults and events, and not followed in the code.
