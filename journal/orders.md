@@ -133,3 +133,6 @@ Each round's seeds were new, and the first three were then used for the mends. T
 
 No cap lapsed in the last round, and two of its six failures come without orders too. [The known issues](../docs/known-issues.md#seeds-of-the-sweep) list what is open.
 With `--poll-s 5`, 56 of 160 seeds from 946060000 apply a commit late, and none does without orders. That is not traced.
+
+In 946040211, which needs no order, a switched-out bus's release stops after its first write, and is begun again 10.3 s later, just after the check's limit.
+The likely cause is that the host's own reload interrupts it. The changed device then needs the lease to be confirmed, which the authority that is left from before a reload never is. So it waits for the second release. That is inferred from the times, and no mend has been tried.
