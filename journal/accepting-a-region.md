@@ -1,7 +1,7 @@
 # Accepting a region
 
-**The full region does not meet its target.** Trees of up to 16,000 buses served every reachable device, but the largest failed three of four sessions under ordinary outages. No check found a broken promise.
-This entry has the traces, the harder region and the stricter checks behind those figures. [The last sections](#declaring-what-the-proof-lacks) mend one cause, and a new seed then failed again.
+**The full region does not meet its target.** Its largest tree failed one session of twelve in the real layout, and its cold session with every link slow. An earlier build failed three of four.
+This entry has the traces, the harder region and the stricter checks behind those figures. [The last section](#a-region-too-small-and-a-wave-that-ran-backwards) has the latest causes, and what is still open.
 
 ## Why the largest tree took 42 s
 One tree of 40,000 buses had decided every session after 42 to 46 s in the real layout, with all its silent devices `assumed`, even with no site dark. The first guess was the lower bound. That was wrong:
@@ -110,6 +110,7 @@ The 22 ms for a bus and session came from sessions of 45 s, and not from the sim
 | the simulator's look at each iterate | 4% | under 2% |
 
 **The regulators alone are not the cause.** At 7d80467c, the same tree of 40,000 buses commits both sessions with every link slow, without faults and with 5% of its devices offline, with no limit exposed.
+The last device was told after 41.7 and 40.6 s, and after 44.0 and 37.8 s.
 That leaves the dark sites, or something that was mended in between: the run with outages was not repeated on that build.
 
 ## Declaring what the proof lacks
@@ -140,8 +141,23 @@ The large tree then assumed no device, and the plant was outside its limits for 
 A buffer's device gets no setpoint, so it is not served by either count. None of those records lost a reachable device that way. The outside referee has no served count to compare with.
 
 ## New seeds, after that mend
-[The manual](../docs/study/region.md#the-acceptance) has the figures of `2c09ff71`: 94.5% in an hour of the full region, none with every link slow, and 92.1% under an area outage.
+These are the figures of `2c09ff71`: 94.5% in an hour of the full region, none with every link slow, and 92.1% under an area outage.
 The first is no measured gain over 83.2%, which was of two sessions on another seed. The new seed's first two served 67.6%.
+
+| buses, trees | seed | layout and faults | sessions | served | on the largest tree, the last device was told after | `verify` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120,000, ten | 570101 | real, `outages` | 12 | **94.5%** (99 asked); 83.3% on the largest tree (97 asked) | two **failed**; then 17.0 s in the median, and 39.4 s at most | passed |
+| 40,000, one | 570102 | slow, `outages` | 3 | **none** | all **failed** | passed |
+| 12,000, one | 570103 | real, `area-sites` | 12 | **92.1%** (95 asked) | one **failed**; 14.2 s in the median, and 51.1 s at most | **failed**: two commits overstate an exposed current |
+
+In the full region, only the largest tree's first two sessions failed. The other 118 missed one reachable device between them. It ran with `--buses-at-once 120000`.
+
+| the full region's hour | |
+| --- | --- |
+| served by a commit with a mark | 71.8% of the reachable devices |
+| outside the limits | 1,297 s |
+| data, without forecasts and monitoring | 5.35 GB a machine and month (5 asked), and 26.8 for the busiest |
+| privacy | no machine sees a whole tree, or more than 514 buses |
 
 - **The largest tree lost both sessions in which its dark sites could have whole ratings,** and none after that. The first missed the 1%, and the second had not converged. The two feeders with those sites, each cut out and run alone, committed after 13.6 and 15.2 s.
   So the cause may be another feeder, or the tree's size. The changes at 22 and 25 s are a suspect, since they unsettled many feeders of the other large tree for over 10 s.
@@ -172,3 +188,41 @@ Sessions 9 and 11 had their limits proved by 12 s, and waited for the lower boun
 - **Curvature was a wrong guess.** A product of a spread and an offset is bounded for a likely offset, which one wide lateral can use up. Taking it from the bus's own spread changed no exposed limit in four draws
   (`Bound a spread's product with the offset that is likely`, reverted).
 - **Wider regions hurt.** With 2 spreads and 0.003 pu in place of 1.6, more currents failed in all four draws. Merging each scope for its own offset again gained nothing clear. Both were scratch switches.
+
+## A region too small, and a wave that ran backwards
+The new seed 670103 failed every session that we traced in its area outage, on 12,000 buses. It, 670101 and 570102 are now development seeds. Every figure is a single run, and none was verified.
+
+**The centre's region was too small.** The dark area could move the trunk's current by 0.92 pu, and the summary from the source's side held for 0.74. Its discs had been shrunk until any current in them kept the voltages in their regions.
+That includes the zero sequence, with about three times the impedance, although a dark area's range is nearly balanced. No declaration could help, since no limit was at fault.
+Such a summary now bounds [the drop itself](../docs/develop/unbalanced.md#ranges) (`ccd4fe4d`), for three more bytes. Wider regions had already lost, above.
+
+| 670103, with the outage before session 2 | that session |
+| --- | --- |
+| before | failed |
+| only the drop's radii | decided after 9.8 s, with 2,185 limits exposed |
+
+Four trees of 4,000 buses (770001 to 770004) had committed all twelve sessions without it, so small trees hide this.
+
+**The last resort came too late.** No bus refused after 44 s, but the new votes moved one bus in each wave, and the centre gave up at 50 s.
+
+- We blamed the slots again, since a wave asked only its borders and the centre for theirs. It now asks every bus (`0295141d`). **That was a wrong guess,** whatever its message says: the next trace had the same crawl, and no gain was measured.
+- The buses between the source and the centre had their turns from the inside out. A first vote hides that, because a turn lasts until its bus has one on offer.
+  On one host with 300 buses, a commit at 0.187 s stood on the source's vote of 0.000 s. With `Run a wave from the source's side towards the centre` it stands on that of 0.186 s.
+- Our first test of that could not fail. The record has only a bus's first vote and its committed one, so the latter is always its last.
+
+These are the times to the decision on the hardest feeder of 670101, cut out with its hosts and 5,030 buses. Both builds have the two changes above. The second also has some mends of other parts.
+
+| s | a site is cut off throughout: session 1 | 2 | it dies between two: session 11 | 12 |
+| --- | --- | --- | --- | --- |
+| from the inside out | failed | 23.9 | 19.6 | 21.3 |
+| **from the outside in** | 6.5 | 8.3 | 6.0 | 8.5 |
+
+### Still open
+The whole tree was run only with the backward wave.
+
+- **Session 12 of 670101's largest tree fails.** A site on a weak street had died. By 3 s the tree was searching for its [nearest miss](no-solution.md), at 50 tolerances. That fell to 1.1 by 22 s, and then diverged to 130, and no bus votes meanwhile.
+  We suspect inverters that are solved at full sun until 5 s. The feeder, cut out with its last two sessions, did not show it.
+- **Session 2 of that tree** had its limits proved at 10 s, but a gap of 2% until 30 s. On the feeder alone, upper and lower limits in a dark street pressed against each other, at prices near waste.
+  Three scratch switches left that feeder's first session failing: a soft start with each reset of the multipliers, no such reset, and giving room up at 0.6 of a wasteful price. The first and the last lost its second session too.
+- **With every link slow,** 570102's first votes reach the source after 24 s, and its dark feeder's proof is short. A shortfall cannot go out and back in time, and the last resort unsettles the ratings.
+  On that feeder with the deepest path, a scratch build that declared the whole shortfall from the start committed the warm session after 29.8 s. The cold one had a gap of 1.2% at 30 s, and failed. Next would be that, with a smaller budget for the allowance.
