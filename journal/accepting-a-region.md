@@ -190,7 +190,7 @@ Sessions 9 and 11 had their limits proved by 12 s, and waited for the lower boun
 - **Wider regions hurt.** With 2 spreads and 0.003 pu in place of 1.6, more currents failed in all four draws. Merging each scope for its own offset again gained nothing clear. Both were scratch switches.
 
 ## A region too small, and a wave that ran backwards
-The new seed 670103 failed every session that we traced in its area outage, on 12,000 buses. It, 670101 and 570102 are now development seeds. Every figure is a single run, and none was verified.
+The new seed 670103 failed every session that we traced in its area outage, on 12,000 buses. It, 670101 and 570102 are now development seeds. Every figure is a single run. Only the last row of the last table was verified, and it passed.
 
 **The centre's region was too small.** The dark area could move the trunk's current by 0.92 pu, and the summary from the source's side held for 0.74. Its discs had been shrunk until any current in them kept the voltages in their regions.
 That includes the zero sequence, with about three times the impedance, although a dark area's range is nearly balanced. No declaration could help, since no limit was at fault.
