@@ -90,3 +90,12 @@ Each kind has a test that is expected to fail.
 | 57002641, 57005222, 57006727, 57104357, 57105480, 57107619 | Not traced. Their tests say what the faults are. |
 
 All but the first two rows are read from the faults and events, and not followed in the code.
+
+## The last sweeps
+| build | plain | `--failover` |
+| --- | --- | --- |
+| with the mends of the ten seeds | 9 of 9,511, from 671000000 | 0 of 3,000, from 672000000 |
+| and those of the stamps and the bridge | 2 of 5,000, from 671030000 | 0 of 1,000, from 672020000 |
+| `79bf2b4b` | 0 of 3,000, from 681000000 | 0 of 2,700, from 682000000 |
+
+The seeds with eight digits above are from other sweeps, of an earlier build. Seed 643000040 with `--unbalanced --strained` already passed before these mends. Its cause was never traced.
