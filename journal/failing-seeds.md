@@ -98,4 +98,4 @@ All but the first two rows are read from the faults and events, and not followed
 | and those of the stamps and the bridge | 2 of 5,000, from 671030000 | 0 of 1,000, from 672020000 |
 | `79bf2b4b` | 0 of 3,000, from 681000000 | 0 of 2,700, from 682000000 |
 
-The seeds with eight digits above are from other sweeps, of an earlier build. Seed 643000040 with `--unbalanced --strained` already passed before these mends. Its cause was never traced.
+The seeds with eight digits above are from other sweeps, of an earlier build.
