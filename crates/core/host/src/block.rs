@@ -194,7 +194,7 @@ impl<T: Tap> Host<T> {
         running.map(|running| running.controller.can_afford_turn_at()).max().unwrap_or_default()
     }
 
-    /// Most buses vote towards the first. The others lie on the way from there towards the centre.
+    /// Most buses vote towards the first. The others lie on the way from there towards the centre. The wave is taken from its end.
     fn begin_wave(&mut self, index: usize, now: Instant) {
         let block = &mut self.blocks[index];
         block.voted_at = now;
@@ -206,7 +206,7 @@ impl<T: Tap> Host<T> {
                     .is_some_and(|running| running.controller.inward() == port)
         };
         let (towards, away): (Vec<&(usize, _)>, Vec<_>) = block.order.iter().partition(votes_towards_first);
-        self.wave.extend(away.into_iter().chain(towards).map(|&(place, _)| place));
+        self.wave.extend(away.into_iter().rev().chain(towards).map(|&(place, _)| place));
     }
 
     /// Gives the turn to the next bus of the wave under way that has use for it, and returns its place.

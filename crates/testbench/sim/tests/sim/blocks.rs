@@ -2,6 +2,7 @@
 
 use crate::{at_bus, clean_sweep, events, passed, sunny, verdicts, with_script};
 use feederwide_channel::{LinkLayout, Profile};
+use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_record::Kind;
 use feederwide_sim::{Options, Verdict, as_shipped};
 use std::collections::BTreeMap;
@@ -75,9 +76,19 @@ fn known_issue_a_centre_that_dies_before_its_neighbour_has_caught_up_loses_the_s
 
 /// If the buses between the source and the centre voted from the inside out, each wave would take news only one bus further.
 #[test]
-fn one_wave_takes_the_newest_vote_of_every_bus_to_the_centre() {
-    let record = passed(&sunny(120, 40, 1).unbalanced(1), &real(1, Options::default())).record;
-    let by_bus = |kind| BTreeMap::from_iter(events(&record, kind).map(|row| (row.bus, row.vote)));
-    assert!(events(&record, Kind::Converged).filter(|row| row.bus.0 == 0).count() > 1);
-    assert_eq!(by_bus(Kind::Apply), by_bus(Kind::Converged));
+fn one_wave_takes_the_newest_vote_of_the_source_to_the_centre() {
+    let recipe = Recipe {
+        buses: 300,
+        depth: 40,
+        shape: Shape::Comb,
+        sessions: 1,
+        start_hour: 12.0,
+        ..Recipe::default()
+    };
+    let record = passed(&generate(&recipe).unwrap(), &real(1, Options::default())).record;
+    let decided_s = events(&record, Kind::Decide).next().unwrap().time_s;
+    let of_source = events(&record, Kind::Converged).filter(|row| row.bus.0 == 0);
+    let voted_s = of_source.map(|row| row.time_s).fold(0.0, f64::max);
+    assert!(decided_s > 0.1, "it takes many waves");
+    assert!(decided_s - voted_s < 0.005, "the source voted at {voted_s} s, for a commit at {decided_s} s");
 }
