@@ -100,7 +100,7 @@ impl<T: Tap> Host<T> {
         }
         let (lease, has_standbys) = (shard.components[bus.component].lease, shard.guard == Guard::Standbys);
         let renew_until = match lease {
-            _ if bus.has_new_line => Instant::default(),
+            _ if bus.must_let_lapse => Instant::default(),
             _ if !has_standbys => Instant::NEVER,
             Some((lease, _)) => lease.expires,
             None => Instant::default(),

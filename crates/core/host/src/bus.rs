@@ -38,7 +38,8 @@ pub(crate) struct Bus {
     pub was_sole_holder: bool,
     /// Whether a reload has given it a new neighbour as it applied a session, and it has not caught up since. Its setpoints are then
     /// surely for the former network, and that neighbour's host may get power only once they have gone.
-    pub has_new_line: bool,
+    /// Likewise if it has been given another bus's device, since that bus waits only for the timer.
+    pub must_let_lapse: bool,
     /// Whether a reload has stopped its controller for a later revision of its site, and the next has yet to be told.
     pub has_new_site: bool,
     /// The timings that the host last drove devices with, before a reload.
@@ -81,7 +82,7 @@ impl Bus {
             supervising: None,
             held_over: None,
             was_sole_holder: false,
-            has_new_line: false,
+            must_let_lapse: false,
             has_new_site: false,
             former_timing: None,
             found: Default::default(),

@@ -199,9 +199,13 @@ impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool, devices: &DeviceRecords) -> Self {
         let has_new_neighbour =
             config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
-        self.has_new_line |= has_new_neighbour
+        self.must_let_lapse |= has_new_neighbour
             && config.revision > self.config.revision
             && self.running.as_ref().is_some_and(|running| running.controller.is_applying());
+        let is_gained = |id: &DeviceId| self.config.site.equipment().all(|own| own != *id);
+        self.must_let_lapse |= config.revision > self.config.revision
+            && self.running.is_some()
+            && config.moved_in.keys().any(is_gained);
         let has_new_device = config.serials.iter().any(|(id, named)| {
             let known =
                 [self.config.serials.get(id), devices.get(id).and_then(|record| record.serial.as_ref())];

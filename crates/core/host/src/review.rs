@@ -154,7 +154,7 @@ impl<T: Tap> Host<T> {
             // After a handover, writes may be under way. They must end before the datagram leaves that tells of it.
             for place in self.shards[index].places.clone() {
                 // Another host may commit on the new network before this one runs the bus again.
-                self.buses[place].has_new_line = false;
+                self.buses[place].must_let_lapse = false;
                 self.poll_supervisor(place, now.instant, out);
             }
         }

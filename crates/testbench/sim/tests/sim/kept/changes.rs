@@ -166,3 +166,59 @@ fn a_clock_that_stands_still_does_not_prolong_a_bridge() {
         with_witnesses(150, Profile::Field, 4, 671008116),
     );
 }
+
+/// The centre's host is paused as it commits, and a load moves from bus 4 to bus 1, which cannot catch up. Bus 4 waits out its timer.
+#[test]
+fn a_bus_that_gains_a_device_does_not_keep_up_the_former_bus_s_setpoint() {
+    let options = with_witnesses(150, Profile::Field, 4, 57208472);
+    assert_recovers("moved-in-a-changeover", Options { meters: feederwide_sim::Meters::Erratic, ..options });
+}
+
+/// A host is paused throughout a switch and its undoing.
+#[test]
+#[should_panic(expected = "released its devices with no newer commit")]
+fn known_issue_a_woken_host_releases_for_a_switch_that_is_over() {
+    assert_recovers("notice-after-a-pause", with_witnesses(150, Profile::Bursty, 8, 57002641));
+}
+
+/// Both clocks of one of two hosts stand still, and an old bundle parts the other from it.
+#[test]
+#[should_panic(expected = "no bus received the forecast")]
+fn known_issue_two_hosts_with_a_stopped_clock_log_no_session() {
+    assert_recovers("refused-by-a-stopped-clock", with_witnesses(300, Profile::Bursty, 2, 57005222));
+}
+
+/// A host's devices are silent, and an old bundle takes one from it for half a second of a session.
+#[test]
+#[should_panic(expected = "which no left-out device comes near")]
+fn known_issue_a_reload_in_a_session_overstates_an_exposure() {
+    assert_recovers("exposed-for-a-forgotten-device", with_witnesses(20, Profile::Lan, 7, 57006727));
+}
+
+/// Bus 0 is taken over in session 1, rewired, and handed back.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_bus_that_is_handed_back_after_a_switch_doubts_an_old_session() {
+    assert_recovers("handback-after-a-switch", with_standbys(150, Profile::Bursty, 8, 57104357));
+}
+
+/// A device is moved away from a host whose clock is 32 s behind, and back.
+#[test]
+#[should_panic(expected = "may still be renewing its setpoint")]
+fn known_issue_a_device_that_has_moved_back_still_fails_a_calm_session() {
+    assert_recovers("moved-under-a-slow-clock", with_standbys(150, Profile::Field, 3, 57105480));
+}
+
+/// One of three hosts is paused with both its clocks, another restarts, and the third has a switch.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_restart_beside_a_paused_host_and_a_switch_leaves_doubt() {
+    assert_recovers("stop-in-a-switch", with_standbys(70, Profile::Bursty, 3, 57107619));
+}
+
+/// Bus 2 is rewired twice while its inverter is silent.
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_rewired_bus_keeps_a_wide_range_for_a_device_that_is_back() {
+    assert_recovers("found-again-after-a-switch", with_witnesses(70, Profile::Field, 6, 57202026));
+}
