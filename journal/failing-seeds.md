@@ -73,6 +73,11 @@ The bound was credited for their linear swing, which we calculate at 0.00526 pu.
 The second left the decisions of the reference case at 29.1 and 21.0 s (`generate --start 12 --seed 673001`, with 5% of the devices silent). On 14 feeders of 100 or 1,000 buses, with 5% or 20% silent, 73 of 112 sessions were committed before and after.
 The half was tried on this one seed, and is no proof. The swing is still taken on trust, and in full for all other limits.
 
+### A moved device that its new bus kept up
+In seed 57208472 with `--curves --meters`, a load moved in a changeover to a bus that could not catch up. That bus renewed the setpoint that it found, while the former bus only waited out the timer. So a neighbour of the former applied the next session beside it.
+We found the renewing host by elimination. A reload that brings a moved device now ends the bus's renewals until it has caught up, as one that brings a new line does. That seed passes, and 1,500 from 671000000 still do.
+A host that is restarted into the change still renews what it finds.
+
 ## Still open
 Each kind has a test that is expected to fail.
 
