@@ -5,7 +5,6 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_record::Kind;
 use feederwide_sim::{Options, Verdict, as_shipped};
-use std::collections::BTreeMap;
 
 fn real(machines: usize, options: Options) -> Options {
     Options { layout: LinkLayout::Real, links: Profile::Bursty, machines: Some(machines), ..options }
