@@ -207,7 +207,7 @@ Four trees of 4,000 buses (770001 to 770004) had committed all twelve sessions w
 
 - We blamed the slots again, since a wave asked only its borders and the centre for theirs. It now asks every bus (`0295141d`). **That was a wrong guess,** whatever its message says: the next trace had the same crawl, and no gain was measured.
 - The buses between the source and the centre had their turns from the inside out. A first vote hides that, because a turn lasts until its bus has one on offer.
-  On one host with 300 buses, a commit at 0.187 s stood on the source's vote of 0.000 s. With `Run a wave from the source's side towards the centre` it stands on that of 0.186 s.
+  On one host with 300 buses, a commit at 0.187 s stood on the source's vote of 0.000 s. With `2e842bad` it stands on that of 0.186 s.
 - Our first test of that could not fail. The record has only a bus's first vote and its committed one, so the latter is always its last.
 
 These are the times to the decision on the hardest feeder of 670101, cut out with its hosts and 5,030 buses. Both builds have the two changes above. The second also has some mends of other parts.
