@@ -20,10 +20,6 @@ use std::ops::Add;
 /// A vote may be credited for so many tolerances of room more than it is proved to leave.
 const ROOM_DOUBT: f64 = 2.0 * USABLE;
 
-/// Export at constant power damps a rise of the voltage, so the linear swing can be above the true one. An upper voltage limit
-/// is credited for so many allowances less. An unbalanced feeder cannot afford that: see journal/failing-seeds.md.
-const UNCREDITED: f32 = 0.5;
-
 /// One limit, with what its bus has declared.
 #[derive(Clone, Copy)]
 pub struct DeclaredLimit {
@@ -141,10 +137,9 @@ impl<E> Frozen<'_, E> {
     pub(crate) fn limit_with_room(&self, leg: &Leg, kind: Limit, estimated: f64) -> Option<LimitCost> {
         let cost = self.site.limit_cost(kind)?;
         let left = (kind.sign() * (cost.limit.at - estimated)).max(0.0);
-        let swing = self.spread.of(leg, kind);
-        let share = if self.site.wiring.is_none() && kind == Limit::VoltageHigh { UNCREDITED } else { 0.0 };
-        let needed = (swing.linear - share * swing.allowance).max(0.0);
-        Some(cost.with_room(left.min((needed * self.spread.up_to_date[kind as usize]).into())))
+        Some(cost.with_room(
+            left.min((self.spread.of(leg, kind).linear * self.spread.up_to_date[kind as usize]).into()),
+        ))
     }
 }
 
