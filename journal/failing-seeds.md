@@ -68,10 +68,11 @@ The bound was credited for their linear swing, which we calculate at 0.00526 pu.
 | half an allowance less credit for | result |
 | --- | --- |
 | every limit (`e17e0eb4`) | The session fails safely. But two tests of dark sites on unbalanced trees took 36 and 42 s, and two others failed. In one of those a commit declared exposed limits with no device left out, which we did not trace. |
-| **the upper voltages of balanced feeders** | The session fails safely, and those tests pass. |
+| the upper voltages of balanced feeders (`2c0e7c8d`) | The session fails safely, and those tests pass. |
 
 The second left the decisions of the reference case at 29.1 and 21.0 s (`generate --start 12 --seed 673001`, with 5% of the devices silent). On 14 feeders of 100 or 1,000 buses, with 5% or 20% silent, 73 of 112 sessions were committed before and after.
-The half was tried on this one seed, and is no proof. The swing is still taken on trust, and in full for all other limits.
+**It was reverted too, so this bug is open.** The outside reproduction D2 has four buses and an inverter that never answers. With the change it gave its room up in 14 of 14 runs, and the true voltage was 0.015 to 0.031 pu over its limit, under a mark. Without it, none did.
+We had counted commits, and not their marks. No test of ours noticed.
 
 ### A moved device that its new bus kept up
 In seed 57208472 with `--curves --meters`, a load moved in a changeover to a bus that could not catch up. That bus renewed the setpoint that it found, while the former bus only waited out the timer. So a neighbour of the former applied the next session beside it.
