@@ -475,3 +475,12 @@ On that build the reproductions passed 80 of 84 and 32 of 32, as before. Eight s
 | 423c7707 and 1ce45c62: what a timer uncovers in a bridge | Accepted. Both apply only as a timer runs out |
 | 9298415d: a restarted controller may park a device under a cap | Too wide, since a pause counted as a restart. Narrowed in 4f40a8a9. It is still a new excuse |
 | a53e3f58: a restored setpoint counts as its session's | Stricter |
+
+## Both audits at 79bf2b4b
+The outside round, seed 6274900, ran 36 scenarios at a time for 9 minutes, at a load of up to 400 on 32 cores. It passed 119 of 123, and kept 52 of 56 rows. There was no X4 and no other fixable exception.
+
+| failed | what its record shows |
+| --- | --- |
+| `changeover_restart`, twice | As before |
+| `gale 6274911 fvc 3 400` | A home released bus 57 1.6 s after it woke. The bus had been rewired in its pause, and the home had reloaded and regained the lease. That is X18, but the check first asks whether the host woke in the last 2 s |
+| `storm 6274908 fcmv` | Host 0 seemed to apply session 39 at a bus that network 8 had rewired. The rig had copied its bundle 0.1 s before `change` finished network 9, which undid that at this bus. The host voted in network 9's sessions, and its later reload of that changed nothing. So it already had it |
