@@ -484,3 +484,23 @@ The outside round, seed 6274900, ran 36 scenarios at a time for 9 minutes, at a 
 | `changeover_restart`, twice | As before |
 | `gale 6274911 fvc 3 400` | A home released bus 57 1.6 s after it woke. The bus had been rewired in its pause, and the home had reloaded and regained the lease. That is X18, but the check first asks whether the host woke in the last 2 s |
 | `storm 6274908 fcmv` | Host 0 seemed to apply session 39 at a bus that network 8 had rewired. The rig had copied its bundle 0.1 s before `change` finished network 9, which undid that at this bus. The host voted in network 9's sessions, and its later reload of that changed nothing. So it already had it |
+
+### A mend of promise 5 gave up room
+D2 passed at cdb5cf66 and failed at 79bf2b4b. It has four buses, and an inverter that has never answered. We first suspected the load, which was wrong. Fourteen copies of it ran on each build, most with their nodes stopped at random:
+
+| build | the true voltage | marks |
+| --- | --- | --- |
+| cdb5cf66 | 0.004 pu inside its limit, in all | exposed by 0.008 pu at most |
+| 79bf2b4b | 0.015 pu over it in twelve, and 0.031 in two. The session took over 20 s longer | exposed by 0.042 pu, or assumed |
+| the same without the lower credit for upper voltages of 2c0e7c8d | as at cdb5cf66 | as at cdb5cf66 |
+
+The marks were true, so no check of a promise would have shown this. Of the other reproductions, K4 and H6 to H8 failed as before, and S1 and S11 could not be set up until they were repeated.
+
+### The first whole `audit/run` on 0.3.0
+Seed 846200 ran 70 trials at a time on 16 cores, beside the reproductions and other jobs, at a load of over 300. That was a mistake: nine at a time on four free cores had caused no stall that mattered, and here the audit stalled for up to 456 s in one trial.
+82 of 117 were clean. The checks that failed were `fleet_carries_on` in 18 trials, `healthy_homes_keep_their_leases` and `shards_return_home` in 17 each, `only_the_holder_acts` in 15, `network_recovers` in three, and six others once.
+It has yet to be run whole on a quiet machine.
+
+## The outside round on the code of 0f67ab37
+That commit reverts the lower credit. Seed 3816500 passed 121 of 123 and kept 55 of 56 rows, with only `changeover_restart` failing. The 22 reproductions for devices and proofs passed, D2 among them. The others were not run again.
+A first start on this seed was ended after some seconds, before any result, since its daemon was of an older commit.
