@@ -102,7 +102,8 @@ impl Host {
         self.spawn(Command::new("sh").args(["-c", script]).arg(&*DAEMON).arg(self.path("")));
     }
 
-    fn spawn(&self, command: &mut Command) {
+    /// Starts it with this command, and waits for its API.
+    pub fn spawn(&self, command: &mut Command) {
         *self.node.lock().unwrap() = Some(Running(command.spawn().unwrap()));
         wait_until("the node listens", || std::net::TcpStream::connect(&self.address).is_ok());
     }

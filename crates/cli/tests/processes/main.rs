@@ -20,6 +20,7 @@ mod provisional;
 mod publish;
 mod region;
 mod register;
+mod released;
 mod releases;
 mod run;
 mod service;
