@@ -136,8 +136,3 @@ With `--poll-s 5`, 56 of 160 seeds from 946060000 apply a commit late, and none 
 
 In 946040211, which needs no order, a switched-out bus's release stops after its first write, and is begun again 10.3 s later, just after the check's limit.
 The likely cause is that the host's own reload interrupts it. The changed device then needs the lease to be confirmed, which the authority that is left from before a reload never is. So it waits for the second release. That is inferred from the times, and no mend has been tried.
-
-## A moment without the cap as the timers run out
-This is open. `orders_reach_a_shard_with_standbys_whose_buses_are_all_switched_out` failed in a whole run of the tests, on `0f67ab37`. All hosts had been killed. One look found a model 704 inverter beyond its cap, and the very next found it capped.
-No host was left to write, so we infer that two of its timers ended one write apart. Beside a setpoint, the limit stands at 100% and reverts to the cap, so it caps nothing if the setpoint's timer ends first.
-A limit that stood at the order's cap meanwhile would close that gap. That has not been tried, and the test is unchanged.

@@ -3,7 +3,7 @@
 use crate::Fault;
 use crate::connection::{Connection, Register};
 use crate::writer::Writer;
-use feederwide_model::{Device, Levels};
+use feederwide_model::{Device, Levels, tolerance};
 
 pub(crate) const WATTS_PER_MEGAWATT: f64 = 1e6;
 
@@ -96,6 +96,12 @@ impl Control {
     pub fn counts_of(&self, quantity: f64) -> Result<i32, Fault> {
         let counts = self.levels.count(quantity).ok_or(Fault::inexpressible(self.value.name, quantity))?;
         Ok(counts as i32)
+    }
+
+    /// The highest value of a limit that allows no more than this.
+    pub fn counts_within(&self, mw: f64) -> i32 {
+        let Levels { step, most, .. } = self.levels;
+        ((mw + tolerance::DEVICE_MW / 2.0) / step).floor().clamp(0.0, (most / step).round()) as i32
     }
 
     /// Sets everything but the switch. The timer goes first, so that no value of ours is ever in force without it.

@@ -31,6 +31,8 @@ pub(crate) struct Controls {
     pub ramp: Option<Register>,
     /// The limit that keeps the fallback cap, unless `real` does that too. It is lifted while a setpoint is in force.
     pub separate_cap: Option<Control>,
+    /// An operator's cap on export. The separate limit is lifted no further, since the setpoint's timer may run out first.
+    pub ceiling_mw: Option<f64>,
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
@@ -96,12 +98,11 @@ impl Controls {
         if let Some(control) = &self.separate_cap {
             let found = control.read(device).await?;
             capping = found.is_set_up.then_some(control);
-            let is_lifted =
-                control.counts_of(found.value).ok() == control.counts_of(control.levels.most).ok();
+            let is_lifted = control.counts_of(found.value).ok() == Some(self.lifted(control));
             is_whole &= found.is_set_up && is_lifted;
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
-            lacks_cap |= !found.is_set_up;
+            lacks_cap |= !found.is_set_up || (real.is_in_force && !is_lifted);
         }
         if !device.holds(&self.leftovers).await? {
             (is_whole, lacks_cap) = (false, true);
@@ -249,6 +250,11 @@ impl Controls {
             .any(|own| own.address == switch.address)
     }
 
+    /// Where the separate `limit` stands beside a setpoint, in counts.
+    fn lifted(&self, limit: &Control) -> i32 {
+        limit.counts_within(self.ceiling_mw.unwrap_or(f64::MAX))
+    }
+
     /// Those of real and of reactive power.
     fn of_setpoint(&self) -> impl Iterator<Item = &Control> {
         std::iter::once(&self.real).chain(&self.reactive)
@@ -321,7 +327,7 @@ impl Controls {
         }
         // A separate cap is lifted only once the setpoint is in force.
         if let Some(control) = &self.separate_cap {
-            control.prepare(writer, control.counts_of(control.levels.most)?).await?;
+            control.prepare(writer, self.lifted(control)).await?;
             control.enable(writer).await?;
         }
         writer.ensure_all(&self.leftovers).await

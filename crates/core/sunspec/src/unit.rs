@@ -108,8 +108,10 @@ impl Unit {
         let mut connection = Connection::new(line, self.quirks.most_words);
         let models = Models::list(&mut connection).await?.of_device(self.target.device.kind)?;
         let serial = models.identify(&mut connection, serial).await?;
-        let controls =
+        let mut controls =
             discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
+        let cap = self.restraint.and_then(Restraint::cap).filter(|_| self.target.device.has_timer());
+        controls.ceiling_mw = cap.and_then(|cap| cap.export_mw);
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), serial })
     }
 

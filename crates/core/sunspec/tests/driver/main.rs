@@ -8,6 +8,7 @@ mod limits;
 mod makes;
 mod meters;
 mod older;
+mod orders;
 mod probe;
 mod rivals;
 mod states;

@@ -31,6 +31,8 @@ pub(super) struct Restrained {
     /// Whether that rests on a setpoint which this host does not renew.
     may_run_out: bool,
     is_polled: bool,
+    /// The limit that it kept when that was last as this host's orders have it.
+    own_limit_mw: Option<f64>,
     /// Whether a hand-back has taken a committed setpoint from it.
     has_lost_setpoint: bool,
 }
@@ -126,7 +128,7 @@ impl DeviceVisits {
         let seems_parked = has_real && reading.has_values(Values { p: found.values.p, ..parking });
         let least_mw = parking.p - reading.resolution.p.map_or(0.0, |levels| levels.step / 2.0);
         // Its own limit is rounded down to other steps, and is then set up.
-        let limit_mw = reading.limit_mw.filter(|_| reading.lacks_cap);
+        let limit_mw = reading.limit_mw.filter(|&mw| Some(mw) != self.restrained.own_limit_mw);
         self.device.kind == DeviceKind::Solar
             && !self.permit.is_as_left()
             && !self.has_own_parking(reading)
@@ -156,6 +158,9 @@ impl DeviceVisits {
         let is_held = is_limited || is_set;
         self.restrained.may_run_out = is_set && !is_limited && !is_parked;
         self.restrained.is_polled = reading.is_polled;
+        if !reading.lacks_cap {
+            self.restrained.own_limit_mw = reading.limit_mw;
+        }
         self.restrained.is_read_back =
             if self.restrained.hands_back() { self.reporter.record.is_handed_back } else { is_held };
         reading.contents.is_in_force &= !is_parked && !self.reporter.record.is_handed_back;
