@@ -42,7 +42,7 @@ nothing, and grants nothing for one lease period after it starts.
 #### Paths that are always slow
 
 Every earlier test drew each datagram's delay at random, so some copy of a claim always arrived early. We then tried paths with one *fixed*
-delay within the specified range (`crates/core/failover/tests/slow_paths.rs`), and found two faults.
+delay within the specified range (`crates/core/failover/tests/slow_paths`), and found two faults.
 
 **At 1.3 s no lease was ever won.** A claim was given up one term after it began, but its two rounds take four delays, which is 5.2 s.
 Simply allowing the second round a term of its own would be wrong: the first round's promises could run out meanwhile, another host could

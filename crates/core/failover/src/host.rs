@@ -365,11 +365,14 @@ impl Failover {
         }
     }
 
-    /// Whether a shard runs here, and every other host that can run it has acknowledged all the copies so far.
-    pub fn has_copied_all(&self, shard: HostId, now: Instant) -> bool {
+    /// Whether a shard runs here, and every other host that can run it has acknowledged all the copies so far of a
+    /// `slot` whose records are stored at once.
+    pub fn has_copied_all(&self, shard: HostId, slot: u32, now: Instant) -> bool {
         let running = self.seat(shard).and_then(|seat| seat.running.as_ref());
-        running.is_some_and(|running| running.stream.due() == Instant::NEVER)
-            && self.other_candidates(shard).all(|peer| peer.is_heard(now) && peer.outbox.backlog(shard) == 0)
+        running.filter(|running| !running.is_leaving()).is_some_and(|running| {
+            let has_them = |peer: &Peer| running.has_delivered(shard, running.stream.end_of(slot), peer);
+            self.other_candidates(shard).all(|peer| peer.is_heard(now) && has_them(peer))
+        })
     }
 
     /// Says whether all of a shard's controllers are between sessions. Only then is it handed back to its home.
@@ -557,9 +560,7 @@ impl Failover {
         let seat = &mut self.seats[index];
         let (home, own) =
             (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
-        if seat.running.is_some() && self.peers.iter().any(|peer| seat.can_hand_over(peer, own, now)) {
-            seat.member.release(now);
-        }
+        let handover_due = seat.hand_over(&self.peers, own, now);
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
         // Hosts that start together become ready together, but hear of it a little later.
         let is_starting = now < self.booted_at + STARTING;
@@ -574,7 +575,7 @@ impl Failover {
             out.extend(records.into_iter().map(|(key, record)| Action::Store { shard: home, key, record }));
         }
         self.takeovers += u64::from(has_started && home != self.own.host);
-        due
+        due.into_iter().chain(handover_due).min()
     }
 
     fn send_if_due(&mut self, place: usize, is_quiet: bool, now: Instant, out: &mut Vec<Action>) {

@@ -14,7 +14,8 @@
 //! | `group` | which hosts stand by for which |
 //! | [`lease`] | who holds a shard's lease: all that safety rests on |
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
-//! | `seat` | one host's part in one group: its lease, its copies, and when to hand the shard over |
+//! | `seat` | one host's part in one group: its lease and its copies |
+//! | `handover` | when and how a shard goes to a better host |
 //! | `peer`, `wire`, `beat` | the datagrams between two hosts, and whether the other host is alive |
 //! | `quiet` | fewer of them between sessions |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
@@ -24,6 +25,7 @@
 
 mod beat;
 mod group;
+mod handover;
 mod host;
 pub mod lease;
 mod peer;

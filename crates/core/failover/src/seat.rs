@@ -1,17 +1,14 @@
 //! One host's seat in the group of one shard: its part in the lease, and the copies that it sends or keeps.
 
+use crate::handover::Handover;
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
 use crate::replication::{Fragment, Inbox, RECENT, Stream};
-use crate::wire::{Fitness, Message};
+use crate::wire::Message;
 use crate::{Group, Lease};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-
-/// A shard goes to a better host only once that has been so for this long, lest it keep coming and going. That also
-/// leaves time for a new bundle to reach the holder too.
-const HANDOVER_AFTER: Duration = Duration::from_secs(10);
 
 /// A claim that lasts this long has been renewed by a majority. A shorter one may never win, or end before a device is marked.
 const RIVAL_LASTS: Duration = LeaseTiming::STANDARD.grant;
@@ -25,7 +22,7 @@ pub(crate) struct Seat {
     pub running: Option<Running>,
     pub inbox: Inbox,
     pub revision: u64,
-    revised_at: Instant,
+    pub revised_at: Instant,
     /// The stage of the claim at the last poll.
     told: Option<Stage>,
     /// Whether a member's grants did not count then.
@@ -38,7 +35,7 @@ pub(crate) struct Seat {
     /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
     /// When each other candidate last said that it could not gain the lease.
-    unable_at: BTreeMap<HostId, Instant>,
+    pub unable_at: BTreeMap<HostId, Instant>,
     /// What the other candidates are to be told while the shard does not run here, and those for whom that has been queued.
     pub notes: Vec<Fragment>,
     pub noted: BTreeSet<HostId>,
@@ -51,6 +48,7 @@ pub(crate) struct Running {
     pub is_settled: bool,
     pub is_marking: bool,
     pub stream: Stream,
+    pub handover: Handover,
 }
 
 impl Seat {
@@ -91,9 +89,9 @@ impl Seat {
         self.member.group().home
     }
 
-    /// The lease under which the shard was started, if it still holds.
+    /// The lease under which the shard was started, if it still holds and is not being given up.
     pub fn lease(&self, now: Instant) -> Option<Lease> {
-        let started_under = self.running.as_ref()?.epoch;
+        let started_under = self.running.as_ref().filter(|running| !running.is_leaving())?.epoch;
         self.member.lease(now).filter(|lease| lease.epoch == started_under)
     }
 
@@ -187,6 +185,7 @@ impl Seat {
                 stream: Stream::new(self.home(), epoch),
                 is_settled: false,
                 is_marking: false,
+                handover: Handover::NotDue,
             });
         }
         let stage = self.member.claim(now).map(|claim| claim.stage);
@@ -209,22 +208,6 @@ impl Seat {
             .iter_mut()
             .filter(|peer| self.member.group().includes(peer.host))
             .for_each(|peer| peer.hurry(now));
-    }
-
-    /// Whether the shard runs here, and `peer` is a better host for it that is up, hears a majority and has every record.
-    pub fn can_hand_over(&self, peer: &Peer, own: Fitness, now: Instant) -> bool {
-        let Some((running, up_since)) = self.running.as_ref().zip(peer.up_since(now)) else { return false };
-        let (home, theirs) = (self.home(), peer.state.fitness(self.home()));
-        // Controllers with an old bundle may never settle.
-        let is_preferred = theirs.revision > own.revision || (peer.host == home && running.is_settled);
-        let has_waited = now >= up_since.max(self.revised_at) + HANDOVER_AFTER;
-        self.has_candidate(peer.host)
-            && self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
-            && theirs.has_working_disk
-            && theirs.revision >= own.revision
-            && (!own.has_working_disk || (is_preferred && has_waited))
-            && running.stream.due() == Instant::NEVER
-            && peer.outbox.backlog(home) == 0
     }
 
     /// Has every record sent, for a `host` that may have none, unless that was done `within` this time.

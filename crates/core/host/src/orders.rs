@@ -252,7 +252,7 @@ impl<T: Tap> Host<T> {
         let shard = &self.shards[index];
         let Some(&since) = self.orders.uncopied.get(&shard.home) else { return };
         let is_all_sent = || shard.places.iter().all(|&place| self.buses[place].running.is_some());
-        let are_informed = self.failover.has_copied_all(shard.home, now);
+        let are_informed = self.failover.has_copied_all(shard.home, Slot::Orders.number(), now);
         if shard.guard != Guard::Standbys
             || ((are_informed || since + InjectionRange::CAP_LIFETIME <= now) && is_all_sent())
         {

@@ -57,6 +57,11 @@ impl Outbox {
         self.fragments.values().filter(|fragment| fragment.shard == shard).count()
     }
 
+    /// Whether none of the first `fragments` of a shard's stream is left.
+    pub fn has_delivered(&self, shard: HostId, fragments: u32) -> bool {
+        self.fragments.values().all(|fragment| fragment.shard != shard || fragment.number >= fragments)
+    }
+
     /// The fragments to send now in at most `room` bytes, with the number that will acknowledge them.
     pub fn next_batch(&mut self, mut room: usize, version: u8, now: Instant) -> (u32, Vec<Fragment>) {
         while let Some(overdue) = self.in_flight.pop_front_if(|batch| batch.sent_at + RETRY_AFTER <= now) {

@@ -3,7 +3,7 @@
 use super::image::{AT_ONCE, Copied, Image, KEY_BYTES, SUPERSEDES};
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, HostId, Instant};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -17,7 +17,10 @@ pub(crate) struct Stream {
     /// The number of the fragment with which it last began anew, and when; `None` if it is about to.
     beginning: Option<(u32, Instant)>,
     fragments: u32,
-    slots_at_once: BTreeSet<u32>,
+    /// How many there were when it had last brought every record.
+    whole_after: u32,
+    /// Each with how many there were after its last record, unless that is pending.
+    slots_at_once: BTreeMap<u32, Option<u32>>,
     /// The bytes of the records that a standby would have to read in a takeover.
     logged_bytes: usize,
 }
@@ -33,6 +36,7 @@ impl Stream {
             due: Instant::NEVER,
             beginning: None,
             fragments: 0,
+            whole_after: 0,
             slots_at_once,
             logged_bytes: 0,
         }
@@ -40,7 +44,7 @@ impl Stream {
 
     /// Takes a record, which is to leave `by` then.
     pub fn push(&mut self, key: RecordKey, copied: Copied, by: Instant) {
-        self.slots_at_once.extend(copied.is_stored_at_once.then_some(key.1));
+        self.slots_at_once.extend(copied.is_stored_at_once.then_some((key.1, None)));
         self.pending.push((key, copied));
         self.due = self.due.min(by);
     }
@@ -55,6 +59,22 @@ impl Stream {
     /// When the next fragments are to be taken, which is never if there are none.
     pub fn due(&self) -> Instant {
         self.due
+    }
+
+    /// How many fragments hold all the records so far. Any that are pending count as one.
+    pub fn end(&self) -> u32 {
+        self.fragments + u32::from(!self.pending.is_empty())
+    }
+
+    /// How many hold those of a `slot` that is stored at once.
+    pub fn end_of(&self, slot: u32) -> u32 {
+        self.slots_at_once.get(&slot).map_or(0, |end| end.unwrap_or(self.end()))
+    }
+
+    /// How many a host needs in order to have the records of the first `fragments`, unless some have yet to be taken.
+    pub fn needed_for(&self, fragments: u32) -> Option<u32> {
+        let is_about_to_begin = self.is_beginning() && self.due < Instant::NEVER;
+        (fragments <= self.fragments && !is_about_to_begin).then(|| fragments.max(self.whole_after))
     }
 
     pub fn is_beginning(&self) -> bool {
@@ -83,7 +103,7 @@ impl Stream {
                     key,
                     Copied {
                         bytes,
-                        like: if self.slots_at_once.contains(&key.1) { key.1 } else { 0 },
+                        like: if self.slots_at_once.contains_key(&key.1) { key.1 } else { 0 },
                         ..Copied::default()
                     },
                 )
@@ -98,7 +118,7 @@ impl Stream {
         }));
         let changes = changes.into_iter().zip(is_newest).filter_map(|(change, is)| is.then_some(change));
         let (at_once, others): (Vec<_>, Vec<_>) =
-            changes.partition(|((_, slot), _)| self.slots_at_once.contains(slot));
+            changes.partition(|((_, slot), _)| self.slots_at_once.contains_key(slot));
         let mut frames = Vec::new();
         for (changes, flags) in [(others, 0), (at_once, AT_ONCE)] {
             self.logged_bytes +=
@@ -109,6 +129,7 @@ impl Stream {
         if let Some((_, flags)) = frames.last_mut().filter(|_| is_long) {
             *flags |= SUPERSEDES;
         }
+        let is_beginning = self.is_beginning();
         let (beginning, _) = *self.beginning.get_or_insert((self.fragments, now));
         let (shard, epoch, mut fragments) = (self.shard, self.epoch, Vec::new());
         for (mut frame, flags) in frames {
@@ -120,6 +141,10 @@ impl Stream {
                 self.fragments += 1;
             }
         }
+        if is_beginning {
+            self.whole_after = self.fragments;
+        }
+        self.slots_at_once.values_mut().for_each(|end| _ = end.get_or_insert(self.fragments));
         self.due = Instant::NEVER;
         fragments
     }

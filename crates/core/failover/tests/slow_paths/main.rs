@@ -1,8 +1,10 @@
 //! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
 
-use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill};
+mod handovers;
+
+use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill, sender_of};
 use feederwide_link::{Key, LinkKeys};
-use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +17,8 @@ struct Fleet {
     hosts: Vec<Option<Failover>>,
     delay: Duration,
     loss: f64,
+    /// Two hosts that cannot reach each other.
+    cut: Option<[HostId; 2]>,
     now: Instant,
     in_flight: VecDeque<(Instant, HostId, Vec<u8>)>,
     /// The epoch of each lease that is held, by host and shard.
@@ -23,6 +27,8 @@ struct Fleet {
     datagrams: usize,
     /// The host of each copy that has been stored.
     stores: Vec<usize>,
+    /// The last of those, by host and bus.
+    records: BTreeMap<(usize, BusId), Vec<u8>>,
     rng: ChaCha8Rng,
 }
 
@@ -48,6 +54,8 @@ impl Fleet {
             hosts,
             delay,
             loss: 0.02,
+            cut: None,
+            records: BTreeMap::new(),
             now,
             in_flight: VecDeque::new(),
             held: BTreeMap::new(),
@@ -72,12 +80,19 @@ impl Fleet {
                 let Some(host) = host.as_mut().filter(|_| self.rng.random_bool(0.8)) else { continue };
                 let before = actions.len();
                 host.poll(self.now, &mut actions);
-                let stores = actions[before..].iter().filter(|action| matches!(action, Action::Store { .. }));
-                self.stores.extend(stores.map(|_| at));
+                for action in &actions[before..] {
+                    if let Action::Store { key, record, .. } = action {
+                        self.stores.push(at);
+                        self.records.insert((at, key.0), record.clone());
+                    }
+                }
             }
             self.count_stops();
             for action in actions.drain(..) {
                 if let Action::Transmit { to, datagram, train } = action
+                    && self.cut.is_none_or(|ends| {
+                        ends.iter().any(|&end| end != to && Some(end) != sender_of(&datagram))
+                    })
                     && !self.rng.random_bool(self.loss.powi(train.copies.into()))
                 {
                     self.datagrams += 1;
@@ -228,6 +243,17 @@ fn a_quiet_host_is_taken_over_as_soon_as_its_grants_have_run_out() {
 impl Fleet {
     fn host(&mut self, host: u32) -> &mut Failover {
         self.hosts[host as usize].as_mut().unwrap()
+    }
+
+    /// Has `host` copy a record of a bus in shard 0.
+    fn copy(&mut self, host: u32, bus: u64, bytes: Vec<u8>, is_stored_at_once: bool) {
+        let (now, slot) = (self.now, u32::from(is_stored_at_once));
+        self.host(host).copy(
+            HostId(0),
+            (BusId(bus), slot),
+            Copied { bytes, like: slot, is_stored_at_once },
+            now,
+        );
     }
 
     /// Starts a host anew, which takes this epoch for the least.

@@ -1,0 +1,24 @@
+//! A shard that goes to a better host.
+
+use super::*;
+
+/// Its records change more often than they can be acknowledged.
+#[test]
+fn a_holder_that_never_stops_copying_hands_over_with_its_last_record() {
+    for delay_ms in [300, 1500, 2000] {
+        let mut fleet = Fleet::new(5, Duration::from_millis(delay_ms), None);
+        fleet.run_for(Duration::from_secs(60));
+        let mut last = Vec::new();
+        for count in 0..400_u32 {
+            fleet.host(0).set_has_working_disk(count < 100);
+            if fleet.holders(0) == [0] {
+                last = count.to_le_bytes().into();
+                fleet.copy(0, 4, last.clone(), true);
+            }
+            fleet.run_for(Duration::from_millis(100));
+        }
+        let holders = fleet.holders(0);
+        assert!(holders.len() == 1 && holders != [0], "{holders:?} at {delay_ms} ms");
+        assert_eq!(fleet.records[&(holders[0], BusId(4))], last);
+    }
+}
