@@ -110,7 +110,7 @@ pub struct RecoveryReply {
     pub seen_vote: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
     pub unknown_up_to: Option<SessionId>,
-    /// The sender's own watermark, if it has caught up.
+    /// The sender's own watermark if it has caught up, or any earlier session that it has [inherited](crate::Agreement::inherit).
     pub watermark: Option<SessionId>,
     /// The newest session that the sender may have applied with no survivor next to it hearing of the commit, if it can tell.
     pub unwitnessed: Option<SessionId>,

@@ -3,6 +3,7 @@
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
+use crate::remark::Remark;
 use crate::replication::Fragment;
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
@@ -619,6 +620,7 @@ impl Failover {
                         seat.member.outbids(process?, self.peers[place].claim_to(seat.home())?)?,
                     ))
                 })
+                .chain(shared().flat_map(|seat| seat.remarks_for(to, now)).flat_map(Remark::entries))
                 .collect(),
             silent_timings_s: (self.peers.iter().filter(|peer| !peer.is_heard(now)))
                 .map(|peer| (peer.host, peer.state.device_timing_s))
@@ -650,11 +652,11 @@ impl Failover {
         }
     }
 
-    fn seat(&self, shard: HostId) -> Option<&Seat> {
+    pub(crate) fn seat(&self, shard: HostId) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.home() == shard)
     }
 
-    fn seat_mut(&mut self, shard: HostId) -> Option<&mut Seat> {
+    pub(crate) fn seat_mut(&mut self, shard: HostId) -> Option<&mut Seat> {
         self.seats.iter_mut().find(|seat| seat.home() == shard)
     }
 

@@ -15,8 +15,8 @@
 //! | [`lease`] | who holds a shard's lease: all that safety rests on |
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `seat` | one host's part in one group: its lease and its copies |
-//! | `handover` | when and how a shard goes to a better host |
-//! | `peer`, `wire`, `beat` | the datagrams between two hosts, and whether the other host is alive |
+//! | `handover`, `succession` | when and how a shard goes to a better host, and what that inherits |
+//! | `peer`, `wire`, `beat`, `remark` | the datagrams between two hosts, and whether the other host is alive |
 //! | `quiet` | fewer of them between sessions |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
@@ -30,9 +30,11 @@ mod host;
 pub mod lease;
 mod peer;
 mod quiet;
+mod remark;
 mod replication;
 mod seat;
 mod status;
+mod succession;
 mod wall_clock;
 mod wire;
 

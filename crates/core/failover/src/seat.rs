@@ -3,10 +3,12 @@
 use crate::handover::Handover;
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
+use crate::remark::Remark;
 use crate::replication::{Fragment, Inbox, RECENT, Stream};
+use crate::succession::Succession;
 use crate::wire::Message;
 use crate::{Group, Lease};
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{Epoch, HostId, Instant, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ pub(crate) struct Seat {
     pub member: Member,
     pub running: Option<Running>,
     pub inbox: Inbox,
+    pub succession: Succession,
     pub revision: u64,
     pub revised_at: Instant,
     /// The stage of the claim at the last poll.
@@ -49,6 +52,8 @@ pub(crate) struct Running {
     pub is_marking: bool,
     pub stream: Stream,
     pub handover: Handover,
+    /// The session in the legacy of the holder just before.
+    pub inherited: Option<SessionId>,
 }
 
 impl Seat {
@@ -57,6 +62,7 @@ impl Seat {
             member,
             running: None,
             inbox: Inbox::default(),
+            succession: Succession::default(),
             revision,
             revised_at: now,
             told: None,
@@ -127,6 +133,9 @@ impl Seat {
         if message.news.stuck.contains(&home) && arrival == Arrival::Newest {
             self.copy_all_to(from.host, RECENT, now);
         }
+        if arrival != Arrival::Stale {
+            Remark::all_in(&message.news.outbid).for_each(|remark| self.hear_remark(from.host, remark));
+        }
         // A majority that has restarted with clocks that are behind can choose too low an epoch. The lease would then have no
         // spare, and this standby could never say that it has left the devices.
         for &(_, epoch) in message.news.outbid.iter().filter(|(of, _)| *of == home) {
@@ -144,7 +153,11 @@ impl Seat {
                 Stage::Chosen(epoch) if epoch > credible => false,
                 Stage::Asking | Stage::Chosen(_) => matches!(arrival, Arrival::Newest | Arrival::First),
             };
-            if counts && matches!(claim.stage, Stage::Chosen(_)) && self.has_candidate(from.host) {
+            if let Stage::Chosen(epoch) = claim.stage
+                && counts
+                && self.has_candidate(from.host)
+            {
+                self.succession.note_epoch(epoch);
                 self.rival.take_if(|(known, _)| *known != (from, claim.number));
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
@@ -165,10 +178,29 @@ impl Seat {
             if grant.highest.is_none() && is_news && !message.news.kept.contains(&home) {
                 self.deferring.insert(from.host, (grant.number, now));
             }
+            if self.member.counts(from.host) {
+                self.succession.note_grant(from.host, grant);
+            }
             if grant.highest <= Some(Epoch(credible.0 - CLOCKS_DIFFER_MS)) {
                 self.member.on_grant(from, grant, now);
             }
         }
+    }
+
+    fn hear_remark(&mut self, from: HostId, remark: Remark) {
+        match remark {
+            Remark::Legacy(shard, legacy) if shard == self.home() && self.has_candidate(from) => {
+                self.succession.offered = Some(legacy)
+            }
+            _ => {}
+        }
+    }
+
+    /// What to tell `host` of this shard.
+    pub fn remarks_for(&self, host: HostId, now: Instant) -> impl Iterator<Item = Remark> {
+        let has_released = self.member.claim(now).is_some_and(|claim| claim.stage == Stage::Released);
+        let legacy = self.succession.left.filter(|_| has_released && self.has_candidate(host));
+        legacy.map(|legacy| Remark::Legacy(self.home(), legacy)).into_iter()
     }
 
     /// Starts or stops the shard to match the lease, and tells the group of a claim that has moved on. Returns whether it
@@ -179,13 +211,17 @@ impl Seat {
             peers.iter_mut().for_each(|peer| peer.outbox.forget(self.home()));
         }
         let started = held.filter(|_| self.running.is_none());
-        if let Some(epoch) = started {
+        if let Some((epoch, claim)) = started.zip(self.member.claim(now)) {
+            let legacy = self.succession.inherit(claim.number, epoch, self.member.quorums().to_gain);
             self.running = Some(Running {
                 epoch,
                 stream: Stream::new(self.home(), epoch),
                 is_settled: false,
                 is_marking: false,
                 handover: Handover::NotDue,
+                inherited: legacy
+                    .filter(|legacy| legacy.revision == self.revision)
+                    .map(|legacy| legacy.session),
             });
         }
         let stage = self.member.claim(now).map(|claim| claim.stage);

@@ -86,7 +86,8 @@ pub(crate) struct LeaseNews {
     pub unclaimable: Vec<HostId>,
     /// Those whose copies the sender cannot follow until their stream begins anew.
     pub stuck: Vec<HostId>,
-    /// Those whose claims by the receiver it will never grant, with the epoch that it knows of.
+    /// Those whose claims by the receiver it will never grant, with the epoch that it knows of. Then any
+    /// [remarks](crate::remark).
     pub outbid: Vec<(HostId, Epoch)>,
     /// The device timings of hosts that have fallen silent, if they are longer than the receiver's. It may have lost its disk.
     pub silent_timings_s: Vec<(HostId, [u16; 2])>,

@@ -42,6 +42,8 @@ pub(crate) struct Bus {
     pub must_let_lapse: bool,
     /// Whether a reload has stopped its controller for a later revision of its site, and the next has yet to be told.
     pub has_new_site: bool,
+    /// The [`Controller::legacy`] of the holder that has handed its shard over, until a controller has been told.
+    pub inherited: Option<SessionId>,
     /// The timings that the host last drove devices with, before a reload.
     pub former_timing: Option<DeviceTiming>,
     /// The [`Supervisor::found_revert`] of its last supervisor, and when that was last polled.
@@ -84,6 +86,7 @@ impl Bus {
             was_sole_holder: false,
             must_let_lapse: false,
             has_new_site: false,
+            inherited: None,
             former_timing: None,
             found: Default::default(),
             since: None,
@@ -192,6 +195,7 @@ impl Bus {
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
+        self.inherited.take().into_iter().for_each(|session| controller.inherit(session));
         if std::mem::take(&mut self.has_new_site) {
             controller.on_site_changed();
         }

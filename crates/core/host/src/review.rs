@@ -135,9 +135,19 @@ impl<T: Tap> Host<T> {
                 shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
             }
         }
+        if has_stopped {
+            let legacies =
+                shard.places.iter().map(|&place| self.buses[place].running.as_ref()?.controller.legacy());
+            if let Some(session) = legacies.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())
+            {
+                self.failover.bequeath(shard.home, session);
+            }
+        }
         let started = shard.start_if_due(now);
         if started.is_some() {
             self.cappings.end(Some(shard.home), out);
+            let inherited = self.failover.inherited(shard.home);
+            shard.places.iter().for_each(|&place| self.buses[place].inherited = inherited);
         }
         out.extend(has_stopped.then_some(Output::Stopped(shard.home)));
         if has_stopped && shard.is_holding_over() {

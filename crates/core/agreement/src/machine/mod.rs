@@ -6,6 +6,7 @@ mod catch_up;
 mod changeover;
 mod hear;
 mod invariants;
+mod legacy;
 mod namesakes;
 mod refuted;
 mod report;
@@ -45,6 +46,8 @@ pub struct Agreement<P: Payload> {
     topology: Topology,
     has_instant_links: bool,
     recovery: Recovery,
+    /// See [`inherit`](Self::inherit).
+    inherited: Option<SessionId>,
     membership: Membership,
     machine: Option<MachineId>,
     calendar: Calendar,
@@ -155,6 +158,7 @@ impl<P: Payload> Agreement<P> {
             topology: Topology::default(),
             has_instant_links: boot.has_instant_links,
             recovery: Recovery::CatchingUp,
+            inherited: None,
             membership,
             machine: None,
             calendar: Calendar::new(Clocks::default(), Start::at(now), false, now),

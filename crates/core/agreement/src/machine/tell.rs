@@ -171,7 +171,19 @@ impl<P: Payload> Agreement<P> {
         let commits = self.membership.commits.and(own.unwrap_or_default());
         let reply = self.reply_on_votes(port);
         let joined = reply.joined.max(self.membership.revision);
-        RecoveryReply { released, side_released, commits, peak: self.membership.peak, joined, ..reply }
+        let watermark = reply.watermark.into_iter().chain(self.inherited).min();
+        // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
+        let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
+        let watermark = watermark.max(unsure.map(|refusal| refusal.commit.session));
+        RecoveryReply {
+            released,
+            side_released,
+            commits,
+            peak: self.membership.peak,
+            joined,
+            watermark,
+            ..reply
+        }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {
@@ -189,8 +201,6 @@ impl<P: Payload> Agreement<P> {
             };
         };
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
-        // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
-        let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
         let shared_tree = self.membership.seen_tree(&self.forecasts.trees);
         let own = self.calendar.boot().zip(shared_tree.or(self.membership.disk.tree));
         let own = own.map(|(boot, tree)| Informant { booted: boot.latest, tree });
@@ -198,7 +208,6 @@ impl<P: Payload> Agreement<P> {
         RecoveryReply {
             shared_tree,
             informant: own.into_iter().chain(older).min(),
-            watermark: reply.watermark.max(unsure.map(|refusal| refusal.commit.session)),
             searched: reply.unknown_up_to.is_none().then_some(self.membership.view),
             ..reply
         }

@@ -216,8 +216,10 @@ impl Bus {
         self.incarnation += 1;
         self.is_lingering = false;
         self.setpoints = 10 * self.incarnation + 1;
+        let legacy = self.agreement.legacy().filter(|_| scenario.heirs & 1 << self.index != 0);
         self.agreement =
             boot(scenario, self.network(scenario), self.index, &self.store, self.incarnation, now);
+        legacy.into_iter().for_each(|session| self.agreement.inherit(session));
         self.forecasts = self.store.forecast.iter().map(|&(session, _)| meant(session)).collect();
         self.writing = None;
         self.orders.clear();

@@ -105,6 +105,8 @@ keeps_every_promise! {
     a_lost_shard_beside_the_centre: CHAIN_OF_4 { shard: 0b1100, restarts: 1, lossy_disks: true };
     a_tree_in_one_shard: CHAIN_OF_3 { shard: 0b111, restarts: 1, lossy_disks: true };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
+    a_handover_beside_a_lost_disk: CHAIN_OF_3 { heirs: 0b001, restarts: 2, lossy_disks: true, broadcast: true };
+    handovers_at_the_deadline: PAIR { heirs: 0b11, history: 1, restarts: 2, lossy_disks: true, deadline: true };
     dark_devices_at_a_leaf: CHAIN_OF_4 { history: 1, dark: 0b1000, flaps: 2, broadcast: true };
     dark_devices_at_the_centre: CHAIN_OF_3 { history: 1, dark: 0b010, flaps: 2, broadcast: true };
     dark_devices_in_two_sessions: PAIR { history: 1, sessions: 2, dark: 0b10, flaps: 1, restarts: 1, broadcast: true };

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub lossy_disks: bool,
     /// Whether it may come back on a standby, with that one's copy of its disk.
     pub takeovers: bool,
+    /// The buses that are handed over and do not crash, as a bit mask. Each incarnation inherits from the last.
+    pub heirs: u8,
     /// Whether the former incarnation keeps running. It keeps each link until that has a handshake, and the devices
     /// until the new one confirms a release. Both know that there are two of them.
     pub second_copy: bool,

@@ -274,6 +274,16 @@ impl Controller {
         self.voting.agreement.on_site_changed();
     }
 
+    /// The newest session on which any incarnation so far can have taken a decision, if this one can tell.
+    pub fn legacy(&self) -> Option<SessionId> {
+        self.voting.agreement.legacy()
+    }
+
+    /// Takes that, just after the boot, from the incarnation that has stopped last.
+    pub fn inherit(&mut self, legacy: SessionId) {
+        self.voting.agreement.inherit(legacy);
+    }
+
     /// Takes a higher `revision` of the same site, and returns whether it could. If not, it must be restarted with that.
     pub fn raise_revision(&mut self, revision: u64) -> bool {
         self.voting.agreement.raise_revision(revision)

@@ -74,7 +74,8 @@ impl Stream {
     /// How many a host needs in order to have the records of the first `fragments`, unless some have yet to be taken.
     pub fn needed_for(&self, fragments: u32) -> Option<u32> {
         let is_about_to_begin = self.is_beginning() && self.due < Instant::NEVER;
-        (fragments <= self.fragments && !is_about_to_begin).then(|| fragments.max(self.whole_after))
+        let are_taken = fragments <= self.fragments || self.pending.is_empty();
+        (are_taken && !is_about_to_begin).then(|| fragments.max(self.whole_after))
     }
 
     pub fn is_beginning(&self) -> bool {

@@ -4,7 +4,7 @@ mod handovers;
 
 use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill, sender_of};
 use feederwide_link::{Key, LinkKeys};
-use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};

@@ -1,0 +1,54 @@
+//! What a host tells another beyond the fields of wire 6.
+//!
+//! Hosts of that version pass over all that is said of a shard in whose group they are not. So remarks travel as words
+//! in the list `outbid`, under numbers that no shard has, and need no version of their own. No promise depends on one arriving.
+
+use feederwide_model::{Epoch, HostId, Session, SessionId};
+
+const LEGACY: HostId = HostId(u32::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Remark {
+    /// The sender has just handed this shard over.
+    Legacy(HostId, Legacy),
+}
+
+/// What a holder leaves to the next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Legacy {
+    /// That of its lease.
+    pub epoch: Epoch,
+    /// That of the shard in its bundle.
+    pub revision: u64,
+    /// No controller of the shard has ever taken a decision on a later session than this.
+    pub session: SessionId,
+}
+
+impl Remark {
+    pub fn entries(self) -> impl Iterator<Item = (HostId, Epoch)> {
+        let (kind, words) = match self {
+            Self::Legacy(shard, Legacy { epoch, revision, session }) => (
+                LEGACY,
+                vec![shard.0.into(), epoch.0, revision, session.issued_ms(), session.number().0.into()],
+            ),
+        };
+        words.into_iter().map(move |word| (kind, Epoch(word)))
+    }
+
+    pub fn all_in(entries: &[(HostId, Epoch)]) -> impl Iterator<Item = Self> {
+        let host = |word: u64| HostId(word as u32);
+        words_of(LEGACY, entries).map(move |[shard, epoch, revision, issued_ms, number]| {
+            let session = (issued_ms, Session(number as u32)).into();
+            Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
+        })
+    }
+}
+
+/// Those of each remark of one `kind`.
+fn words_of<const COUNT: usize>(
+    kind: HostId,
+    entries: &[(HostId, Epoch)],
+) -> std::vec::IntoIter<[u64; COUNT]> {
+    let words = Vec::from_iter(entries.iter().filter(|(of, _)| *of == kind).map(|(_, word)| word.0));
+    Vec::from(words.as_chunks().0).into_iter()
+}
