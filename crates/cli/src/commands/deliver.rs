@@ -1,15 +1,19 @@
 //! `feederwide deliver`
 
-use crate::exit::{Exit, bad_input};
+use crate::exit::{Exit, blame_bundle};
 use anyhow::Result;
-use feederwide_provision::delivery::{Attempt, attempt, undelivered};
-use std::collections::BTreeMap;
+use feederwide_provision::delivery::{Attempt, Delivery, Patience};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const OVER_SSH: &str = r#"ssh -C -o BatchMode=yes -o ConnectTimeout=10 -o ServerAliveInterval=10 -- "$HOST" sudo -n feederwided install"#;
 
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// A login gets this long even if `--wait-s` is shorter.
+const LOGIN_TIME: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,37 +40,31 @@ pub fn run(args: &Args) -> Result<Exit> {
 impl Options {
     pub fn deliver(&self, bundles: &Path) -> Result<Exit> {
         let until = Instant::now() + Duration::from_secs(self.wait_s.into());
-        let mut last = BTreeMap::new();
-        loop {
-            // They are read anew, since another change may have been made meanwhile.
-            let mut open = undelivered(bundles).map_err(bad_input)?;
-            open.retain(|one| !matches!(last.get(&one.host.name), Some(Attempt::Refused(_))));
-            let attempts = attempt(&open, &self.login)?;
-            let is_over =
-                !attempts.iter().any(|one| matches!(one, Attempt::Failed(_))) || Instant::now() >= until;
-            for (name, attempt) in open.into_iter().map(|one| one.host.name).zip(attempts) {
-                match &attempt {
+        let patience = Patience { until, login: LOGIN_TIME, pause: RETRY_AFTER };
+        // The logins have process groups of their own, which the terminal's signals do not reach.
+        let mut signals = Signals::new([SIGINT, SIGTERM])?;
+        let mut delivery = Delivery::new(bundles, &self.login, patience);
+
+        while let Some(news) = delivery.advance().map_err(blame_bundle)? {
+            for (name, attempt) in news {
+                match attempt {
                     Attempt::Taken => say!("  {name} runs its bundle")?,
                     Attempt::Refused(why) => say!("  {name} has refused its bundle: {why}")?,
-                    Attempt::Failed(_) if last.contains_key(&name) => {}
                     Attempt::Failed(why) => say!("  {name} has not taken its bundle yet: {why}")?,
                 }
-                last.insert(name, attempt);
             }
-            if is_over {
-                break;
-            }
-            std::thread::sleep(RETRY_AFTER);
+            anyhow::ensure!(
+                signals.pending().count() == 0,
+                "interrupted. To go on, run `feederwide deliver`"
+            );
+            std::thread::sleep(LOOK_EVERY);
         }
-        last.retain(|_, attempt| !matches!(attempt, Attempt::Taken));
-        if last.is_empty() {
+        let lacking = Vec::from_iter(delivery.lacking()).join(" ");
+        if lacking.is_empty() {
             say!("Every host runs its newest bundle.")?;
             return Ok(Exit::Success);
         }
-        say!(
-            "These hosts lack their bundles: {}. To go on, run `feederwide deliver`.",
-            Vec::from_iter(last.into_keys()).join(" ")
-        )?;
+        say!("These hosts lack their bundles: {lacking}. To go on, run `feederwide deliver`.")?;
         Ok(Exit::CheckFailed)
     }
 }

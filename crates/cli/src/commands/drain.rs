@@ -51,25 +51,75 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
         std::thread::sleep(Duration::from_millis(500));
     }
     let status = ask_all(client, |own| async move { own.status().await })?.remove(0).context(host.clone())?;
-    // A host that has been drained may be stopped at any moment.
     let others = route.clients.iter().zip(fleet.names()).filter(|(_, name)| name != host);
     let others =
         ask_all(others.map(|(other, _)| other.clone()), |other| async move { other.status().await })?;
-    let drained = others.iter().flatten().filter(|other| {
-        other.drain != DrainState::InService && !groups_of(other).is_disjoint(&groups_of(&status))
-    });
-    let unheard = status.failover.as_ref().map_or(0, |failover| failover.hosts_down.len());
-    if let down @ 1.. = unheard + drained.count() {
-        say!(
-            "{host} runs no bus, but {down} other hosts of its groups are down or drained. Stopping it may cost those their majority."
-        )?;
+    if let Some(objection) = objection(&status, &Vec::from_iter(others.into_iter().map(Result::ok))) {
+        say!("{host} runs no bus, but do not stop it: {objection}.")?;
         return Ok(Exit::CheckFailed);
     }
     say!("{host} is drained, and may be stopped. It stays so after a restart, until you give --undo.")?;
     Ok(Exit::Success)
 }
 
-/// The groups that a host is a member of, by their homes.
-fn groups_of(status: &NodeStatus) -> BTreeSet<HostId> {
-    status.failover.iter().flat_map(|failover| &failover.shards).map(|shard| shard.home).collect()
+/// Why a host that runs no bus is still needed, by its `own` status and by those of all the `others` that have answered.
+fn objection(own: &NodeStatus, others: &[Option<NodeStatus>]) -> Option<String> {
+    let failover = own.failover.as_ref()?;
+    let heard = || others.iter().flatten().filter_map(|other| Some((other.drain, other.failover.as_ref()?)));
+    let groups = BTreeSet::from_iter(failover.shards.iter().map(|shard| shard.home));
+    let members =
+        || heard().filter(|(_, other)| other.shards.iter().any(|shard| groups.contains(&shard.home)));
+    // A host that has only just stopped is not yet missed by its groups. An older release does not name their members.
+    let silent = match &own.group_hosts {
+        Some(hosts) => hosts.iter().filter(|&&host| !members().any(|(_, other)| other.host == host)).count(),
+        None => others.len() - heard().count(),
+    };
+    // A host that has been drained may be stopped at any moment.
+    let absent = members().filter(|(drain, other)| {
+        *drain != DrainState::InService || failover.hosts_down.contains(&other.host)
+    });
+    if let count @ 1.. = silent + absent.count() {
+        return Some(format!(
+            "{count} other hosts of its groups are down or drained, or do not answer, so it may cost those their majority"
+        ));
+    }
+    // Only those that can run a shard hear its whole group, and know which seats count.
+    let is_needed = |home: &&HostId| {
+        let views = members().flat_map(|(_, other)| &other.shards).filter(|shard| shard.home == **home);
+        views.filter_map(|shard| shard.spare_members.or(shard.failures_tolerated)).min().unwrap_or(0) == 0
+    };
+    groups.iter().find(is_needed).map(|home| {
+        format!("the group of host {home} bears no failure, for a vacant seat or hosts that do not hear each other")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    /// A member of the one group of hosts 0 to 2.
+    fn member(host: u32, spare_members: usize) -> NodeStatus {
+        let shard = json!({ "home": 0, "role": "standby", "holder": 1, "failures_tolerated": 0, "spare_members": spare_members });
+        let failover =
+            json!({ "host": host, "shards": [shard], "hosts_down": [], "takeovers": 0, "rejected": 0 });
+        let group_hosts = Some((0..3).filter(|&other| other != host).map(HostId).collect());
+        NodeStatus {
+            failover: serde_json::from_value(failover).unwrap(),
+            group_hosts,
+            ..NodeStatus::default()
+        }
+    }
+
+    #[test]
+    fn a_silent_host_counts_only_if_it_is_of_the_same_groups() {
+        assert_eq!(objection(&member(0, 1), &[Some(member(1, 1)), Some(member(2, 1)), None]), None);
+        assert!(objection(&member(0, 1), &[Some(member(1, 1)), None]).unwrap().contains("do not answer"));
+    }
+
+    #[test]
+    fn a_host_is_needed_while_a_group_bears_no_failure() {
+        let said = objection(&member(0, 1), &[Some(member(1, 0)), Some(member(2, 1))]);
+        assert!(said.unwrap().contains("bears no failure"));
+    }
 }

@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod broker;
 mod cases;
+mod delivering;
 mod devices;
 mod failover;
 mod fencing;

@@ -47,6 +47,13 @@ pub struct Refill {
     pub former_seats: usize,
 }
 
+/// Orders the versions of one group: each change of its members gives it a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seating {
+    refills: u32,
+    vacant: usize,
+}
+
 impl Group {
     /// With fewer hosts than this, the loss of one leaves no majority.
     pub const LEAST_HOSTS: usize = 3;
@@ -96,6 +103,11 @@ impl Group {
     /// The number of its members and of its vacant seats.
     pub fn seats(&self) -> usize {
         self.members().count().saturating_add(self.vacant)
+    }
+
+    /// Which version of the group this is.
+    pub fn seating(&self) -> Seating {
+        Seating { refills: self.refill.as_ref().map_or(0, |refill| refill.number), vacant: self.vacant }
     }
 
     /// The place of `host` among the candidates: 0 for the home, and `None` for a witness or a stranger.

@@ -172,9 +172,8 @@ impl Failover {
     /// Whether `config` is from before a change that this host has taken, of a shard that it can run under both, or of the
     /// seats of a group that it is in under both. Those only fall vacant, until they are refilled.
     pub fn is_newer_than(&self, config: &Config) -> bool {
-        let seating = |group: &Group| (group.refill.as_ref().map(|refill| refill.number), group.vacant);
         let is_reseated = |group: &Group| {
-            self.seat(group.home).is_some_and(|seat| seating(seat.member.group()) > seating(group))
+            self.seat(group.home).is_some_and(|seat| seat.member.group().seating() > group.seating())
         };
         if config.groups.iter().any(is_reseated) {
             return true;

@@ -38,7 +38,7 @@ mod succession;
 mod wall_clock;
 mod wire;
 
-pub use group::{Group, Quorums, Refill};
+pub use group::{Group, Quorums, Refill, Seating};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::{Copied, RecordKey};

@@ -34,6 +34,8 @@ pub struct ShardStatus {
     /// How many more hosts may fail, whichever they are, without stopping the shard for good. Only a host that can
     /// run the shard hears enough of the group to tell.
     pub failures_tolerated: Option<usize>,
+    /// Likewise, without costing the group its majority. Older releases do not say.
+    pub spare_members: Option<usize>,
 }
 
 /// What a host is to a shard.
@@ -99,6 +101,7 @@ impl Failover {
             holder: seat.member.holder(now),
             epoch: seat.member.lease(now).map(|lease| lease.epoch),
             failures_tolerated: (role != Role::Witness).then_some(spare_candidates.min(spare_members)),
+            spare_members: (role != Role::Witness).then_some(spare_members),
         }
     }
 }

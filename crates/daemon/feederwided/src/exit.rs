@@ -35,6 +35,11 @@ pub fn bad_input(error: impl Into<anyhow::Error>) -> anyhow::Error {
     anyhow::Error::new(BadInput(error.into()))
 }
 
+/// Blames the input for an error only if a file of a bundle is at fault, and not a disk that is full.
+pub fn blame_bundle(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<feederwide_node::BundleError>() { bad_input(error) } else { error }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0:#}")]
 struct BadInput(anyhow::Error);

@@ -1,19 +1,16 @@
-//! Starting and stopping.
+//! Starting, reloading and stopping.
 
+use crate::clients::{self, Credentials};
 use crate::engine::{Engine, Handle};
 use crate::extensions::Extensions;
-use crate::forecast::Intake;
-use crate::history::History;
-use crate::mqtt::{self, Subscription};
 use crate::wire::Wire;
-use crate::{Bundle, BundleError, http};
+use crate::{Bundle, BundleError, KeptLineage, Lineage};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{
     Pid, Resource, Rlimit, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
 };
-use std::net::SocketAddr;
+use std::net::TcpListener;
 use std::path::Path;
-use std::sync::Arc;
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::JoinSet;
 
@@ -34,12 +31,17 @@ pub fn run(
     runtime.context("failed to start the runtime")?.block_on(serve(load, data_dir, commit))
 }
 
-/// Checks all that [`run`] would of a bundle that has been read, without touching a port or the store.
-pub fn validate(bundle: &Bundle) -> Result<()> {
-    http::tls_acceptor(bundle)?;
+/// Checks a bundle that has been read, without touching a port or the store. A start and a reload do just the same.
+pub fn validate(bundle: &Bundle, lineage: &Lineage) -> Result<()> {
+    admit(bundle, lineage).map(drop)
+}
+
+fn admit(bundle: &Bundle, lineage: &Lineage) -> Result<Credentials> {
+    let credentials = Credentials::read(bundle)?;
     crate::devices::Identity::read(bundle)?;
-    bundle.broker()?;
-    Wire::check(bundle)
+    Wire::check(bundle)?;
+    lineage.check(bundle)?;
+    Ok(credentials)
 }
 
 /// Has the kernel kill this process when the process `parent` ends, however it ends.
@@ -63,8 +65,9 @@ async fn serve(
     let data_dir = data_dir.map(std::path::absolute).transpose().context("failed to find --data-dir")?;
     let load = || {
         let (mut bundle, extensions) = load()?;
+        let digest = bundle.digest();
         bundle.config.data_dir = data_dir.clone().unwrap_or(bundle.config.data_dir);
-        Ok((bundle, extensions))
+        Ok(Loaded { bundle, digest, extensions })
     };
     tokio::select! {
         outcome = serve_each_bundle(load, hangups, commit) => outcome,
@@ -74,93 +77,89 @@ async fn serve(
 }
 
 async fn serve_each_bundle(
-    load: impl Fn() -> Result<(Bundle, Extensions)>,
+    load: impl Fn() -> Result<Loaded>,
     mut hangups: unix::Signal,
     commit: &'static str,
 ) -> Result<()> {
-    let (bundle, extensions) = load()?;
-    validate(&bundle)?;
-    let mut certificates = certificates_of(&bundle);
-    let (mut engine, handle) = Engine::boot(bundle, extensions, commit)?;
-    let mut clients = start_clients(engine.bundle(), &handle)?;
+    let mut node = Node::boot(load()?, commit)?;
     loop {
+        node.open()?;
         tokio::select! {
-            outcome = engine.run() => return outcome.context("failed to wait for input"),
+            outcome = node.engine.run() => return outcome.context("failed to wait for input"),
             _ = hangups.recv() => {}
         }
-        match load().and_then(|(bundle, extensions)| reload(&mut engine, bundle, extensions, &certificates)) {
+        match async { node.reload(load()?).await }.await {
+            Ok(()) => tracing::info!("reloaded"),
             Err(error) => {
                 tracing::error!(error = %format_args!("{error:#}"), "cannot reload; carrying on as before")
             }
-            Ok(Reloaded::Keys) => tracing::info!("reloaded"),
-            Ok(Reloaded::Everything) => {
-                certificates = certificates_of(engine.bundle());
-                clients.shutdown().await;
-                clients = start_clients(engine.bundle(), &handle)?;
-                tracing::info!("reloaded");
-            }
         }
     }
 }
 
-enum Reloaded {
-    /// Nothing else has changed, so clients and devices keep their connections.
-    Keys,
-    Everything,
-}
-
-/// Takes all of a bundle or none of it. The running one had these `certificates`.
-fn reload(
-    engine: &mut Engine,
+struct Loaded {
     bundle: Bundle,
+    /// That of the bundle as its files have it, before the command line overrides anything.
+    digest: String,
     extensions: Extensions,
-    certificates: &[Option<Vec<u8>>],
-) -> Result<Reloaded> {
-    let running = engine.bundle();
-    let has_same_sites = bundle.part == running.part;
-    let has_same_settings = (&bundle.config, &bundle.token) == (&running.config, &running.token);
-    if has_same_sites && has_same_settings && certificates_of(&bundle) == certificates {
-        return engine.reload_keys().map(|()| Reloaded::Keys);
-    }
-    validate(&bundle)?;
-    let (address, held) = (bundle.config.http.listen, running.config.http.listen);
-    // Its own listener may be in the way on the same port, so there it only tries whether it has the address.
-    let trial = SocketAddr::new(address.ip(), if address.port() == held.port() { 0 } else { address.port() });
-    http::listen(trial).with_context(|| format!("failed to bind HTTP {address}"))?;
-    engine.reload(bundle, extensions)?;
-    if !has_same_sites {
-        tracing::info!("sites.json has changed; starting the controllers of the changed buses anew");
-    }
-    Ok(Reloaded::Everything)
 }
 
-/// What the PEM files hold that the settings name.
-fn certificates_of(bundle: &Bundle) -> Vec<Option<Vec<u8>>> {
-    let own = bundle.config.http.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
-    let csip = bundle.config.csip();
-    let own = own.chain(csip.iter().flat_map(|csip| [&csip.certificate, &csip.key]));
-    let paths = own.chain(bundle.config.broker.iter().map(|broker| &broker.certificate));
-    paths.map(|path| std::fs::read(bundle.resolve(path)).ok()).collect()
+struct Node {
+    engine: Engine,
+    handle: Handle,
+    lineage: KeptLineage,
+    credentials: Credentials,
+    /// A reload gives these two up if they do not suit the new bundle.
+    listener: Option<TcpListener>,
+    clients: JoinSet<()>,
 }
 
-/// Starts the tasks through which clients reach the engine.
-fn start_clients(bundle: &Bundle, handle: &Handle) -> Result<JoinSet<()>> {
-    let tls = http::tls_acceptor(bundle)?;
-    let broker = bundle.broker()?;
-    let address = bundle.config.http.listen;
-    let listener = http::listen(address).with_context(|| format!("failed to bind HTTP {address}"))?;
-    if tls.is_none() && !address.ip().is_loopback() {
-        tracing::warn!(%address, "the HTTP API is open to the network without TLS, so its token can be overheard");
+impl Node {
+    fn boot(Loaded { bundle, digest, extensions }: Loaded, commit: &'static str) -> Result<Self> {
+        let mut lineage = KeptLineage::new(Lineage::read(&bundle, &bundle.resolve(&bundle.config.data_dir)));
+        let credentials = admit(&bundle, &lineage.present)?;
+        let (mut engine, handle) = lineage.take(bundle, |bundle| Engine::boot(bundle, extensions, commit))?;
+        engine.bundle_digest = Some(digest);
+        Ok(Self { engine, handle, lineage, credentials, listener: None, clients: JoinSet::new() })
     }
-    tracing::info!(name = bundle.config.name, buses = bundle.part.sites.len(), http = %address, "started");
 
-    let (intake, mut clients) = (Arc::new(Intake::new(&bundle.part, handle.clone())), JoinSet::new());
-    if let Some(broker) = broker {
-        let subscription = Subscription::new(&broker, &bundle.config.name, &bundle.token, intake.bytes_max());
-        let data_dir = bundle.resolve(&bundle.config.data_dir);
-        clients.spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), data_dir));
+    /// Lets clients in under the running bundle, unless they are let in already.
+    fn open(&mut self) -> Result<()> {
+        if self.clients.is_empty() {
+            let bundle = self.engine.bundle();
+            let listener =
+                self.listener.take().map_or_else(|| clients::bind(bundle.config.http.listen), Ok)?;
+            self.clients = clients::start(bundle, &self.credentials, &listener, &self.handle)?;
+            self.listener = Some(listener);
+        }
+        Ok(())
     }
-    let history = History::start(bundle, handle, &mut clients).context("failed to start the history")?;
-    clients.spawn(http::serve(listener, tls, http::routes(bundle, intake, history)));
-    Ok(clients)
+
+    /// Takes all of a bundle or none of it.
+    async fn reload(&mut self, Loaded { bundle, digest, extensions }: Loaded) -> Result<()> {
+        let (credentials, running) = (admit(&bundle, &self.lineage.present)?, self.engine.bundle());
+        let (address, held) = (bundle.config.http.listen, running.config.http.listen);
+        let differs_only_in_keys = (&bundle.part, &bundle.config, &bundle.token, &credentials.files)
+            == (&running.part, &running.config, &running.token, &self.credentials.files);
+        if differs_only_in_keys {
+            // Clients and devices keep their connections.
+            self.lineage.take(bundle, |bundle| self.engine.reload_keys(&bundle))?;
+        } else {
+            let has_same_sites = bundle.part == running.part;
+            if address != held && address.port() == held.port() {
+                // Its own listener may be in the way.
+                self.clients.shutdown().await;
+                self.listener = None;
+            }
+            let listener = (address != held).then(|| clients::bind(address)).transpose()?;
+            self.lineage.take(bundle, |bundle| self.engine.reload(bundle, extensions))?;
+            if !has_same_sites {
+                tracing::info!("sites.json has changed; starting the controllers of the changed buses anew");
+            }
+            self.clients.shutdown().await;
+            (self.credentials, self.listener) = (credentials, listener.or(self.listener.take()));
+        }
+        self.engine.bundle_digest = Some(digest);
+        Ok(())
+    }
 }

@@ -13,6 +13,7 @@
 
 pub mod briefing;
 mod bundle;
+mod clients;
 mod clock;
 mod daemon;
 pub mod devices;

@@ -3,10 +3,10 @@
 use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Measured, Phase, Status};
-use feederwide_failover::Status as FailoverStatus;
+use feederwide_failover::{Seating, Status as FailoverStatus};
 use feederwide_model::{DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::ops::{Add, Deref, RangeInclusive};
 
@@ -25,6 +25,12 @@ pub struct NodeStatus {
     pub store_version: u32,
     /// The change of the fleet that its bundle is from, or 0. Older releases do not say.
     pub bundle_revision: Option<u64>,
+    /// The [digest](crate::Bundle::digest) of the bundle that it runs. Older releases do not say.
+    pub bundle_digest: Option<String>,
+    /// The version of its own shard's group, if it has one. Likewise.
+    pub group_seating: Option<Seating>,
+    /// The other members of its groups. Likewise.
+    pub group_hosts: Option<BTreeSet<HostId>>,
     /// The time since it started.
     pub uptime_s: f64,
     /// Whether every bus has found the centre of its tree and caught up with its neighbours, and no former copy of the

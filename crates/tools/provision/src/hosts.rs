@@ -44,7 +44,7 @@ impl Host {
 
     /// Reads one `host` or `host:port` a line, and any `zone=NAME` and buses after it. Blank lines, and whatever follows a `#`, are ignored.
     pub fn parse_list(text: &str) -> Result<Vec<Self>> {
-        let (mut hosts, mut addresses) = (Vec::new(), BTreeSet::new());
+        let (mut hosts, mut addresses, mut names) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
             let entry = line.split('#').next().unwrap_or_default().trim();
             if entry.is_empty() {
@@ -52,6 +52,11 @@ impl Host {
             }
             let host = Self::parse(entry).with_context(|| format!("line {}: `{entry}`", index + 1))?;
             ensure!(addresses.insert(host.address.clone()), "line {}: `{entry}` is repeated", index + 1);
+            let (line, name) = (index + 1, &host.name);
+            ensure!(
+                names.insert(name.clone()),
+                "line {line}: `{entry}` would get the bundle of another host, {name}"
+            );
             hosts.push(host);
         }
         ensure!(!hosts.is_empty(), "there are no hosts");
@@ -144,6 +149,13 @@ mod tests {
                 format!("{:#}", Host::parse(&format!("ash {bad}")).unwrap_err()).contains("zone"),
                 "{bad}"
             );
+        }
+    }
+
+    #[test]
+    fn two_hosts_do_not_get_one_bundle() {
+        for list in ["depot:7401\ndepot-7401", "[fd00::1]:2\n[fd00::1:2]"] {
+            assert!(Host::parse_list(list).unwrap_err().to_string().contains("the bundle of another host"));
         }
     }
 

@@ -1,5 +1,6 @@
 //! What is known of the bundles that the hosts are running. Those on the workstation may be ahead of them, or from a backup.
 
+use feederwide_failover::Seating;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the hosts have answered, and what their operator says of those that have not.
@@ -7,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Inquiry {
     /// The revision of the bundle that each host runs, by its `host:port`.
     pub running: BTreeMap<String, u64>,
+    /// Likewise the version of its own group.
+    pub seatings: BTreeMap<String, Seating>,
     /// The names or addresses of hosts that run their newest bundles, or are off until they do. `all` stands for every one.
     pub vouched_for: BTreeSet<String>,
 }

@@ -48,8 +48,8 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
-    BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, FlowRow, HttpConfig,
-    LinksConfig, NodeConfig, Row, Submission,
+    BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, FlowRow, HttpConfig, LinksConfig,
+    NodeConfig, Row, Submission,
 };
 use rayon::prelude::*;
 use share::Shares;
@@ -104,6 +104,8 @@ pub struct Division<'a> {
     new_tokens: Vec<String>,
     /// That of the fleet that this one replaces, or the timers of the one that is being changed.
     past: Past,
+    /// The devices whose numbers, if the case still has them, stand for other equipment than before.
+    replaced: BTreeSet<DeviceId>,
     occasion: Occasion,
 }
 
@@ -132,6 +134,7 @@ impl<'a> Division<'a> {
             next_groups: BTreeMap::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
             past: Past::default(),
+            replaced: BTreeSet::new(),
             occasion: Occasion::real(),
         })
     }
@@ -350,23 +353,14 @@ impl Settings {
     }
 }
 
-/// The folders of all the bundles in `dir`, by name, if they are of this version. No host has a hidden one.
-///
-/// Other folders are passed over, unless the roster names them. That of another version may be unreadable.
+/// The folders of the bundles that the roster in `dir` names, by name, if this build can read them. Any other folder may be
+/// a copy with revoked secrets.
 pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
-    let hosts = hosts_in(dir).unwrap_or_default();
-    let listed = BTreeSet::from_iter(hosts.iter().map(|host| dir.join(&host.name)));
-    let mut bundles = Vec::new();
-    for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
-        let path = entry?.path();
-        let is_hidden = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-        if !is_hidden && (listed.contains(&path) || path.join(CONFIG_FILE).exists()) {
-            Bundle::check_version(&path)?;
-            bundles.push(path);
-        }
-    }
-    ensure!(!bundles.is_empty(), "{} holds no bundles", dir.display());
+    let hosts = hosts_in(dir).with_context(|| format!("{} holds no bundles", dir.display()))?;
+    let mut bundles =
+        Vec::from_iter(hosts.iter().filter(|it| !it.is_retired()).map(|host| dir.join(&host.name)));
     bundles.sort();
+    bundles.iter().try_for_each(|bundle| Bundle::check_version(bundle).map(drop))?;
     Ok(bundles)
 }
 

@@ -98,7 +98,9 @@ impl Division<'_> {
         }
         let known = BTreeSet::from_iter(old.values().flat_map(Share::sites).flat_map(placed_devices));
         let supplied = self.case.sites().iter().flat_map(placed_devices);
-        for placed in supplied.filter(|placed| !old.is_empty() && !known.contains(placed)) {
+        let is_new =
+            |placed: &(BusId, DeviceId)| !known.contains(placed) || self.replaced.contains(&placed.1);
+        for placed in supplied.filter(|placed| !old.is_empty() && is_new(placed)) {
             moves.suspect(placed, &losers, this);
         }
     }
@@ -116,14 +118,17 @@ impl Division<'_> {
         }
     }
 
-    /// The devices that a bus has in the `old` shares, and no longer in the case, each with that bus.
+    /// The devices that a bus has in the `old` shares, and that the case has lost or replaced, each with that bus.
     pub(crate) fn lost(&self, old: &Shares) -> impl Iterator<Item = (BusId, DeviceId)> {
         let is_at = |bus: BusId, device: DeviceId| match self.case.network().bus_index(bus) {
             Some(bus) => self.case.sites()[bus].equipment().any(|id| id == device),
             None => !self.is_removed(bus) && self.case.unsupplied_devices().contains_key(&device),
         };
         let placed = old.par_iter().flat_map_iter(|(_, share)| share.sites().flat_map(placed_devices));
-        placed.filter(|&(bus, device)| !is_at(bus, device)).collect::<Vec<_>>().into_iter()
+        placed
+            .filter(|&(bus, device)| !is_at(bus, device) || self.replaced.contains(&device))
+            .collect::<Vec<_>>()
+            .into_iter()
     }
 }
 

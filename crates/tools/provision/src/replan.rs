@@ -69,6 +69,23 @@ pub(crate) fn ensure_installed(listed: &[Host], old: &Shares, inquiry: &Inquiry)
     Ok(())
 }
 
+/// Groups from a backup could grant a second lease beside those that the hosts have since been given.
+pub(crate) fn ensure_groups_are_newest(listed: &[Host], old: &Shares, inquiry: &Inquiry) -> Result<()> {
+    for (number, share) in old {
+        let Host { name, address, .. } = &listed[number.0 as usize];
+        ensure!(
+            share
+                .part
+                .own_seating()
+                .zip(inquiry.seatings.get(address))
+                .is_none_or(|(own, &running)| own >= running),
+            "{name} runs newer groups than these bundles have, as if they were from a backup. Copy the hosts' own bundles back \
+             into this folder first"
+        );
+    }
+    Ok(())
+}
+
 /// Gives those of the `listed` hosts that are among the `zoned` ones their zones.
 pub(crate) fn set_zones(listed: &mut [Host], zoned: &[Host]) -> Result<()> {
     for Host { address, zone, .. } in zoned {

@@ -9,7 +9,9 @@ use crate::{Division, Past};
 use anyhow::Result;
 use feederwide_controller::{Key, LinkKeys};
 use feederwide_model::{BusId, HostId, Site, UnixTime};
-use feederwide_node::{Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers};
+use feederwide_node::{
+    Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers, implies_referrals,
+};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rayon::prelude::*;
@@ -26,6 +28,8 @@ pub(crate) struct Share {
     pub written: Option<DevicesConfig>,
     /// The revision of the bundle that its host runs, if that is newer. This share is then from a backup.
     pub overtaken_by: Option<u64>,
+    /// Whether its node takes a bus that has no referral to have one of 1.
+    pub implies_referrals: bool,
 }
 
 /// By the numbers of the hosts that are not retired.
@@ -33,17 +37,29 @@ pub(crate) type Shares = BTreeMap<HostId, Share>;
 
 impl Share {
     pub fn read(dir: &Path) -> Result<Self> {
-        Bundle::check_version(dir)?;
+        let implies_referrals = implies_referrals(Bundle::check_version(dir)?);
         let (part, keys) = (Part::read(dir)?, Keys::read(dir)?);
         let timers = match &part.registered {
             Some(DevicesConfig::Sunspec(table)) => table.timers(),
             _ => Timers::read(dir)?,
         };
-        Ok(Self { timers, written: DevicesConfig::read(dir).ok(), ..Self::new(part, keys) })
+        Ok(Self {
+            timers,
+            implies_referrals,
+            written: DevicesConfig::read(dir).ok(),
+            ..Self::new(part, keys)
+        })
     }
 
     pub fn new(part: Part, keys: Keys) -> Self {
-        Self { part, keys, timers: Timers::default(), written: None, overtaken_by: None }
+        Self {
+            part,
+            keys,
+            timers: Timers::default(),
+            written: None,
+            overtaken_by: None,
+            implies_referrals: true,
+        }
     }
 
     /// A new bundle, in the folder of its name in `dir`.
@@ -142,6 +158,12 @@ impl Division<'_> {
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(old) = old.get(&host) {
+                if !old.implies_referrals {
+                    // Its node would allow for any referral between 1 and the middle of the band.
+                    for site in part.sites.iter().filter(|site| site.line.is_some() && !is_centred(site)) {
+                        part.referrals.entry(site.bus).or_insert(1.0);
+                    }
+                }
                 part.former_sites = self.former_sites(&old.part);
                 part.former_links = self.former_links(&old.part, &part.unsupplied);
                 // New groups take a shard's past from its former standbys.
@@ -299,6 +321,10 @@ impl Division<'_> {
             old.values().map(|share| share.overtaken_by.unwrap_or_else(|| share.part.newest_revision()));
         used.map(|last| last.saturating_add(1)).fold(self.occasion.unix_ms(), u64::max)
     }
+}
+
+fn is_centred(site: &Site) -> bool {
+    site.jumps.is_none() && (site.v_min_pu + site.v_max_pu - 2.0).abs() < 1e-9
 }
 
 /// The last of these sites for each bus. With standbys, a fleet has four of each.

@@ -121,8 +121,11 @@ fn ends_that_are_one_step_of_a_rotation_apart_understand_each_other() {
 #[test]
 fn a_rotation_needs_every_bundle() {
     let dir = tempfile::tempdir().unwrap();
-    fs::remove_dir_all(&provision(dir.path())[1].dir).unwrap();
+    let bundle = &provision(dir.path())[1].dir;
+    feederwide_node::Keys::default().write(bundle).unwrap();
     assert!(rotate(dir.path()).unwrap_err().to_string().contains("each end of the link"));
+    fs::remove_dir_all(bundle).unwrap();
+    assert!(rotate(dir.path()).unwrap_err().to_string().contains(bundle.to_str().unwrap()));
 }
 
 #[test]
@@ -206,8 +209,12 @@ impl Chain {
     /// Gives the host of a bus a driver with this timer. Returns its settings' file, and what that held before.
     fn set_timer(&self, bus: u64, revert_s: u16) -> (PathBuf, String) {
         let has_bus = |dir: &PathBuf| Part::read(dir).unwrap().home_buses().contains(&BusId(bus));
-        let path =
-            bundles_in(&self.path("bundles")).unwrap().into_iter().find(has_bus).unwrap().join(CONFIG_FILE);
+        let path = bundles_in(&self.path("bundles"))
+            .unwrap()
+            .into_iter()
+            .find(has_bus)
+            .unwrap()
+            .join(feederwide_node::CONFIG_FILE);
         let before = fs::read_to_string(&path).unwrap();
         let driver = format!("\"sunspec\"\nrevert_s = {revert_s}\nunits = []");
         fs::write(&path, before.replace("\"advisory\"", &driver)).unwrap();

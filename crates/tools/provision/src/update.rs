@@ -89,7 +89,9 @@ impl<'a> Update<'a> {
         };
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
         let old: Shares = present.map(read).collect::<Result<_>>()?;
+        replan::ensure_groups_are_newest(&listed, &old, inquiry)?;
         let mut division = Division::following(case, &listed, &old, placed, *grouping)?;
+        division.replaced.clone_from(&request.removed);
         if division.next_groups != replan::next_groups_in(&old) {
             replan::ensure_installed(&listed, &old, inquiry)?;
         }
@@ -317,6 +319,15 @@ fn place_buses(case: &Case, listed: &[Host], placed: &BTreeMap<BusId, Host>) -> 
     }
     for (&bus, host) in placed {
         let known = hosts.iter().position(|known| known.address == host.address || known.name == host.name);
+        // Only a bare name stands for the host whose bundle has it.
+        let is_meant =
+            |known: usize| hosts[known].address == host.address || host.address.starts_with(&host.name);
+        ensure!(
+            known.is_none_or(is_meant),
+            "{} would get the bundle of another host, {}",
+            host.address,
+            host.name
+        );
         let index = known.unwrap_or(hosts.len());
         ensure!(*host_of.entry(bus).or_insert(index) == index, "bus {bus} cannot move to another host");
         hosts.extend(known.is_none().then(|| host.clone()));

@@ -232,9 +232,14 @@ impl Args {
     fn inquire(&self, dir: &Path) -> Result<Inquiry> {
         let (asked, clients) = self.trusted_hosts(dir)?;
         let answers = ask_all(clients, |client: Client| async move { client.status().await })?;
-        let running = asked.into_iter().zip(answers);
-        let running = running.filter_map(|(address, answer)| Some((address, answer.ok()?.bundle_revision?)));
-        Ok(Inquiry { running: running.collect(), vouched_for: self.vouch_for.iter().cloned().collect() })
+        let mut inquiry =
+            Inquiry { vouched_for: self.vouch_for.iter().cloned().collect(), ..Inquiry::default() };
+        for (address, status) in asked.into_iter().zip(answers) {
+            let Ok(status) = status else { continue };
+            inquiry.seatings.extend(status.group_seating.map(|seating| (address.clone(), seating)));
+            inquiry.running.extend(status.bundle_revision.map(|revision| (address, revision)));
+        }
+        Ok(inquiry)
     }
 
     /// Also returns the hosts that were named for new buses.

@@ -1,14 +1,14 @@
 //! `feederwided install`
 
 use super::{Load, SERVICE_BUNDLE, usual_data_dir};
-use crate::exit::{Exit, bad_input};
+use crate::exit::{Exit, bad_input, blame_bundle};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Transport, ask_all};
 use feederwide_node::parcel::Parcel;
-use feederwide_node::{Bundle, Part, StoreError, check_untimed_devices, read_store};
+use feederwide_node::{Bundle, Lineage, Part, StoreError, check_untimed_devices, read_store, validate};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -34,9 +34,12 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
     // A connection that has broken off is worth another try, so that is no bad input.
     let parcel: Parcel = serde_json::from_reader(io::stdin().lock())
         .context("no whole bundle has come from `feederwide deliver`")?;
-    let staged = parcel.stage(&args.bundle).map_err(bad_input)?;
+
+    let staged = parcel.stage(&args.bundle).map_err(blame_bundle)?;
     let bundle = staged.check(|dir| Ok(load(dir)?.0)).map_err(bad_input)?;
-    check_against_store(args, &bundle)?;
+    let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
+    validate(&bundle, &Lineage::read(&bundle, &data_dir)).map_err(bad_input)?;
+    check_against_store(&bundle, &data_dir)?;
     staged.install()?;
     let status = Command::new("sh").args(["-c", &args.reload]).status()?;
     ensure!(status.success(), "the bundle is installed, but `{}` has failed", args.reload);
@@ -45,12 +48,11 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
 }
 
 /// The node would not start again with a bundle that abandons a device without a timer.
-fn check_against_store(args: &Args, bundle: &Bundle) -> Result<()> {
-    if Part::read(&args.bundle)?.untimed_devices().next().is_none() {
+fn check_against_store(bundle: &Bundle, data_dir: &Path) -> Result<()> {
+    if Part::read(&bundle.dir)?.untimed_devices().next().is_none() {
         return Ok(());
     }
-    let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(bundle));
-    match read_store(&data_dir, bundle.store_owner()) {
+    match read_store(data_dir, bundle.store_owner()) {
         Ok(Some(saved)) => check_untimed_devices(bundle, &saved).map_err(bad_input),
         // That is worth another try, so it is no bad input.
         Err(StoreError::InUse) => anyhow::bail!("the node is too busy with its store for a check"),
@@ -69,12 +71,15 @@ fn await_reload(bundle: &Bundle) -> Result<()> {
         });
     }
     let client = Transport::to_own_node(bundle)?.client(&address.to_string(), None);
+    let digest = Some(bundle.digest());
     loop {
         let status = ask_all([client.clone()], |client| async move { client.status().await })?.remove(0);
-        match status.map(|status| status.bundle_revision == Some(bundle.part.newest_revision())) {
+        match status.map(|status| status.bundle_digest == digest) {
             Ok(true) => return Ok(()),
             answer if began.elapsed() > RELOAD_TIME => {
-                return answer.and(Err(anyhow::anyhow!("its log says why")));
+                let hint =
+                    "its log says why. A new links.listen or data_dir, or an older release, needs a restart";
+                return answer.and(Err(anyhow::anyhow!(hint)));
             }
             _ => std::thread::sleep(Duration::from_millis(200)),
         }

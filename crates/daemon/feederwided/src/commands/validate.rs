@@ -3,7 +3,7 @@
 use super::{Load, usual_data_dir};
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
-use feederwide_node::{DevicesConfig, StoreError, ZonedHost, describe_zone_losses, read_store};
+use feederwide_node::{DevicesConfig, Lineage, StoreError, ZonedHost, describe_zone_losses, read_store};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -29,7 +29,8 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
     let mut zoned = Vec::new();
     for dir in &args.bundles {
         let (mut bundle, _) = load(dir).map_err(bad_input)?;
-        feederwide_node::validate(&bundle).map_err(bad_input)?;
+        let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
+        feederwide_node::validate(&bundle, &Lineage::read(&bundle, &data_dir)).map_err(bad_input)?;
         for (name, error) in feederwide_node::unresolved_peers(&bundle) {
             writeln!(io::stdout(), "warning: {}: the peer {name} does not resolve: {error}", dir.display())?;
         }
@@ -49,7 +50,6 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;
 
-        let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
         bundle.config.data_dir = std::path::absolute(&data_dir)?;
         let history = bundle.history_file();
         let folder = history.as_deref().and_then(Path::parent);
@@ -81,6 +81,7 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
                     "the store is damaged: {damage}. The node would set it aside, and start with an empty one"
                 )
             }
+            Err(StoreError::Disk(fault)) => anyhow::bail!("{}: {fault}", data_dir.display()),
             Err(refusal) => return Err(bad_input(anyhow!("{}: {refusal}", data_dir.display()))),
         };
         writeln!(io::stdout(), "{}: {finding}.", data_dir.display())?;

@@ -301,7 +301,8 @@ impl SunSpecConfig {
         Timers { revert_s: self.revert_s, write_delay_s: self.write_delay_s }
     }
 
-    fn holdover_s(&self) -> u16 {
+    /// Its holdover, or the default.
+    pub fn holdover_s(&self) -> u16 {
         self.holdover_s.unwrap_or(*HOLDOVER_S.end())
     }
 

@@ -15,6 +15,11 @@ pub const OLDEST_BUNDLE_VERSION: u32 = 2;
 
 const RETIRED_FIELDS: [&str; 2] = ["earlier_caps", "earlier_bands"];
 
+/// Whether a bundle whose `node.toml` has this version names every referral but those of 1.
+pub fn implies_referrals(version: u32) -> bool {
+    version > 3
+}
+
 /// Reads a `sites.json` of any version.
 pub(super) fn read_part(path: &Path) -> Result<Part, BundleError> {
     files::read_json(path).or_else(|error| {
@@ -55,7 +60,7 @@ impl Part {
 impl Bundle {
     /// The case's voltage at a bus over the real one, unless the bundle is too old to say.
     pub(crate) fn referral(&self, bus: BusId) -> Option<f64> {
-        self.part.referrals.get(&bus).copied().or((self.config.version > 3).then_some(1.0))
+        self.part.referrals.get(&bus).copied().or(implies_referrals(self.config.version).then_some(1.0))
     }
 
     /// Where the `file` of its history starts.

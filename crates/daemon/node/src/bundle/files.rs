@@ -53,7 +53,7 @@ pub fn read_certificates(path: &Path) -> Result<Trust, BundleError> {
     if is_empty { Err(BundleError::new(path, "it holds no certificate")) } else { Ok(trust) }
 }
 
-pub(super) fn check_version(path: &Path, text: &str) -> Result<(), BundleError> {
+pub(super) fn check_version(path: &Path, text: &str) -> Result<u32, BundleError> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
@@ -66,7 +66,7 @@ pub(super) fn check_version(path: &Path, text: &str) -> Result<(), BundleError> 
         );
         return Err(BundleError::new(path, problem));
     }
-    Ok(())
+    Ok(version)
 }
 
 /// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.

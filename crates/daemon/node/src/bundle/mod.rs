@@ -16,16 +16,19 @@ mod earlier;
 mod endpoint;
 mod failover;
 pub mod files;
+mod lineage;
 pub mod parcel;
 mod part;
 mod zones;
 
 pub use config::*;
 pub use devices::*;
-pub use earlier::OLDEST_BUNDLE_VERSION;
+pub use earlier::{OLDEST_BUNDLE_VERSION, implies_referrals};
 pub use endpoint::Endpoint;
 pub use failover::FailoverPlan;
 pub use files::BundleError;
+pub(crate) use lineage::KeptLineage;
+pub use lineage::Lineage;
 pub use part::{FormerLink, FormerSite, KeptUntimed, Part};
 pub use zones::{ZonedHost, describe_zone_losses, enclosing_zones};
 
@@ -142,8 +145,8 @@ impl Bundle {
         Ok(bundle)
     }
 
-    /// Refuses the bundle in `dir` if this build cannot read its version. Its other files do not say, so whoever rewrites one asks this.
-    pub fn check_version(dir: &Path) -> Result<(), BundleError> {
+    /// The version of the bundle in `dir`, if this build can read it. Its other files do not say, so whoever rewrites one asks this.
+    pub fn check_version(dir: &Path) -> Result<u32, BundleError> {
         let path = dir.join(CONFIG_FILE);
         files::check_version(&path, &files::read_text(&path)?)
     }
@@ -184,6 +187,11 @@ impl Bundle {
         self.part.write(&self.dir)?;
         files::write_text(&self.dir.join(TOKEN_FILE), &format!("{}\n", self.token), files::SECRET)?;
         self.keys.write(&self.dir)
+    }
+
+    /// It differs whenever a setting, a site or a secret does, and tells nothing of them.
+    pub fn digest(&self) -> String {
+        digest_of(&(&self.config, &self.part, &self.keys.links, &self.keys.hosts, &self.token))
     }
 
     /// Where a path in the settings points.
@@ -307,6 +315,10 @@ impl Bundle {
         self.part.check().map_err(|problem| refuse(SITES_FILE, problem.to_string()))?;
         self.host_config(None).map(drop)
     }
+}
+
+fn digest_of(value: &impl serde::Serialize) -> String {
+    blake3::hash(&serde_json::to_vec(value).expect("plain data always serialises")).to_string()
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! A bundle on its way to a host that already has one, and its installation there.
 
-use super::{Bundle, CONFIG_FILE, HOST_KEYS_FILE, KEYS_FILE, Part, SITES_FILE, TOKEN_FILE, files};
-use anyhow::{Context, Result, ensure};
+use super::{
+    Bundle, BundleError, CONFIG_FILE, HOST_KEYS_FILE, KEYS_FILE, Part, SITES_FILE, TOKEN_FILE, files,
+};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -34,13 +36,15 @@ impl Parcel {
 
     /// It differs whenever the content does.
     pub fn digest(&self) -> String {
-        blake3::hash(&serde_json::to_vec(self).expect("plain data always serialises")).to_string()
+        super::digest_of(self)
     }
 
     /// Writes it into a hidden folder in `dir`, with the owner and the mode that the keys there have.
+    /// Only a [`BundleError`] is the operator's to mend.
     pub fn stage<'a>(&self, dir: &'a Path) -> Result<Staged<'a>> {
-        let like = fs::metadata(dir.join(KEYS_FILE))
-            .with_context(|| format!("{} has no bundle yet, so install the first by hand", dir.display()))?;
+        let like = fs::metadata(dir.join(KEYS_FILE)).map_err(|error| {
+            BundleError::new(dir, format!("it has no bundle yet, so install the first by hand: {error}"))
+        })?;
         let lock = File::open(dir)?;
         lock.lock()?;
         let stage = tempfile::tempdir_in(dir)?;
@@ -56,21 +60,17 @@ impl Parcel {
 }
 
 impl Staged<'_> {
-    /// Refuses a bundle that the node would not start with or reload. `read` reads the one in a folder.
+    /// Refuses a bundle that is no successor of the installed one. `read` reads the one in a folder.
     pub fn check(&self, read: impl Fn(&Path) -> Result<Bundle>) -> Result<Bundle> {
         // Its certificates are those that are installed.
         let bundle = Bundle { dir: self.dir.to_owned(), ..read(self.stage.path())? };
-        crate::validate(&bundle)?;
         let (name, installed) = (Bundle::read_name(self.dir)?, Part::read(self.dir)?);
         ensure!(bundle.config.name == name, "the bundle is for {}, and this is {name}", bundle.config.name);
         ensure!(
             bundle.part.fleet == installed.fleet,
             "the bundle is of another fleet, so install it by hand"
         );
-        ensure!(
-            bundle.part.newest_revision() >= installed.newest_revision(),
-            "the bundle is older than the one that is installed"
-        );
+        ensure!(!bundle.part.is_behind(&installed), "the bundle is older than the one that is installed");
         Ok(bundle)
     }
 

@@ -2,6 +2,7 @@
 
 use super::{BundleError, DevicesConfig, FailoverPlan, SITES_FILE, SunSpecMeter, Timers, earlier, files};
 use anyhow::{Result, anyhow, ensure};
+use feederwide_failover::Seating;
 use feederwide_model::{BusId, Device, DeviceId, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,6 +145,28 @@ impl Part {
     pub fn newest_revision(&self) -> u64 {
         let of_shards = self.failover.iter().flat_map(|plan| plan.revisions.values());
         self.revisions.values().chain(of_shards).copied().fold(self.revision, u64::max)
+    }
+
+    /// The version of each of its groups, by home.
+    pub fn seatings(&self) -> impl Iterator<Item = (HostId, Seating)> {
+        self.failover.iter().flat_map(|plan| &plan.groups).map(|group| (group.home, group.seating()))
+    }
+
+    /// That of its own shard's group.
+    pub fn own_seating(&self) -> Option<Seating> {
+        let own = self.failover.as_ref()?.host;
+        self.seatings().find_map(|(home, seating)| (home == own).then_some(seating))
+    }
+
+    /// Whether it lacks a change of the network or of a group that the `other` has.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        let seatings = BTreeMap::from_iter(other.seatings());
+        let has_older_shard = |(own, other): (&FailoverPlan, &FailoverPlan)| {
+            own.shards.keys().any(|home| own.revisions.get(home) < other.revisions.get(home))
+        };
+        self.newest_revision() < other.newest_revision()
+            || self.seatings().any(|(home, own)| Some(&own) < seatings.get(&home))
+            || self.failover.as_ref().zip(other.failover.as_ref()).is_some_and(has_older_shard)
     }
 
     /// The buses that were provisioned on this node, without those that it only stands by for.

@@ -52,6 +52,8 @@ pub(crate) struct Engine {
     requests: mpsc::Receiver<Request>,
     /// Why no forecast can come from the broker.
     pub broker_problem: Option<String>,
+    /// That of the bundle which it runs, with the keys.
+    pub bundle_digest: Option<String>,
 }
 
 impl Engine {
@@ -81,6 +83,7 @@ impl Engine {
         let mut engine = Self {
             broker_problem: first_broker_problem(&bundle),
             bundle,
+            bundle_digest: None,
             commit,
             started: clock::now(),
             host,
@@ -250,9 +253,8 @@ impl Engine {
         self.carry_out_all();
     }
 
-    /// Reads the keys again. Changes nothing unless everything can be read.
-    pub fn reload_keys(&mut self) -> Result<()> {
-        let bundle = Bundle { keys: Keys::read(&self.bundle.dir)?, ..self.bundle.clone() };
+    /// Takes a bundle in which nothing but the keys differs.
+    pub fn reload_keys(&mut self, bundle: &Bundle) -> Result<()> {
         let config = bundle.host_config(self.devices.timing())?;
         self.wire.scheduler.reload()?;
         self.host.reload(config, clock::read(), &mut self.outputs);

@@ -376,6 +376,12 @@ components:
         wire_version: { type: integer, description: The newest that it speaks. }
         store_version: { type: integer }
         bundle_revision: { type: integer, description: "The change of the fleet that its bundle is from, or 0." }
+        bundle_digest: { type: string, description: "It differs whenever a setting, a site or a secret of the running bundle does." }
+        group_seating:
+          type: [object, "null"]
+          description: The version of its own shard's group. A later one has more refills, or as many and more vacant seats.
+          properties: { refills: { type: integer }, vacant: { type: integer } }
+        group_hosts: { type: [array, "null"], items: { type: integer }, description: The other members of its groups. }
         uptime_s: { type: number }
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
@@ -420,6 +426,7 @@ components:
                   holder: { type: [integer, "null"], description: The host that runs the shard's controllers. }
                   epoch: { type: [integer, "null"], description: "The epoch of the lease, if this host holds it." }
                   failures_tolerated: { type: [integer, "null"], description: How many more hosts may fail before the shard stops for good. }
+                  spare_members: { type: [integer, "null"], description: How many more may fail before its group loses its majority. }
         datagrams:
           type: object
           properties:

@@ -6,7 +6,7 @@ use crate::hosts_in;
 use anyhow::{Result, bail};
 use feederwide_grid::{Case, Names};
 use feederwide_model::{BusId, DeviceId};
-use feederwide_node::{DevicesConfig, Part, Point, Timers};
+use feederwide_node::{DevicesConfig, HOLDOVER_S, Part, Point, Timers};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -27,6 +27,7 @@ struct Written {
     /// With the name of each host that says so. The thing's home comes first.
     entries: BTreeMap<Thing, Vec<(String, Entry)>>,
     timers: Vec<Timers>,
+    holdovers_s: BTreeSet<u16>,
     has_register: bool,
     /// What has an entry, but is at no bus of its bundle.
     strays: BTreeSet<Thing>,
@@ -92,7 +93,9 @@ pub fn draft_register(case: &Case, names: &Names, bundles: Option<&Path>) -> Res
         )
     }));
     let timers = written.timers(&mut remarks);
+    let holdover_s = written.holdover_s(&mut remarks);
     if let Some(first) = rows.first_mut() {
+        first.extend(holdover_s.map(|holdover_s| ("holdover_s", holdover_s.to_string())));
         first.extend([
             ("revert_s", timers.revert_s.to_string()),
             ("write_delay_s", timers.write_delay_s.to_string()),
@@ -130,6 +133,7 @@ impl Written {
             }
             let DevicesConfig::Sunspec(table) = DevicesConfig::read(&bundle)? else { continue };
             written.timers.push(table.timers());
+            written.holdovers_s.insert(table.holdover_s());
             let units =
                 table.units.into_iter().map(|unit| (Thing::Equipment(unit.device), Entry::Device(unit)));
             let steppers =
@@ -168,6 +172,15 @@ impl Written {
             units.iter_mut().for_each(|(_, unit)| unit.serial = given.keys().next().cloned());
         }
         Ok(())
+    }
+
+    /// Nothing, if every host has the default.
+    fn holdover_s(&self, remarks: &mut Vec<String>) -> Option<u16> {
+        let (&shortest, &longest) = self.holdovers_s.first().zip(self.holdovers_s.last())?;
+        if shortest != longest {
+            remarks.push(format!("The hosts' holdovers differ. It has the longest: holdover_s {longest}."));
+        }
+        (shortest != *HOLDOVER_S.end()).then_some(longest)
     }
 
     fn timers(&self, remarks: &mut Vec<String>) -> Timers {

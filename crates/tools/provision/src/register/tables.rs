@@ -1,11 +1,13 @@
 //! From the register to each host's `[devices]`, and to the buses that a change of it alters.
 
-use super::{Entry, Register, Row, Thing};
+use super::{Entry, Register, Row, Thing, serial_of};
 use crate::share::{Share, Shares};
 use crate::{Division, Host};
 use anyhow::{Context, Result, bail, ensure};
-use feederwide_model::{BusId, HostId, Site};
-use feederwide_node::{DevicesConfig, SunSpecConfig, Timers, default_revert_s, default_write_delay_s};
+use feederwide_model::{BusId, DeviceId, HostId, Site};
+use feederwide_node::{
+    DevicesConfig, HOLDOVER_S, SunSpecConfig, SunSpecUnit, Timers, default_revert_s, default_write_delay_s,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A shorter timer cannot spare each standby marks of its own, so a paused holder could find its own again.
@@ -19,7 +21,7 @@ impl Division<'_> {
 
     /// Likewise, for the fleet that follows the one with the `old` shares.
     pub(crate) fn following_register(mut self, register: &Register, old: &Shares) -> Result<Self> {
-        register.check_fits(&self).with_context(|| register.path.display().to_string())?;
+        register.check_fits(&self, old).with_context(|| register.path.display().to_string())?;
         for (place, host) in self.hosts.iter().enumerate().filter(|(_, host)| !host.is_retired()) {
             let number = HostId(place as u32);
             let sites = Vec::from_iter(self.runnable_on[place].iter().map(|&bus| self.sites[bus].clone()));
@@ -27,7 +29,9 @@ impl Division<'_> {
             let switched_out = former.iter().flat_map(|former| &former.site.devices);
             let table =
                 register.table_of(host, &sites, switched_out.map(|device| Thing::Equipment(device.id)));
-            self.tables.insert(number, table.with_context(|| register.path.display().to_string())?);
+            let table = table.with_context(|| register.path.display().to_string())?;
+            self.replaced.extend(old.get(&number).into_iter().flat_map(|old| old.replaced_in(&table)));
+            self.tables.insert(number, table);
         }
         if !old.is_empty() {
             self.date_sites(old);
@@ -39,16 +43,17 @@ impl Division<'_> {
     fn date_sites(&mut self, old: &Shares) {
         let (this, mut before) = (self.next_revision(old), BTreeMap::<BusId, Vec<_>>::new());
         for (number, share) in old {
-            share
-                .part
-                .sites
-                .iter()
-                .for_each(|site| before.entry(site.bus).or_default().push((number, share, site)));
+            // A host that no longer stands by for a bus loses its rows, although they have not changed.
+            let runnable = &self.runnable_on[number.0 as usize];
+            let runnable = BTreeSet::from_iter(runnable.iter().map(|&bus| self.sites[bus].bus));
+            for site in share.part.sites.iter().filter(|site| runnable.contains(&site.bus)) {
+                before.entry(site.bus).or_default().push((number, share, site));
+            }
         }
         for site in self.sites.to_mut() {
             let before = before.get(&site.bus).map_or(&[][..], Vec::as_slice);
             let is_kept = |(number, share, was): &(&HostId, &Share, &Site)| {
-                self.tables.get(number).is_none_or(|table| share.says_the_same(was, table, site))
+                share.says_the_same(was, &self.tables[number], site)
             };
             let kept = before.iter().map(|(.., was)| was.registered_at).max();
             site.registered_at = kept.filter(|_| before.iter().all(is_kept)).unwrap_or(Some(this));
@@ -60,6 +65,22 @@ impl Share {
     /// The `[devices]` that its host is meant to run, if that can be read.
     pub(crate) fn table(&self) -> Option<&DevicesConfig> {
         self.part.registered.as_ref().or(self.written.as_ref())
+    }
+
+    /// Its devices in whose place a new `table` may name others. Without both serial numbers, that goes by their addresses.
+    fn replaced_in(&self, table: &DevicesConfig) -> Vec<DeviceId> {
+        let (Some(DevicesConfig::Sunspec(before)), DevicesConfig::Sunspec(now)) = (self.table(), table)
+        else {
+            return Vec::new();
+        };
+        let before = BTreeMap::from_iter(before.units.iter().map(|unit| (unit.device, unit)));
+        let is_another = |now: &&SunSpecUnit| {
+            before.get(&now.device).is_some_and(|was| match serial_of(was).zip(serial_of(now)) {
+                Some((was, now)) => was != now,
+                None => was.place() != now.place(),
+            })
+        };
+        now.units.iter().filter(is_another).map(|unit| unit.device).collect()
     }
 
     /// Whether it says of a site as it `was` what a new `table` says of it now.
@@ -96,12 +117,17 @@ impl Register {
         }
     }
 
-    fn check_fits(&self, division: &Division) -> Result<()> {
+    fn check_fits(&self, division: &Division, old: &Shares) -> Result<()> {
         // The row that gave a timer may have been deleted with its device.
         let (was, is) = (division.past.longest_timers(), self.timers());
+        let holdovers_s = old.values().filter_map(|share| match share.table()? {
+            DevicesConfig::Sunspec(table) => Some(table.holdover_s()),
+            DevicesConfig::Advisory {} => None,
+        });
         for (name, given, was, is) in [
             ("revert_s", self.revert_s, was.revert_s, is.revert_s),
             ("write_delay_s", self.write_delay_s, was.write_delay_s, is.write_delay_s),
+            ("holdover_s", self.holdover_s, holdovers_s.min().unwrap_or(0), *HOLDOVER_S.end()),
         ] {
             let is_kept = given.is_some() || was == 0 || was == is;
             ensure!(

@@ -85,14 +85,25 @@ impl Fleet {
 
     /// Returns the hosts that it affects.
     fn change_after(&self, inquiry: Inquiry) -> Result<Vec<String>> {
+        self.change_by(Request { inquiry, ..Request::default() })
+    }
+
+    fn change_by(&self, request: Request) -> Result<Vec<String>> {
         let (case, dir) = (self.case(), self.path("bundles"));
         let register = self.register(&case)?;
-        let update =
-            Update::plan(&case, &dir, &Request { register: Some(&register), inquiry, ..Request::default() })?;
+        let update = Update::plan(&case, &dir, &Request { register: Some(&register), ..request })?;
         let mut transaction = Transaction::begin("change", "", &[&dir], &|_| Ok(()))?.unwrap();
         update.write(&mut transaction)?;
         transaction.commit("", &|_| Ok(()))?;
         Ok(update.effects().map(|(name, _)| name.to_owned()).collect())
+    }
+
+    /// Takes a step towards groups that are spread over other zones.
+    fn regroup(&self, grouping: Grouping) -> Result<Vec<String>> {
+        let zoned =
+            Host::parse_list(&String::from_iter((0..6).map(|host| format!("h{host} zone=z{}\n", host % 2))))?;
+        let inquiry = Inquiry { vouched_for: ["all".to_owned()].into(), ..Inquiry::default() };
+        self.change_by(Request { grouping, zoned, inquiry, ..Request::default() })
     }
 
     fn change(&self) -> Vec<String> {
@@ -316,9 +327,15 @@ fn a_device_goes_to_another_host_only_once_its_former_ones_have_let_it_go() {
         let h3_runs = |revision| BTreeMap::from([("h3:7400".to_owned(), revision)]);
         let silent = Inquiry { vouched_for: others.clone(), ..Inquiry::default() };
         assert_refused(fleet.change_after(silent), "give `--vouch-for h3`");
-        let behind = Inquiry { running: h3_runs(0), vouched_for: formers.iter().cloned().collect() };
+        let behind = Inquiry {
+            running: h3_runs(0),
+            vouched_for: formers.iter().cloned().collect(),
+            ..Inquiry::default()
+        };
         assert_refused(fleet.change_after(behind), "while h3 may still drive it");
-        fleet.change_after(Inquiry { running: h3_runs(removal), vouched_for: others }).unwrap();
+        fleet
+            .change_after(Inquiry { running: h3_runs(removal), vouched_for: others, ..Inquiry::default() })
+            .unwrap();
         assert!(fleet.table(4).unit_of(DeviceId(number)).is_some());
         assert_eq!(fleet.altered(), [3, 4], "an unrelated bus releases nothing");
     }
@@ -479,4 +496,73 @@ fn bundles_from_a_backup_use_no_revision_that_a_host_has_seen() {
     assert_eq!(fleet.change_after(inquiry).unwrap(), ["h1", "h3"]);
     let revisions = fleet.parts().into_iter().flat_map(|part| part.revisions);
     assert_eq!(Vec::from_iter(revisions), [(BusId(1), ahead + 1), (BusId(3), ahead + 1)]);
+}
+
+#[test]
+fn a_bus_waits_for_a_device_that_is_replaced_under_its_own_number() {
+    let shrunk = |edits: &[(&str, &str)], removed: &[u64]| {
+        let fleet = Fleet::unprovisioned();
+        fleet.edit(REGISTER_FILE, "A1", "unchecked");
+        fleet.provision(true, true).unwrap();
+        edits.iter().for_each(|(old, new)| fleet.edit(REGISTER_FILE, old, new));
+        let removed = removed.iter().copied().map(DeviceId).collect();
+        fleet.change_by(Request { removed, ..Request::default() }).unwrap();
+        let all = fleet.parts().into_iter().flat_map(|part| part.shrunk_at.into_keys());
+        Vec::from_iter(BTreeSet::from_iter(all.map(|bus| bus.0)))
+    };
+    assert_eq!(shrunk(&[("A3", "B3")], &[]), [3], "another serial number");
+    assert_eq!(shrunk(&[("10.0.0.1,", "10.0.0.9,")], &[]), [1], "another address, and no serial number");
+    assert_eq!(shrunk(&[], &[1]), [1], "removed and added in one change");
+    assert_eq!(shrunk(&[("unchecked", "A1"), ("10.0.0.3", "10.0.0.9")], &[]), [0; 0], "the same devices");
+}
+
+#[test]
+fn a_bus_that_loses_a_standby_is_not_altered() {
+    let fleet = Fleet::new(true);
+    let before = Vec::from_iter([1, 3, 5].map(|bus| fleet.candidates(bus)));
+    fleet.regroup(Grouping::Begin).unwrap();
+    fleet.regroup(Grouping::Finish).unwrap();
+    assert_ne!(Vec::from_iter([1, 3, 5].map(|bus| fleet.candidates(bus))), before);
+    assert_eq!(fleet.altered(), [0; 0]);
+}
+
+#[test]
+fn bundles_from_before_a_change_of_the_groups_are_not_changed() {
+    let [fleet, backup] = [true; 2].map(Fleet::new);
+    fleet.regroup(Grouping::Begin).unwrap();
+    let seatings =
+        (0..).zip(fleet.parts()).map(|(host, it)| (format!("h{host}:7400"), it.own_seating().unwrap()));
+    let inquiry = Inquiry { seatings: seatings.collect(), ..Inquiry::default() };
+    assert_refused(backup.change_after(inquiry), "runs newer groups");
+}
+
+#[test]
+fn a_holdover_is_neither_left_out_of_a_draft_nor_lost_with_its_row() {
+    let fleet = Fleet::unprovisioned();
+    fleet.edit(REGISTER_FILE, "revert_s", "holdover_s");
+    fleet.provision(true, true).unwrap();
+    fleet.edit(REGISTER_FILE, ",40", ",");
+    assert_refused(fleet.change_after(Inquiry::default()), "no row gives `holdover_s`, which has been 40");
+    let names = Names::read(&fleet.path("case")).unwrap();
+    let draft = draft_register(&fleet.case(), &names, Some(&fleet.path("bundles"))).unwrap();
+    fs::write(fleet.path(REGISTER_FILE), draft.csv).unwrap();
+    assert_eq!(fleet.change(), [""; 0]);
+}
+
+#[test]
+fn a_change_tells_a_bundle_of_an_earlier_release_that_an_uneven_band_has_no_tap() {
+    let fleet = Fleet::unprovisioned();
+    fleet.edit("case/buses.csv", "3,2,0.01,0.01,1,0.9,1.1", "3,2,0.01,0.01,1,0.9,1.05");
+    fleet.provision(false, true).unwrap();
+    (0..6).for_each(|host| fleet.edit(&format!("bundles/h{host}/node.toml"), "version = 4", "version = 3"));
+    assert_eq!(fleet.change(), ["h3"]);
+    assert_eq!(fleet.parts()[3].referrals, [(BusId(3), 1.0)].into());
+    assert_eq!(fleet.altered(), [0; 0]);
+}
+
+#[test]
+fn a_stray_copy_of_a_bundle_is_no_host() {
+    let fleet = Fleet::new(false);
+    Bundle { dir: fleet.path("bundles/h1.old"), ..fleet.bundle(1).unwrap() }.write().unwrap();
+    assert_eq!(bundles_in(&fleet.path("bundles")).unwrap().len(), 6);
 }
