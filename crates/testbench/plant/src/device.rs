@@ -68,6 +68,12 @@ impl Mode {
         if let Self::Setpoint(_, setpoint) = self { setpoint.v_pu } else { 1.0 }
     }
 
+    /// Where a sound `device` with this `range` comes to rest, at a voltage that no curve answers.
+    pub fn resting_power(self, device: Device, range: DeviceRange, shed_mw: Option<f64>) -> Power {
+        let unit = Unit::new(device, range, LocalCurves::default(), None);
+        Unit { mode: self, shed_mw, v_pu: self.neutral_pu(), ..unit }.target()
+    }
+
     /// What the record is told when a device takes up this mode.
     pub fn observed_at(self, device: DeviceId) -> What {
         match self {
@@ -273,12 +279,13 @@ impl Unit {
     }
 
     /// The real power that it physically can inject. It knows nothing of a bound that only the forecast sets, such as a
-    /// limit on an inverter's export, or the least that a load should get.
+    /// limit on an inverter's export, or a ban on a load. A load that neither wants nor may take anything is unplugged.
     fn ability(&self) -> DeviceRange {
-        let (DeviceRange { p_ref, p_min, p_max }, rating) = (self.range, self.device.most_p());
+        let (DeviceRange { p_ref, p_min, .. }, rating) = (self.range, self.device.most_p());
         let (p_min, p_max) = match self.device.kind {
-            DeviceKind::Solar => (p_min.min(p_ref), p_max.max(p_ref)),
-            DeviceKind::Battery | DeviceKind::Flex => (p_min, p_max),
+            DeviceKind::Solar => (p_min.min(p_ref), p_ref),
+            DeviceKind::Flex if p_min.min(p_ref) >= 0.0 => (0.0, rating),
+            DeviceKind::Battery | DeviceKind::Flex => (-rating, rating),
         };
         DeviceRange { p_ref, p_min: p_min.clamp(-rating, 0.0), p_max: p_max.clamp(0.0, rating) }
     }
@@ -363,5 +370,16 @@ mod tests {
         unit.v_pu = 1.08;
         (1..100).for_each(|second| unit.advance(f64::from(second)));
         assert!((unit.output.p - 0.5).abs() < 1e-6 && (unit.output.q + 0.44).abs() < 1e-6);
+    }
+
+    #[test]
+    fn no_bound_of_a_forecast_makes_sun_or_stops_a_load() {
+        let device = |kind| Device::new(DeviceId(0), kind, 1.0);
+        let told = Mode::Setpoint(Session(1), Power { p: 0.9, q: 0.0 }.into());
+        let dull = DeviceRange { p_ref: 0.2, p_min: 0.0, p_max: 0.9 };
+        assert_eq!(told.resting_power(device(DeviceKind::Solar), dull, None).p, 0.2);
+        let barred = DeviceRange { p_ref: -0.5, p_min: 0.0, p_max: 0.0 };
+        assert_eq!(Mode::Fallback.resting_power(device(DeviceKind::Flex), barred, None).p, -0.5);
+        assert_eq!(told.resting_power(device(DeviceKind::Battery), barred, None).p, 0.9);
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum HostEvent {
     Device(usize, Mode),
     /// It is held to this real power in place of its setpoint's, or no longer.
     Shed(usize, Option<f64>),
+    /// It has stopped answering this machine, or has begun to again.
+    Silence(DeviceId, bool),
     /// Under an order: its registers hold its real power at or under this, or leave it free.
     Bound(usize, Option<f64>),
     /// A host that has confirmed an operator's cap wrote this to a device.
@@ -113,6 +115,7 @@ impl Entry {
             HostEvent::Told(_)
             | HostEvent::Replaced(_)
             | HostEvent::Shed(..)
+            | HostEvent::Silence(..)
             | HostEvent::Bound(..)
             | HostEvent::WroteUnderOrder(..)
             | HostEvent::Refused(..)

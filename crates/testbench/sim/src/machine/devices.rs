@@ -15,7 +15,7 @@ use feederwide_host::Asker;
 use feederwide_lookahead::Offers;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session};
 use feederwide_plant::{Meter, Mode, Readings, Registers, StoreReading};
-use feederwide_sunspec::{Call, Target};
+use feederwide_sunspec::{Call, CallError, Target};
 use feederwide_supervisor::{Answer, Cause, Contents, Failure, Request, Writes};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -180,6 +180,20 @@ impl Machine {
         let (reply, wait) = answered.unwrap_or(timeout);
         self.note_device_changes(self.place_of(bus), queue);
         self.reach(from, Input::Answer { incarnation, reply: Box::new((asker, reply)) }, wait, queue);
+    }
+
+    /// Logs it if this `reply` is the first that a device has missed, or the first since.
+    pub(super) fn note_silence(&mut self, asker: Asker, reply: &Reply, queue: &mut EventQueue) {
+        let is_silent = match reply {
+            Reply::Whole(answer) => matches!(answer, Err(Failure { cause: Cause::Unanswered(_), .. })),
+            Reply::Modbus(_, outcome) => matches!(outcome, Err(CallError::Timeout)),
+        };
+        let Ok(at) = self.config.buses.binary_search_by_key(&asker.bus, |bus| bus.site.bus) else { return };
+        let Some(device) = self.config.buses[at].site.devices.get(asker.position) else { return };
+        let is_news = if is_silent { self.silent.insert(device.id) } else { self.silent.remove(&device.id) };
+        if is_news {
+            queue.log(self.buses[self.place_of(asker.bus)].index, HostEvent::Silence(device.id, is_silent));
+        }
     }
 
     /// A scheduled fault begins or ends, which may be of a device. One that the clock sets off does so at all of a bus's

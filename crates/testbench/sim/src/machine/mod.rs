@@ -89,6 +89,8 @@ pub(crate) struct Machine {
     /// In a rig, what takes the place of those.
     plight: Plight,
     operator: operator::Operator,
+    /// The devices that have not answered its last request.
+    silent: std::collections::BTreeSet<DeviceId>,
     clients: BTreeMap<DeviceId, polling::PollingClient>,
     random: Pcg64Mcg,
 }
@@ -246,6 +248,7 @@ impl Machine {
             alarm: None,
             plight: Plight::default(),
             operator: Default::default(),
+            silent: Default::default(),
             clients: BTreeMap::new(),
             faults: Faults::new(scheduled_faults),
             random,
@@ -507,7 +510,10 @@ impl Machine {
             // It has waited behind a reload.
             Input::Answer { incarnation, .. } | Input::SlowReading { incarnation, .. }
                 if incarnation != self.incarnation => {}
-            Input::Answer { reply, .. } => self.take_reply(reply.0, reply.1, queue),
+            Input::Answer { reply, .. } => {
+                self.note_silence(reply.0, &reply.1, queue);
+                self.take_reply(reply.0, reply.1, queue)
+            }
             Input::SlowReading { call, .. } => self.end_reading(call.0, call.1, queue),
             Input::Synced { .. } => {
                 process.synced += process.syncing as u64;

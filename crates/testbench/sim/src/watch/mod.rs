@@ -4,6 +4,7 @@ mod bridges;
 mod devices;
 mod iterates;
 mod orders;
+mod ranges;
 mod sections;
 
 pub(crate) use sections::SectionWatch;
@@ -18,6 +19,7 @@ use feederwide_model::{Instant, Session};
 use feederwide_record::{Breach, OrderedCap, Promise};
 use iterates::Iterates;
 use orders::OrderWatch;
+use ranges::Ranges;
 use std::time::Duration;
 
 /// One breach tends to bring many more, which tell nothing new.
@@ -31,6 +33,7 @@ pub(crate) struct Watch<'a> {
     devices: Devices<'a>,
     bridges: Bridges<'a>,
     iterates: Iterates<'a>,
+    ranges: Ranges<'a>,
     pub order: Option<OrderWatch<'a>>,
     /// The time of the last entry.
     now: Instant,
@@ -46,6 +49,7 @@ impl<'a> Watch<'a> {
             order,
             devices: Devices::new(network),
             iterates: Iterates::new(network),
+            ranges: Ranges::new(network),
             bridges: Bridges::new(network, revert),
             now: Instant::default(),
             breaches: Vec::new(),
@@ -78,7 +82,8 @@ impl<'a> Watch<'a> {
             other => self.devices.see(entry.bus, other, is_succeeded),
         };
         self.now = entry.at;
-        self.note(entry.bus, checked.and(obeyed));
+        let in_range = self.ranges.see(entry);
+        self.note(entry.bus, checked.and(obeyed).and(in_range));
         match entry.what {
             HostEvent::Device(device, mode) => {
                 let checked = self.bridges.see(device, mode, entry.at);

@@ -24,6 +24,7 @@ mod meters;
 mod obedience;
 mod orders;
 mod parts;
+mod physics;
 mod planted_bugs;
 mod policy;
 mod polling;

@@ -34,11 +34,11 @@ pub fn small_case(buses: Option<&str>, devices: &str, forecast: &str) -> Case {
     case_of([buses.unwrap_or(weak), devices, sessions, &forecast])
 }
 
-const SOLAR_AND_BATTERY: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+pub const SOLAR_AND_BATTERY: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
                                  0,2,solar,70,,-15,150,30
                                  1,2,battery,40,,55,3000,100";
 
-fn losing(device: u32, from_session: u32) -> Options {
+pub fn losing(device: u32, from_session: u32) -> Options {
     with_script(&script(
         &format!("who = {{ devices = [{device}] }}; session = {from_session}"),
         "'unreachable'",
@@ -46,7 +46,7 @@ fn losing(device: u32, from_session: u32) -> Options {
 }
 
 /// Every session is applied, and the plant is then within its limits.
-fn assert_limits_hold(case: &Case, options: &Options) {
+pub fn assert_limits_hold(case: &Case, options: &Options) {
     let (summary, _) = with_plant(case, options);
     assert!(verdicts(&summary.sessions).iter().all(|&one| one == Applied), "{:?}", summary.sessions);
     assert_eq!(summary.plant.excursions.iter().find(|total| total.stage == Stage::Applied), None);
