@@ -1,7 +1,7 @@
 # A device that cannot be commanded is a range
 
 The limits are proved for everything from 0 to a left-out device's preferred power, and for any setpoint that it may still hold. The other devices make room for that, and the cost is held against an optimum that keeps the same room.
-[Room at any price](#room-at-any-price) has that design, and [the last section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong. Those before it describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
+[Room at any price](#room-at-any-price) has that design, [a later section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong, and [the last](#ranges-from-physical-facts) what a range is made of. The first sections describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
 
 ## The problem
 
@@ -238,3 +238,20 @@ With these mends, and before the other changes of that day, 1,400 new seeds had 
 220 of those unbalanced (574000000, 574001000), and 180 with untimed devices (572100000, 572200000). The bugs struck about one seed in 1,750 with standbys, so that cannot show them gone.
 
 The reference case at noon with 5% of its devices silent (`--seed 572001`) committed 5 of 5 sessions without a mark, and applied them after 30.5 to 34.0 s. Five commits cannot show a share of 99%.
+
+## Ranges from physical facts
+
+A forecast's row said both what a device may be told and what it can do. Unmarked commits loaded lines to between 131 and 165% that way, and the plant agreed with each, since it read the row likewise.
+
+A range is the hull of 0, the preferred power or the clear sky, measurements, curves, and any setpoint that has not run out, with all that a cap makes of that. Only a cap that was lately read back narrows it.
+The plant has its own physics, and every simulated run checks at each change of a left-out device that it is within its committed range.
+
+| choice | taken | not taken |
+| --- | --- | --- |
+| a setpoint that ends within 50 s | in the range for the session | holding the vote until it has ended, which leaves a deep tree no time |
+| a capped setpoint | always in the range | only under a known order. A standby can lack one, or know only of its lifting |
+| its shape | the slanted step, and the reactive power once more | a box, which has all the sun without its absorption, and so takes room from just the limit that binds |
+| the expected point | the likeliest | the end that the prices call for, which misses targets |
+| a fallback curve | in the range beside a declared excess | 44% of the rating for every silent inverter |
+
+Only the choices that were taken were built. The files in [bugs](bugs) have what each cost.

@@ -80,7 +80,7 @@ def test_a_fixed_generator_follows_the_sun_and_not_the_load():
 @pytest.mark.parametrize("unbalanced", [False, True])
 def test_limits_on_reactive_power_give_the_optimum_of_runopp(unbalanced):
     net = lane()
-    pp.create_sgen(net, 2, 1.0, controllable=True, min_p_mw=0, max_p_mw=5, min_q_mvar=-0.3, max_q_mvar=0.3)
+    pp.create_sgen(net, 2, 5.0, controllable=True, min_p_mw=0, max_p_mw=5, min_q_mvar=-0.3, max_q_mvar=0.3)
     pp.create_poly_cost(net, 0, "ext_grid", 70)
     pp.runopp(net, numba=False)
     theirs = net.res_sgen.loc[0].tolist()
@@ -146,8 +146,19 @@ def test_limits_on_real_power_hold_in_every_session(day):
     net = lane()
     pp.create_sgen(net, 2, 1.0, sn_mva=2, controllable=True, min_p_mw=0.4, max_p_mw=1.1)
     pp.create_storage(net, 2, 0, 100, sn_mva=1, controllable=True, min_p_mw=-0.2, max_p_mw=0.7)
-    ranges = feederwide.from_pandapower(net, **day).forecast.groupby("device").agg({"p_min_kw": "min", "p_max_kw": "max"})
-    assert ranges.values == pytest.approx(np.array([[400, 1100], [-700, 200]]))
+    forecast = feederwide.from_pandapower(net, **day).forecast
+    plant, store = (forecast[forecast["device"] == device] for device in (0, 1))
+    assert plant[["p_min_kw", "p_max_kw"]].to_numpy() == pytest.approx(np.minimum([400, 1100], plant[["p_kw"]].to_numpy()))
+    assert [store["p_min_kw"].min(), store["p_max_kw"].max()] == pytest.approx([-700, 200])
+
+
+@pytest.mark.parametrize("create, most_kw", [(pp.create_sgen, 200), (pp.create_gen, 1500)])
+def test_only_a_gen_can_be_told_more_than_its_present_power(create, most_kw):
+    net = lane()
+    create(net, 2, 0.2, sn_mva=2, controllable=True, min_p_mw=0, max_p_mw=1.5)
+    case = feederwide.from_pandapower(net)
+    assert case.forecast.dropna(subset="device")[["p_kw", "p_max_kw"]].to_numpy() == pytest.approx(most_kw)
+    assert case.solve().setpoints.at[0, "p_kw"] == pytest.approx(most_kw, rel=1e-3)
 
 
 def test_storage_is_never_charged_beyond_its_capacity():

@@ -66,10 +66,14 @@ class Customer:
         return np.minimum(np.maximum(p, self.p_min), self.p_max)
 
     def row_of(self, ranges: Any) -> dict[str, Any]:
-        """The preferred, least and greatest power within its limits. A plant prefers all its sun, which it gives without a setpoint."""
+        """The preferred, least and greatest power within its limits. A plant prefers all that it has, and can be told no more.
+        For an `sgen` that is its sun, and for a `gen` the top of its range.
+        """
         preferred, least, most = self.confine(ranges)
-        is_plant = self.kind == "solar" and not self.is_reactive_part
-        return {"p_kw": np.maximum(preferred, ranges[0]) if is_plant else preferred, "p_min_kw": least, "p_max_kw": most}
+        if self.kind == "solar" and not self.is_reactive_part:
+            preferred = np.maximum(most, ranges[0]) if self.table == "gen" else ranges[0]
+            least, most = np.minimum([least, most], np.maximum(preferred, 0))
+        return {"p_kw": preferred, "p_min_kw": least, "p_max_kw": most}
 
     def own_range(self) -> dict[str, float]:
         """The network's limits, or else what is usual for its kind."""
@@ -174,6 +178,8 @@ def as_unit(unit: Customer, row: Any, tally: Tally) -> list[Customer]:
         raise UnsupportedElement(f"{name}: its limits on real power leave nothing within sn_mva")
     if unit.rating > 0 and (beyond := [abs(p) - unit.rating for p in (unit.p_min, unit.p_max, unit.output.real) if unit.rating < abs(p) < np.inf]):
         tally.add("real powers or their limits lie {} MW beyond `sn_mva`, which is kept too", name, max(beyond))
+    if unit.table.endswith("sgen") and max(unit.output.real, 0) < unit.p_max < np.inf:
+        tally.add("an sgen has only its `p_mw` available, so {} MW up to `max_p_mw` is not counted on; use a gen for one that can be dispatched", name, unit.p_max - unit.output.real)
     if unit.table == "storage":
         unit.capacity_kwh, unit.soc = charge(row, name, tally)
     return [part for part in split_reactive(unit, row, name, tally) if part.s_max >= LEAST_KVA]

@@ -265,6 +265,7 @@ fn another_device_in_the_place_of_one_that_is_left_out_voids_the_proof() {
     let rig = Rig::new(&[("solar capped at 300", "704-capped"), ("solar", "704")], 4);
     rig.run_session(1);
     rig.inverters.set_mood(0, "gone");
+    wait_until("its setpoint needs no room", || rig.bus_of(0)["devices"][0]["state"] == "lapsed");
     rig.host.give(2);
     wait_until("it is left out", || rig.bus_of(0)["applied"]["left_out"] == json!([0]));
     assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);

@@ -14,12 +14,16 @@ pub struct DeviceFacts {
     pub limits: Capability,
     /// The least and the most that it has been measured to inject while it would not obey, or else what it now injects without a setpoint.
     pub seen: Option<[Power; 2]>,
-    /// The older setpoint that it may keep for longer than a session can wait, since it cannot be released.
+    /// The older setpoint that it may still hold, since it cannot be released.
     pub lingering: Option<Lingering>,
+    /// Whether it may keep that for longer than its neighbours can wait.
+    pub outlasts_wait: bool,
+    /// Whether an order hands it back to its owner. That removes its cap, and waits for no session.
+    pub is_handed_back: bool,
 }
 
-/// Whose setpoint a device may still hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Whose setpoint a device may still hold. Each allows all that those before it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lingering {
     /// One that some incarnation of its bus has ordered.
     Ordered,
@@ -37,6 +41,14 @@ impl From<DeviceCondition> for DeviceFacts {
         } else {
             Capability::default()
         };
-        Self { condition, cap_mw: None, limits, seen: None, lingering: None }
+        Self {
+            condition,
+            cap_mw: None,
+            limits,
+            seen: None,
+            lingering: None,
+            outlasts_wait: false,
+            is_handed_back: false,
+        }
     }
 }

@@ -69,16 +69,20 @@ impl ForecastRecord {
         SessionId::new(self.issued, self.forecast.session)
     }
 
-    /// The same with a range for each device that `site` has now, in their order, if it is valid there.
+    /// The same with a row for each device that `site` has now, in their order, if it is valid there.
     pub(crate) fn fitted_to(mut self, site: &Site) -> Result<Self, ForecastError> {
         let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
         if devices != self.devices {
-            let range_of = |device: &DeviceId| {
-                let row = self.devices.iter().zip(&self.forecast.ranges).find(|(id, _)| *id == device);
+            let former_place = |device: &DeviceId| {
                 let missing = || ForecastError::Invalid(format!("device {device} has no row"));
-                row.map(|(_, range)| *range).ok_or_else(missing)
+                self.devices
+                    .iter()
+                    .take(self.forecast.ranges.len())
+                    .position(|id| id == device)
+                    .ok_or_else(missing)
             };
-            self.forecast.ranges = devices.iter().map(range_of).collect::<Result<_, _>>()?;
+            let places: Vec<_> = devices.iter().map(former_place).collect::<Result<_, _>>()?;
+            self.forecast = self.forecast.for_devices_at(&places);
             self.devices = devices;
         }
         forecast::validate(site, &self.forecast).map_err(ForecastError::Invalid)?;
@@ -399,5 +403,19 @@ mod tests {
         assert_eq!(kept_after(&[(7, 3600), (7, 0)]), [1]);
         assert_eq!(kept_after(&[(14, 3600), (2, 0)]), [1]);
         assert_eq!(kept_after(&[(7000, -300), (8, 0)]), [1]);
+    }
+
+    #[test]
+    fn an_offer_stays_with_its_device_when_another_is_removed() {
+        use feederwide_model::{Device, DeviceKind, DeviceRange, Offer};
+        let offer = |cost_p| Offer { cost_p: Some(cost_p), cost_pp: None };
+        let mut record = ForecastRecord { devices: [1, 2, 3].map(DeviceId).into(), ..real(1, 0, 0.0) };
+        record.forecast.ranges = vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 }; 3];
+        record.forecast.costs = [(0, offer(1.0)), (1, offer(2.0)), (2, offer(3.0))].into();
+        record.forecast.unattended_mw = [(2, 0.5)].into();
+        let devices = [2, 3].map(|id| Device::new(DeviceId(id), DeviceKind::Solar, 1.0)).into();
+        let fitted = record.fitted_to(&Site { devices, ..Site::new(BusId(0)) }).unwrap().forecast;
+        assert_eq!(fitted.costs, [(0, offer(2.0)), (1, offer(3.0))].into());
+        assert_eq!(fitted.unattended_mw, [(1, 0.5)].into());
     }
 }

@@ -170,7 +170,7 @@ impl Iteration {
                 (iteration.solver, iteration.resumed) = (solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
-            iteration.devices.recall_answered(&saved.answered);
+            iteration.devices.recall_answered(site, &saved.answered);
             iteration.devices.restore(&saved.left_out, &saved.steppers);
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
@@ -361,6 +361,9 @@ impl Iteration {
         now: Instant,
     ) -> (bool, Option<Instant>) {
         self.switch_if_due(urgency, now);
+        if urgency == Urgency::BetweenSessions {
+            self.devices.forget_lapsed();
+        }
         if !self.spreads.knows_devices() && self.problem.is_some() && self.devices.are_known() {
             self.spreads.note_devices_known();
             self.needs_step = true;

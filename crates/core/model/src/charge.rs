@@ -16,6 +16,9 @@ use std::time::Duration;
 /// How long a battery must be able to keep up any setpoint.
 const ENDURANCE: Duration = Duration::from_secs(60 * 60);
 
+/// Half the usual time between two sessions.
+const SOON: Duration = Duration::from_secs(150);
+
 /// The share of the capacity that is left alone at each end, against a reading that is a little off.
 const RESERVE: f64 = 0.02;
 
@@ -37,6 +40,12 @@ impl Charge {
     /// setpoint has taken up to a quarter of the energy, or of the room for it.
     pub fn ahead(self) -> Self {
         Self { capacity_mwh: 0.75 * self.capacity_mwh, ..self }
+    }
+
+    /// Whether it is so full or so empty that it would soon stop giving `p`.
+    pub fn soon_stops(self, p: f64) -> bool {
+        let left_mwh = self.capacity_mwh * if p > 0.0 { self.soc } else { 1.0 - self.soc };
+        left_mwh * 3600.0 < p.abs() * SOON.as_secs_f64()
     }
 
     /// The part of `range` that the battery can keep up. If there is none, the nearest power that it can.

@@ -67,14 +67,38 @@ pub struct Forecast {
     /// What is asked of the real power that arrives at the bus. A saved solver is given it again.
     #[serde(skip)]
     pub flow_limit: Option<crate::FlowLimit>,
+    /// For devices by their places, what they may do without a setpoint in place of `p_ref`. That is the clear sky of a plant
+    /// which is planned for less, or 0 for a battery which is full or empty. A solver has no use for it.
+    #[serde(skip)]
+    pub unattended_mw: BTreeMap<usize, f64>,
 }
 
 impl Forecast {
     /// No real price, or power in MW, comes near this, and products of several stay finite.
     pub const LARGEST: f64 = 1e9;
+
+    /// The same for the devices that had these `places`, in this order.
+    ///
+    /// # Panics
+    /// If one of those has no range.
+    pub fn for_devices_at(self, places: &[usize]) -> Self {
+        fn moved<T: Copy>(by_place: &BTreeMap<usize, T>, places: &[usize]) -> BTreeMap<usize, T> {
+            places
+                .iter()
+                .enumerate()
+                .filter_map(|(place, former)| Some((place, *by_place.get(former)?)))
+                .collect()
+        }
+        Self {
+            ranges: places.iter().map(|&former| self.ranges[former]).collect(),
+            costs: moved(&self.costs, places),
+            unattended_mw: moved(&self.unattended_mw, places),
+            ..self
+        }
+    }
 }
 
-/// The real power that a device may inject in one session.
+/// The real power that a device may be told in one session. Its bounds say nothing of what it does without a setpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeviceRange {
     /// The preferred injection; for solar, the power available.

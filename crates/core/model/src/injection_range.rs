@@ -21,7 +21,7 @@ pub struct InjectionRange {
     pub q_per_p: f64,
     /// The least and the greatest reactive power beside that.
     pub q_mvar: [f64; 2],
-    /// The way from there to a setpoint that it may still hold. It keeps or drops the real and the reactive power together.
+    /// The way from there to a setpoint that it may still hold. Reactive power that opposes its real power is part of the step.
     pub to_held: Power,
 }
 
@@ -32,9 +32,8 @@ impl InjectionRange {
     /// What `device` may do in a session with this `range`, while it has no setpoint. It is expected at its
     /// [fallback](Device::fallback), under the cap that it was lately seen to keep, or else under none.
     pub fn without_setpoint(device: &Device, range: DeviceRange, fresh_cap_mw: Option<f64>) -> Self {
-        let as_seen = Device { fallback_mw: fresh_cap_mw, ..*device };
-        let (expected, farthest) = (as_seen.fallback(range), as_seen.farthest_fallback_p(range));
-        let p_mw = [farthest.min(0.0), farthest.max(0.0)];
+        let expected = Device { fallback_mw: fresh_cap_mw, ..*device }.fallback(range);
+        let p_mw = [expected.p.min(0.0), expected.p.max(0.0)];
         Self { expected, p_mw, q_per_p: device.q_per_p.unwrap_or(0.0), ..Self::default() }
     }
 
@@ -54,7 +53,10 @@ impl InjectionRange {
         Self::point(self.expected).covers(self)
     }
 
-    /// A range that also holds each of these `setpoints`, and all that lies between them and its own injections.
+    /// A range that also holds each of these `setpoints`, all that a cap on their real power makes of them, and all that lies
+    /// between those and its own injections.
+    ///
+    /// Real power that needs the opposite reactive power to keep a voltage is not found without it, so the two share a step.
     pub fn holding(self, setpoints: &[Power]) -> Self {
         let beyond = |[least, most]: [f64; 2], value: f64| value - value.min(most).max(least);
         let shared = |of: &dyn Fn(Power) -> f64| {
@@ -62,9 +64,21 @@ impl InjectionRange {
             ways.reduce(|a, b| a.min(b).max(a.max(b).min(0.0))).unwrap_or(0.0)
         };
         let p = shared(&|held| beyond(self.p_mw, held.p));
-        let q = self.q_per_p * p + shared(&|held| beyond(self.q_mvar, self.free_q(held)));
+        let free_q = shared(&|held| beyond(self.q_mvar, self.free_q(held)));
+        let q = self.q_per_p * p + if p * free_q > 0.0 { 0.0 } else { free_q };
         let rests = setpoints.iter().map(|held| Power { p: held.p - p, q: held.q - q });
-        rests.fold(Self { to_held: Power { p, q }, ..self }, Self::including)
+        let uncut = rests.fold(Self { to_held: Power { p, q }, ..self }, Self::including);
+        let cut = setpoints.iter().map(|&held| Power { p: 0.0, q: self.free_q(held) });
+        cut.filter(|&cut| !uncut.contains(cut)).fold(uncut, Self::including)
+    }
+
+    /// A range in which the real power of a held setpoint also comes without its reactive power.
+    pub fn with_parts_apart(self) -> Self {
+        let (p, q) = (self.to_held.p, self.free_q(self.to_held));
+        if p == 0.0 {
+            return self;
+        }
+        Self { to_held: Power { p, q: self.q_per_p * p }, ..self }.including(Power { p: 0.0, q })
     }
 
     /// A range that also holds `power`, with wider `p_mw` and `q_mvar`.
@@ -108,10 +122,10 @@ impl InjectionRange {
         } else {
             self.p_mw[usize::from(self.to_held.p > 0.0)]
         };
-        Power {
-            p: from + self.to_held.p,
-            q: self.expected.q + self.q_per_p * (from - self.expected.p) + self.to_held.q,
-        }
+        // Reactive power that is no part of the step has widened `q_mvar` on its own side.
+        let is_apart = self.to_held.p != 0.0 && self.to_held.q == 0.0;
+        let q = if is_apart { self.q_mvar[0] + self.q_mvar[1] } else { self.to_held.q };
+        Power { p: from + self.to_held.p, q: self.expected.q + self.q_per_p * (from - self.expected.p) + q }
     }
 
     /// It is the convex hull of these.
@@ -150,14 +164,32 @@ mod tests {
     }
 
     #[test]
-    fn a_setpoint_is_held_or_dropped_with_its_reactive_power() {
+    fn a_setpoint_may_lose_its_real_power_alone_but_not_the_reactive_power_that_opposes_it() {
         let range = InjectionRange::without_setpoint(&CAPPED, SUN, Some(0.008))
             .holding(&[Power { p: 0.03, q: -0.01 }]);
-        let points = [(0.0, 0.0), (0.008, 0.0), (0.03, -0.01), (0.019, -0.005), (0.03, 0.0), (0.02, -0.004)];
-        assert_eq!(
-            points.map(|(p, q)| range.contains(Power { p, q })),
-            [true, true, true, true, false, false]
-        );
+        let holds = |(p, q)| range.contains(Power { p, q });
+        let possible =
+            [(0.0, 0.0), (0.008, 0.0), (0.03, -0.01), (0.019, -0.005), (0.0, -0.01), (0.004, -0.01)];
+        assert_eq!(possible.map(holds), [true; 6]);
+        assert_eq!([(0.03, 0.0), (0.02, -0.004)].map(holds), [false; 2]);
+        assert_eq!(range.held(), Power { p: 0.03, q: -0.01 });
+    }
+
+    #[test]
+    fn every_cut_of_every_held_setpoint_is_in_the_range() {
+        let battery = Device::new(DeviceId(0), DeviceKind::Battery, 0.05);
+        let values = [-0.03, -0.01, 0.0, 0.02];
+        let powers = Vec::from_iter(values.iter().flat_map(|&p| values.map(|q| Power { p, q })));
+        for (p_ref, &one) in values.iter().flat_map(|&p_ref| powers.iter().map(move |one| (p_ref, one))) {
+            let released = InjectionRange::without_setpoint(&battery, DeviceRange { p_ref, ..SUN }, None);
+            for range in powers.iter().map(|&other| released.holding(&[one, other])) {
+                let holds = |share: f64| range.contains(Power { p: share * one.p, ..one });
+                assert!(
+                    range.covers(&released) && [0.0, 0.4, 1.0].into_iter().all(holds),
+                    "{one:?}, {range:?}"
+                );
+            }
+        }
     }
 
     #[test]

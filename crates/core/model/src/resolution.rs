@@ -3,7 +3,7 @@
 //! A register holds a whole number of steps. With steps of 100 W, a device can be told 1.2 kW or 1.3 kW, and nothing
 //! between. So controllers round *before* they vote, and the proof is about what the device will really be told.
 
-use crate::{Cone, Corner, Curve, Device, DeviceRange, HalfCircle, Power, tolerance};
+use crate::{Cone, Corner, Curve, Device, DeviceKind, DeviceRange, HalfCircle, Power, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// A value this close to a level, in steps, differs from it only by floating-point error.
@@ -173,6 +173,14 @@ impl Resolution {
         able.confine(Device { cone: Some(cone), ..device }, range)
     }
 
+    /// A `range` that lies between two levels, widened to the one nearer to 0. No setpoint could keep it, and without one the
+    /// device would heed none of it. Any other is left as it is.
+    pub fn reaching_a_level(self, device: &Device, range: DeviceRange) -> DeviceRange {
+        let Some(levels) = self.p.filter(|_| self.narrow(device, range).is_none()) else { return range };
+        let level = (range.p_min / levels.step).trunc() * levels.step;
+        DeviceRange { p_min: range.p_min.min(level), p_max: range.p_max.max(level), ..range }
+    }
+
     /// `range` with both ends moved inwards to the nearest level in the device's circle, unless it holds none.
     /// A device whose cap can be [lifted](Self::lifted_cap) keeps the upper end.
     pub fn narrow(self, device: &Device, range: DeviceRange) -> Option<DeviceRange> {
@@ -189,13 +197,22 @@ impl Resolution {
         Some(DeviceRange { p_min, p_max, ..range })
     }
 
-    /// What the device is told in place of its preferred power, if it [may go uncapped](Device::may_be_uncapped): the
-    /// highest level within its rating. The sun then sets its output, so that need not be a level.
+    /// What a solar plant is told in place of its sun, which then sets its output and so need not be a level.
+    ///
+    /// If it [may go uncapped](Device::may_be_uncapped), that is the highest level within its rating. If no level lies in its
+    /// range, it is the next above.
     pub fn lifted_cap(self, device: &Device, range: DeviceRange) -> Option<f64> {
+        if device.kind != DeviceKind::Solar || range.p_max != range.p_ref {
+            return None;
+        }
         let most = device.most_p().min(self.capability.p_max);
         let (_, highest) = self.p.map_or(Some((0.0, most)), |levels| levels.within(0.0, most))?;
         let is_off = range.p_max < OFF_SHARE * device.s_max_mva;
-        (device.may_be_uncapped(range) && !is_off && highest >= range.p_ref).then_some(highest)
+        if device.may_be_uncapped(range) && !is_off {
+            return (highest >= range.p_ref).then_some(highest);
+        }
+        let (next, _) = self.p?.within(range.p_min - RANGE_SLACK_MW, most)?;
+        (range.p_min > 0.0 && next > range.p_max + RANGE_SLACK_MW).then_some(next)
     }
 
     /// The setpoint nearest to `wanted` that the device can be told, within its circle and within a range that
@@ -265,6 +282,7 @@ mod tests {
 
     #[test]
     fn a_range_between_two_levels_holds_none_unless_it_is_within_tolerance_of_one() {
+        let range = |p_min, p_max| DeviceRange { p_ref: 1.0, p_min, p_max };
         assert_eq!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.1e-4, 1.9e-4)), None);
         assert!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.004e-4, 1.9e-4)).is_some());
     }

@@ -225,26 +225,18 @@ impl Device {
         (least - q).max(q - most)
     }
 
-    /// What it injects when it is left to itself: its preferred power, capped, and within its rating.
-    ///
-    /// Only a setpoint could hold it in `range`. But a battery or a load whose range ends at 0 can go no further: a full
-    /// battery does not charge, whatever it prefers. At any other end, this is a guess, and it [may go farther](Self::farthest_fallback_p).
+    /// The part of `range` that it can give. A solar plant has no more than its sun, whatever it may be told.
+    pub fn within_sun(&self, range: DeviceRange) -> DeviceRange {
+        let sun_mw = if self.kind == DeviceKind::Solar { range.p_ref.max(0.0) } else { f64::INFINITY };
+        DeviceRange { p_min: range.p_min.min(sun_mw), p_max: range.p_max.min(sun_mw), ..range }
+    }
+
+    /// What it injects when it is left to itself: its preferred power, capped, and within its rating. Only a setpoint could
+    /// hold it to the bounds of `range`.
     pub fn fallback(&self, range: DeviceRange) -> Power {
-        let mut p = self.unhindered_p(range);
-        if self.kind != DeviceKind::Solar {
-            p = p.min(range.p_max.max(0.0)).max(range.p_min.min(0.0));
-        }
-        Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
-    }
-
-    /// The real power farthest from 0 that it may have when it is left to itself.
-    pub fn farthest_fallback_p(&self, range: DeviceRange) -> f64 {
-        if self.fallback(range).p == 0.0 { 0.0 } else { self.unhindered_p(range) }
-    }
-
-    fn unhindered_p(&self, range: DeviceRange) -> f64 {
         let capped = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY));
-        capped.min(self.most_p()).max(-self.most_p())
+        let p = capped.min(self.most_p()).max(-self.most_p());
+        Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
     }
 
     /// The same device and range, with the [`fallback`](Self::fallback) as the only injection that they allow.

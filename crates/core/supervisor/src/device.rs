@@ -366,9 +366,10 @@ impl DeviceVisits {
         if std::mem::take(&mut self.is_probed) && self.reporter.record.drop_old_cap() {
             self.tell(DeviceCondition::OutOfReach, turn);
         }
-        let lingering = self.may_hold.filter(|_| self.is_failing && self.lapse.may_linger(now, terms));
+        let lingering = self.may_hold.filter(|_| self.is_failing && !self.lapse.has_lapsed(now, terms));
         let lingering = lingering.map(|may_hold| self.with_any_bridge(may_hold, turn));
-        self.reporter.set_lingering(lingering, turn.out);
+        let outlasts_wait = lingering.is_some() && self.lapse.may_linger(now, terms);
+        self.reporter.set_prospects(lingering, outlasts_wait, self.restrained.bars_setpoints(), turn.out);
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.save(turn.out);
         self.extend_write(turn);

@@ -144,12 +144,11 @@ impl Lapse {
         terms.former_until.is_some() && !self.lapses_by(now + LONGEST_WAIT, terms)
     }
 
-    /// The same of what was last written at that time, or by a former holder of the lease, and is not renewed.
-    pub fn may_linger_unrenewed(&self, written_at: Instant, now: Instant, terms: Terms) -> bool {
+    /// Whether it may still have what was last written at that time, or by a former holder of the lease, and is not renewed.
+    pub fn may_have_unrenewed(&self, written_at: Instant, now: Instant, terms: Terms) -> bool {
         let landed_by = written_at + self.timing.write_delay;
         let landed_by = terms.formers_settled_at(self.timing).map_or(landed_by, |at| at.max(landed_by));
-        let hold = self.longest(terms).longest_hold();
-        hold > LONGEST_WAIT && landed_by + self.stalled.0 + hold > now + LONGEST_WAIT
+        landed_by + self.stalled.0 + self.longest(terms).longest_hold() > now
     }
 
     /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.

@@ -114,6 +114,8 @@ pub(crate) struct Reporter {
     pub lifted_cap_mw: Option<f64>,
     pub unordered: Unordered,
     lingering: Option<Lingering>,
+    outlasts_wait: bool,
+    is_handed_back: bool,
     /// As the host last got it.
     saved: DeviceRecord,
     visited_at: Instant,
@@ -129,6 +131,8 @@ impl Reporter {
             lifted_cap_mw: None,
             unordered: Unordered::default(),
             lingering: None,
+            outlasts_wait: false,
+            is_handed_back: false,
             saved: DeviceRecord::default(),
             visited_at: now,
         }
@@ -148,6 +152,8 @@ impl Reporter {
             limits,
             seen: seen.or(self.unordered.seen()),
             lingering: self.lingering,
+            outlasts_wait: self.outlasts_wait,
+            is_handed_back: self.is_handed_back,
         }
     }
 
@@ -158,8 +164,19 @@ impl Reporter {
         }
     }
 
-    pub fn set_lingering(&mut self, lingering: Option<Lingering>, out: &mut Vec<Output>) {
-        let is_news = std::mem::replace(&mut self.lingering, lingering) != lingering;
+    /// Sets those [facts](DeviceFacts) that can change while the device is silent.
+    pub fn set_prospects(
+        &mut self,
+        lingering: Option<Lingering>,
+        outlasts_wait: bool,
+        is_handed_back: bool,
+        out: &mut Vec<Output>,
+    ) {
+        // The end of a hand-back is told with the next visit, since this would pass for the answer to a probe.
+        let is_news = (self.lingering, self.outlasts_wait) != (lingering, outlasts_wait)
+            || (is_handed_back && !self.is_handed_back);
+        (self.lingering, self.outlasts_wait, self.is_handed_back) =
+            (lingering, outlasts_wait, is_handed_back);
         self.told.filter(|_| is_news).into_iter().for_each(|told| self.tell(told.condition, out));
     }
 

@@ -344,7 +344,8 @@ mod tests {
             due_hour: None,
         });
         let range = DeviceRange { p_ref: 0.0, p_min: -1.0, p_max: 1.0 };
-        let mut unit = Unit::new(inverter().device, range, LocalCurves::default(), Some(store));
+        let battery = Device::new(DeviceId(0), DeviceKind::Battery, 1.0);
+        let mut unit = Unit::new(battery, range, LocalCurves::default(), Some(store));
         let total = |unit: &Unit| unit.store.unwrap().total;
         unit.mode = Mode::Setpoint(Session(1), Power { p: 1.0, q: 0.0 }.into());
         unit.advance(902.5);

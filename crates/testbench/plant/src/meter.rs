@@ -25,6 +25,9 @@ impl StoreReading {
         if let Some(storage) = self.storage {
             let storage = if is_provisional { storage.ahead() } else { storage };
             forecast.ranges[self.nth] = storage.narrow(forecast.ranges[self.nth]);
+            let stops =
+                storage.due_hour.is_none() && storage.charge.soon_stops(forecast.ranges[self.nth].p_ref);
+            forecast.unattended_mw.extend(stops.then_some((self.nth, 0.0)));
         }
         forecast.costs.extend(self.row.offer.if_any().map(|offer| (self.nth, offer)));
     }

@@ -43,6 +43,9 @@ pub struct Allowances {
     /// The length of the devices' revert timers, if that is known. It bounds the time for which a lost device needs buffers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub revert_s: Option<f64>,
+    /// The step of the devices' real power, if some range may hold no multiple of that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub step_mw: Option<f64>,
     /// When the fleet was first started, if that is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub started_s: Option<f64>,
@@ -215,6 +218,7 @@ impl Default for Allowances {
             period_s: 300.0,
             first_issue_s: None,
             revert_s: None,
+            step_mw: None,
             started_s: None,
             withheld: Vec::new(),
             by_tree: BTreeMap::new(),

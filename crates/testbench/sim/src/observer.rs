@@ -130,7 +130,12 @@ impl<'a, S: Sink> Observer<'a, S> {
             .trees()
             .iter()
             .map(|tree| (tree.source, self.allowances_in(tree, &sessions, &fault_times.shards)));
+        let mut ranges = run.posed.sessions().flat_map(|session| &run.posed.conditions(session).ranges);
+        let step_mw = self.options.devices.resolution.p.map(|levels| levels.step).filter(|step_mw| {
+            ranges.any(|range| range.p_max - range.p_min < *step_mw && range.p_min * range.p_max > 0.0)
+        });
         let summary = Summary {
+            step_mw,
             by_tree: by_tree.filter(|(_, own)| *own != TreeAllowances::default()).collect(),
             started_s: run.started_s(),
             fault_times,

@@ -33,6 +33,9 @@ pub struct Summary {
     /// When the hosts were first started, which is before the first forecast.
     #[serde(skip)]
     pub started_s: f64,
+    /// As in [`Allowances`].
+    #[serde(skip)]
+    pub step_mw: Option<f64>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
     /// When they had it jump forward.
@@ -74,6 +77,7 @@ impl Summary {
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),
             revert_s: Some(options.devices.timing.revert.as_secs_f64()),
+            step_mw: self.step_mw,
             started_s: Some(self.started_s),
             withheld: withheld.map(|session| session.session).collect(),
             by_tree: self.by_tree.clone(),

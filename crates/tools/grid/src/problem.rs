@@ -188,10 +188,10 @@ impl<'a> Problem<'a> {
         self.tree.buses.clone().filter_map(describe)
     }
 
-    /// Each device, with its bus and its range in this session.
+    /// Each device, with its bus and its range in this session, [within its sun](Device::within_sun).
     pub fn devices(&self) -> impl ExactSizeIterator<Item = (usize, &'a Device, DeviceRange)> + use<'a> {
         let (source, pairs) = (self.tree.buses.start, self.devices.iter().zip(self.ranges));
-        pairs.map(move |((bus, device), range)| (bus - source, device, *range))
+        pairs.map(move |((bus, device), range)| (bus - source, device, device.within_sun(*range)))
     }
 
     /// Each device at this session's costs, with its bus and its range.

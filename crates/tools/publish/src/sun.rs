@@ -34,7 +34,8 @@ pub struct SunPlan {
     pub memory: SunMemory,
 }
 
-/// Takes the sun in `table` to be that of a clear sky, and replaces it. A host that gives no history costs no session.
+/// Takes the sun in `table` to be that of a clear sky, and replaces it. That stays beside the plan, for a plant that is
+/// silent. A host that gives no history costs no session.
 pub fn plan_for_high_sun(
     fleet: &Fleet,
     table: &mut Submission,
@@ -72,6 +73,7 @@ pub fn plan_for_high_sun(
     let (ranges, [capped, unread]) = (sun.ranges(), sun.capped());
     for row in &mut table.rows {
         if let Some(range) = row.device.and_then(|device| ranges.get(&device)) {
+            row.clear_sky_kw = row.clear_sky_kw.or((range.p_ref < row.p_kw).then_some(row.p_kw));
             (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));
         }
     }

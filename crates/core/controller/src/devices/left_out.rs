@@ -1,33 +1,33 @@
 //! What a session takes a device to do that it leaves out.
 //!
-//! The limits are proved for the device's whole [range](InjectionRange). The session is solved and costed for one point
-//! of that, which is the device's fallback. But a limit that the device has published may hold or pass, and a cap that has
-//! not lately been read back may or may not be there. Nor need a battery or load stop at the end of its forecast range.
-//! Its fallback is then *doubtful*, and the session takes the end of the
-//! range that needs no further room. It begins at the higher, since most limits that bind are on export, and turns to the
-//! lower as soon as its prices call for that. But an inverter is expected at its case's cap, with room for all its sun,
-//! unless it was never seen to keep that cap and its range would fill most of its line.
+//! Its [range](InjectionRange) is the hull of what it can physically do: nothing, what it prefers, what it was measured to do,
+//! what its curves ask, and any setpoint that it may still hold. No bound of a forecast and no limit that it has published
+//! narrows that, but only a cap that was lately read back. The limits are proved for the whole range.
 //!
-//! A session that runs out of time *assumes* the likeliest point, proves the limits only there, and marks the device.
+//! The session is solved and costed, and meets its targets, at the likeliest point. An inverter that was never seen to keep
+//! its case's cap is expected at that only if its sun strains a limit. The solver makes room on a line by lowering its current,
+//! which is the wrong way if the flow may reverse. So where that exposes a bus's own line, a device whose likeliest point
+//! rests on a passing limit or an unread cap is solved at the end of its range that loads the line most.
+//!
+//! A session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
 
 use super::{Devices, State};
+use crate::Lingering;
 use feederwide_model::{
-    ACCURACY_SHARE, Device, DeviceKind, DeviceRange, InjectionRange, Line, Power, Site, tolerance,
+    ACCURACY_SHARE, Curve, Declaration, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Reach,
+    Site, tolerance,
 };
 use serde::{Deserialize, Serialize};
 
-/// Where limits bind on both sides, the prices would turn a device to and fro.
-const MOST_TURNS: u8 = 2;
-
-/// Room on a line is a lower rating, so there is none for a step of more than this share of that.
-const WIDEST_SHARE: f64 = 0.7;
+/// Fallback curves are proved for this many times a declared excess, so that not each step of the solver changes the ranges.
+const EXCESS_ALLOWANCE: f64 = 1.5;
 
 /// A device that a vote gives no setpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeftOut {
     /// Its place among its bus's devices.
     pub device: usize,
-    /// Its rows of the forecast.
+    /// Its row of the forecast, with any clear sky as the preferred power.
     pub forecast: DeviceRange,
     /// What it may do, with the point that the session is solved for.
     pub range: InjectionRange,
@@ -35,58 +35,28 @@ pub struct LeftOut {
     pub is_assumed: bool,
 }
 
-/// Which end a session takes of a device whose fallback is doubtful.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Doubt {
-    /// The one at which it injects most.
-    #[default]
-    Higher,
-    /// The other.
-    Lower,
-    /// The limits cannot be kept otherwise, so the session expects the case's cap.
-    CaseCap,
-}
-
-/// What the prices at a left-out device say of the point that it is solved for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pull {
-    /// A limit needs room in case it injects less.
-    Down,
-    /// Or more.
-    Up,
-    /// What it is taken to inject is straining a limit.
-    Strained,
-}
-
 impl Devices {
+    /// Of its preferred power and any [`unattended_mw`](feederwide_model::Forecast::unattended_mw), the lesser is the likelier.
     pub(super) fn leave_out(
         &self,
         place: usize,
         device: &Device,
-        forecast: DeviceRange,
-        line: Option<Line>,
+        given: DeviceRange,
+        unattended_mw: Option<f64>,
     ) -> LeftOut {
+        let mut powers = [given.p_ref, unattended_mw.unwrap_or(given.p_ref)];
+        powers.sort_by(|one, other| one.abs().total_cmp(&other.abs()));
+        let [likely, forecast] = powers.map(|p_ref| DeviceRange { p_ref, ..given });
         let state = &self.states[place];
         let mut range = state.range(device, forecast);
         if !state.has_answered && device.q_per_p.is_none() && (device.has_curve() || self.has_changed) {
             range = range.with_any_curve(device);
         }
-        let [unhindered_mw, limited_mw, capped_mw] = state.likely_mw(device, forecast);
-        let had_cap = device
-            .fallback_mw
-            .zip(state.former_cap_mw)
-            .is_some_and(|(case, read)| (case - read).abs() <= ACCURACY_SHARE * device.s_max_mva);
-        let rating = line.and_then(|line| line.i_max_pu).unwrap_or(f64::INFINITY);
-        let has_room =
-            device.fallback_mw.is_some() && capped_mw.max(unhindered_mw - capped_mw) < WIDEST_SHARE * rating;
-        let p = match (state.doubt, self.is_assuming) {
-            _ if !state.is_doubtful(device, forecast) => unhindered_mw,
-            _ if had_cap || has_room => capped_mw,
-            (Doubt::Higher, false) => range.p_mw[1],
-            (Doubt::Lower, false) => range.p_mw[0],
-            (Doubt::Higher | Doubt::Lower, true) => limited_mw,
-            (Doubt::CaseCap, _) => capped_mw,
-        };
+        if device.has_curve() {
+            let answers = Curve::fallback_beyond(self.excesses_pu, device).map(|q| Power { p: 0.0, q });
+            range = answers.into_iter().fold(range, InjectionRange::including);
+        }
+        let p = state.worst_end.map_or(state.likeliest_mw(device, likely), |end| range.p_mw[end]);
         let p = p.clamp(-device.most_p(), device.most_p());
         range.expected = Power { p, q: range.q_per_p * p };
         LeftOut {
@@ -97,22 +67,43 @@ impl Devices {
         }
     }
 
-    /// Moves a device whose fallback is doubtful to the point that its prices call for, until they call for another or the
-    /// doubt ends. Returns whether that changes the problem.
-    pub fn follow(&mut self, device: &Device, one: &LeftOut, pull: Option<Pull>) -> bool {
+    /// Expects an inverter at its case's cap, until there is news of the cap that it has. Returns whether that changes the problem.
+    pub fn expect_case_cap(&mut self, device: &Device, one: &LeftOut) -> bool {
+        let is_above =
+            device.fallback_mw.is_some_and(|cap_mw| cap_mw + tolerance::DEVICE_MW < one.range.expected.p);
         let state = &mut self.states[one.device];
-        if !state.is_doubtful(device, one.forecast) {
-            state.doubt = Doubt::Higher;
-            return false;
+        is_above && state.cap_mw.is_none() && !std::mem::replace(&mut state.strains_limit, true)
+    }
+
+    /// For the rest of the session, solves a device whose power is in doubt at the end that loads its exposed line most. So much
+    /// arrives over that at present. Returns whether that changes the problem.
+    pub fn expect_worst_end(&mut self, site: &Site, one: &LeftOut, flow_mw: f64) -> bool {
+        let (device, rating) = (&site.devices[one.device], site.line.and_then(|line| line.i_max_pu));
+        let (state, InjectionRange { expected, p_mw, .. }) = (&mut self.states[one.device], one.range);
+        let [at_least, at_most] = p_mw.map(|p| (flow_mw + expected.p - p).abs());
+        let end = usize::from(at_most > at_least);
+        let differs = |p: f64| (p - expected.p).abs() > tolerance::DEVICE_MW;
+        let is_doubtful = [state.cap_mw, state.cap_mw.or(device.fallback_mw)]
+            .into_iter()
+            .any(|fallback_mw| differs(Device { fallback_mw, ..*device }.fallback(one.forecast).p));
+        let overloads = rating.is_some_and(|rating| at_least.max(at_most) > rating);
+        let turns = is_doubtful && overloads && differs(p_mw[end]) && state.worst_end.is_none();
+        state.worst_end = state.worst_end.or(turns.then_some(end));
+        turns
+    }
+
+    /// Takes how far the bus `declared` that its voltage may pass its limits, where fallback curves answer. Returns whether
+    /// that changes their ranges.
+    pub fn allow_for_excesses(&mut self, declared: Declaration) -> bool {
+        let before = self.excesses_pu;
+        for (allowed_pu, limit) in self.excesses_pu.iter_mut().zip([Limit::VoltageLow, Limit::VoltageHigh]) {
+            let tolerances = if let Reach::Beyond(tolerances) = declared.of(limit) { tolerances } else { 0 };
+            let needed_pu = f64::from(tolerances) * tolerance::VOLTAGE_PU;
+            if !(needed_pu..=EXCESS_ALLOWANCE.powi(2) * needed_pu).contains(allowed_pu) {
+                *allowed_pu = EXCESS_ALLOWANCE * needed_pu;
+            }
         }
-        state.doubt = match (state.doubt, pull) {
-            (Doubt::Higher, Some(Pull::Strained)) if device.fallback_mw.is_some() => Doubt::CaseCap,
-            (Doubt::Higher, Some(Pull::Down)) if state.turns < MOST_TURNS => Doubt::Lower,
-            (Doubt::Lower, Some(Pull::Up)) if state.turns < MOST_TURNS => Doubt::Higher,
-            _ => return false,
-        };
-        state.turns += 1;
-        true
+        self.excesses_pu != before
     }
 
     /// Keeps the devices that were out of reach at the forecast out of this session, even if they answer its probe. News
@@ -124,23 +115,19 @@ impl Devices {
     /// Whether all that a device may do, by what is known now, lies within what a vote took it to do.
     pub fn bear_out(&self, site: &Site, proved: &LeftOut) -> bool {
         let present = site.devices.get(proved.device).zip(self.states.get(proved.device));
-        present.is_none_or(|(device, state)| proved.range.covers(&state.range(device, proved.forecast)))
+        present.is_none_or(|(device, state)| {
+            let state = State { held: state.lingering.and(state.held), ..*state };
+            proved.range.covers(&state.range(device, proved.forecast))
+        })
     }
 }
 
 impl State {
-    /// What the device gives if nothing hinders it, under the limits that it has published, and under the case's cap as well.
-    fn likely_mw(&self, device: &Device, forecast: DeviceRange) -> [f64; 3] {
-        let unhindered_mw = Device { fallback_mw: self.cap_mw, ..*device }.farthest_fallback_p(forecast);
-        let case_cap_mw = device.fallback_mw.filter(|_| self.cap_mw.is_none()).unwrap_or(f64::MAX);
-        let under = |cap_mw: f64| self.within_limits(device, forecast, unhindered_mw.min(cap_mw));
-        [unhindered_mw, under(f64::MAX), under(case_cap_mw)]
-    }
-
-    fn is_doubtful(&self, device: &Device, forecast: DeviceRange) -> bool {
-        let [unhindered_mw, _, capped_mw] = self.likely_mw(device, forecast);
-        let others = [capped_mw, self.range(device, forecast).expected.p];
-        others.iter().any(|p| (p - unhindered_mw).abs() > tolerance::DEVICE_MW)
+    /// What it prefers, under the cap that it probably has, and as it was last said or measured to give that.
+    fn likeliest_mw(&self, device: &Device, forecast: DeviceRange) -> f64 {
+        let case_cap_mw = device.fallback_mw.filter(|_| self.strains_limit);
+        let capped = Device { fallback_mw: self.cap_mw.or(case_cap_mw).or(self.former_cap_mw), ..*device };
+        self.within_limits(device, forecast, capped.fallback(forecast).p)
     }
 
     fn range(&self, device: &Device, forecast: DeviceRange) -> InjectionRange {
@@ -152,6 +139,9 @@ impl State {
         let released = seen.fold(unmeasured, InjectionRange::including);
         match self.held.map(|held| held.extremes(device, forecast)) {
             Some(ends) if device.q_per_p.is_some() => released.holding(&ends),
+            Some(ends) if self.lingered == Some(Lingering::OrderedOrBridged) => {
+                released.holding(&corners(ends)).with_parts_apart()
+            }
             Some(ends) => released.holding(&corners(ends)),
             None => released,
         }
@@ -191,8 +181,6 @@ mod tests {
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };
     const CHARGING: DeviceRange = DeviceRange { p_ref: -0.025, p_min: -0.04, p_max: 0.04 };
 
-    const WEAK_LINE: Line = Line { r_pu: 0.1, x_pu: 0.1, i_max_pu: Some(0.025) };
-
     struct Bus {
         site: Site,
         devices: Devices,
@@ -204,7 +192,7 @@ mod tests {
         fn with_one(kind: DeviceKind, range: DeviceRange) -> Self {
             let fallback_mw = (kind == DeviceKind::Solar).then_some(0.008);
             let device = Device { fallback_mw, ..Device::new(DeviceId(0), kind, 0.04) };
-            let site = Site { devices: vec![device], line: Some(WEAK_LINE), ..Site::new(BusId(1)) };
+            let site = Site { devices: vec![device], ..Site::new(BusId(1)) };
             Self { devices: Devices::new(&site, false), site, range }
         }
 
@@ -230,11 +218,6 @@ mod tests {
             one
         }
 
-        fn pull(&mut self, pull: Pull) {
-            let one = self.left_out();
-            assert!(self.devices.follow(&self.site.devices[0], &one, Some(pull)));
-        }
-
         /// The least that it is proved for, what it is solved for, and the most, in kW.
         fn kilowatts(&self) -> [f64; 3] {
             let InjectionRange { expected, p_mw: [least, most], .. } = self.left_out().range;
@@ -250,10 +233,17 @@ mod tests {
     }
 
     #[test]
-    fn an_inverter_that_has_never_answered_is_costed_at_its_cap_and_proved_for_its_sun() {
+    fn an_inverter_is_expected_at_a_cap_only_if_it_was_seen_with_that_or_strains_a_limit() {
         let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
-        bus.site.line = Some(Line { i_max_pu: Some(0.04), ..WEAK_LINE });
+        assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
+        assert!(bus.devices.expect_case_cap(&bus.site.devices[0], &bus.left_out()));
         assert_eq!(bus.kilowatts(), [0.0, 8.0, 30.0]);
+
+        let mut aged = Bus::with_one(DeviceKind::Solar, SUN).lost(Some(0.008));
+        aged.devices.set_bounds(0, DeviceCondition::OutOfReach.into());
+        let mut restarted = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
+        restarted.devices.recall_answered(&restarted.site, &[true]);
+        assert_eq!([aged.kilowatts(), restarted.kilowatts()], [[0.0, 8.0, 30.0]; 2]);
     }
 
     /// The cap was read from its predecessor in the last 15 minutes, and it has none. Nobody has named its serial.
@@ -268,37 +258,22 @@ mod tests {
     fn a_lost_battery_may_take_anything_up_to_what_it_prefers_whatever_it_has_published() {
         assert_eq!(Bus::with_one(DeviceKind::Battery, CHARGING).lost(None).kilowatts(), [-25.0, -25.0, 0.0]);
         let limited = Bus::with_one(DeviceKind::Battery, CHARGING).publishing(-0.005, 0.04);
-        assert_eq!(limited.lost(None).kilowatts(), [-25.0, 0.0, 0.0]);
+        assert_eq!(limited.lost(None).kilowatts(), [-25.0, -5.0, 0.0]);
     }
 
     #[test]
-    fn a_battery_that_prefers_more_than_its_range_may_take_that() {
-        let bus = Bus::with_one(DeviceKind::Battery, DeviceRange { p_min: -0.01, ..CHARGING });
-        let mut bus = bus.lost(None);
-        assert_eq!(bus.kilowatts(), [-25.0, 0.0, 0.0]);
-        bus.devices.is_assuming = true;
-        assert_eq!(bus.kilowatts(), [-25.0, -25.0, 0.0], "only a setpoint would hold it to its range");
+    fn no_bound_of_a_forecast_bears_on_a_lost_device() {
+        for kind in [DeviceKind::Battery, DeviceKind::Flex] {
+            for (p_min, p_max) in [(-0.01, 0.04), (0.0, 0.0), (0.0, 0.04), (-0.04, -0.03)] {
+                let bus = Bus::with_one(kind, DeviceRange { p_min, p_max, ..CHARGING }).lost(None);
+                assert_eq!(bus.kilowatts(), [-25.0, -25.0, 0.0]);
+            }
+        }
     }
 
     #[test]
-    fn a_tripped_inverter_is_solved_for_its_sun_until_its_session_turns_to_the_trip_or_assumes_it() {
-        let tripped = || Bus::with_one(DeviceKind::Solar, SUN).publishing(0.0, 0.0);
-        assert_eq!((tripped().kilowatts(), tripped().left_out().is_assumed), ([0.0, 30.0, 30.0], false));
-        let (mut late, mut assuming) = (tripped(), tripped());
-        late.pull(Pull::Down);
-        assert_eq!((late.kilowatts(), late.left_out().is_assumed), ([0.0, 0.0, 30.0], false));
-        assuming.devices.is_assuming = true;
-        assert_eq!((assuming.kilowatts(), assuming.left_out().is_assumed), ([0.0, 0.0, 30.0], true));
-    }
-
-    /// The inverter may never have been given that cap.
-    #[test]
-    fn a_late_session_assumes_the_case_s_cap_only_if_nothing_else_keeps_the_limits() {
-        let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
-        bus.devices.is_assuming = true;
-        assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
-        bus.pull(Pull::Strained);
-        assert_eq!(bus.kilowatts(), [0.0, 8.0, 30.0]);
+    fn a_tripped_inverter_is_expected_to_give_nothing_and_proved_for_its_sun() {
+        assert_eq!(Bus::with_one(DeviceKind::Solar, SUN).publishing(0.0, 0.0).kilowatts(), [0.0, 0.0, 30.0]);
     }
 
     #[test]
@@ -313,7 +288,7 @@ mod tests {
         let mut bus = Bus::with_one(DeviceKind::Battery, CHARGING).lost(None);
         let stuck = [Power { p: 0.009, q: -0.004 }, Power { p: 0.01, q: -0.002 }];
         bus.devices.states[0].seen = Some(stuck);
-        assert_eq!(bus.kilowatts(), [-25.0, 10.0, 10.0]);
+        assert_eq!(bus.kilowatts(), [-25.0, 9.0, 10.0]);
         assert!(stuck.iter().all(|&power| bus.left_out().range.contains(power)));
         bus.devices.states[0].seen = Some([Power { p: 0.0005, q: -0.0005 }; 2]);
         assert_eq!(
@@ -351,5 +326,34 @@ mod tests {
             bus.devices.set_condition(0, DeviceCondition::Ready(resolution));
             assert_eq!(bus.lost(None).left_out().range.q_mvar, [-most_q, most_q]);
         }
+    }
+
+    #[test]
+    fn a_clear_sky_widens_the_range_and_a_full_battery_moves_only_the_expected_point() {
+        for (kind, range, unattended_mw, p_mw, expected_mw) in [
+            (DeviceKind::Solar, DeviceRange { p_ref: 0.005, ..SUN }, 0.03, [0.0, 0.03], 0.005),
+            (DeviceKind::Battery, CHARGING, 0.0, [-0.025, 0.0], 0.0),
+        ] {
+            let bus = Bus::with_one(kind, range).lost(None);
+            let forecast = Forecast {
+                ranges: vec![range],
+                unattended_mw: [(0, unattended_mw)].into(),
+                ..Forecast::default()
+            };
+            let found = bus.devices.problem(&bus.site, &forecast).left_out[0].range;
+            assert_eq!((found.p_mw, found.expected.p), (p_mw, expected_mw));
+        }
+    }
+
+    #[test]
+    fn a_cap_that_a_hand_back_will_remove_narrows_nothing() {
+        let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(Some(0.008));
+        let facts = crate::DeviceFacts {
+            cap_mw: Some(0.008),
+            is_handed_back: true,
+            ..DeviceCondition::OutOfReach.into()
+        };
+        assert!(bus.devices.set_bounds(0, facts));
+        assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
     }
 }

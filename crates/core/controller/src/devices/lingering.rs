@@ -1,13 +1,14 @@
-//! Devices that cannot be released in time for the next commit.
+//! Devices that are out of reach, and may still have an older setpoint.
 //!
-//! Such a device may keep an older setpoint, so its range holds that too. Its bus and the adjacent ones are *buffers*, which
-//! leave all their devices out and hold their steppers.
+//! The range of such a device holds that setpoint too, since most buses apply a commit at once. Its own bus and the adjacent
+//! ones wait for its revert timer. If that would take too long they are *buffers*, which leave all their devices out and hold
+//! their steppers.
 
 use super::{Devices, Driving};
 use crate::Lingering;
 use crate::voting::Dispatch;
 use feederwide_agreement::{Agreement, Stance};
-use feederwide_model::{Device, DeviceKind, DeviceRange, Power, Setpoint};
+use feederwide_model::{Device, DeviceKind, DeviceRange, Power, SessionId, Setpoint};
 
 /// What the setpoints tell a device that it may still hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,7 +38,7 @@ impl Held {
         };
         ends.map(|Power { p, q }| {
             let p = match device.kind {
-                DeviceKind::Solar => p.min(forecast.p_ref.max(forecast.p_max)).max(0.0),
+                DeviceKind::Solar => p.min(forecast.p_ref).max(0.0),
                 DeviceKind::Battery | DeviceKind::Flex => p,
             };
             Power { p, q: device.q_per_p.map_or(q, |ratio| ratio * p) }
@@ -48,13 +49,13 @@ impl Held {
 impl Devices {
     /// Returns whether the problem has changed. Only a bus that has caught up can tell what its devices may hold.
     pub fn review_lingering(&mut self, agreement: &mut Agreement<Dispatch>) -> bool {
-        let may_linger = self.states.iter().any(|state| state.lingering.is_some() || state.held.is_some());
+        let may_linger = self.states.iter().any(|state| state.lingered.is_some() || state.held.is_some());
         let before = (self.stance(), self.awaits_orders);
         self.awaits_orders = may_linger && !agreement.is_caught_up();
         let has_other_ranges = may_linger && !self.awaits_orders && {
             let orders =
                 agreement.may_hold().map(|plans| Vec::from_iter(plans.map(|plan| &plan.setpoints[..])));
-            self.note_orders(orders.as_deref())
+            self.note_orders(orders.as_deref(), agreement.committed() > SessionId(0))
         };
         agreement.set_lingering(self.is_lingering());
         self.is_buffer = agreement.is_buffer();
@@ -62,15 +63,24 @@ impl Devices {
         has_other_ranges || (self.stance(), self.awaits_orders) != before
     }
 
-    /// Takes all the `orders` that the devices can still be following, if those are known. Returns whether that changes the problem.
-    fn note_orders(&mut self, orders: Option<&[&[Option<Setpoint>]]>) -> bool {
+    /// No vote of the session counts any more, so the ranges may shrink in time for the next.
+    pub fn forget_lapsed(&mut self) {
+        self.states.iter_mut().for_each(|state| state.lingered = state.lingering);
+    }
+
+    /// Takes all the `orders` that the devices can still be following, if those are known, and whether the tree
+    /// `has_committed` anything yet. Returns whether that changes the problem.
+    fn note_orders(&mut self, orders: Option<&[&[Option<Setpoint>]]>, has_committed: bool) -> bool {
         let mut is_news = false;
         for (place, state) in self.states.iter_mut().enumerate() {
-            let held = state.lingering.and_then(|lingering| match (lingering, orders) {
+            let held = state.lingered.and_then(|lingering| match (lingering, orders) {
                 (Lingering::Ordered | Lingering::OrderedOrBridged, Some(orders)) => {
-                    let idle = (lingering == Lingering::OrderedOrBridged).then(Setpoint::default);
-                    let told = orders.iter().filter_map(|one| *one.get(place)?);
-                    Held::of(told.flat_map(|told| idle.into_iter().chain([told])))
+                    Held::of(orders.iter().filter_map(|one| *one.get(place)?))
+                }
+                (Lingering::Ordered | Lingering::OrderedOrBridged, None)
+                    if !has_committed && !state.outlasts_wait =>
+                {
+                    None
                 }
                 _ => Some(Held::Anything),
             });
@@ -80,7 +90,7 @@ impl Devices {
     }
 
     fn is_lingering(&self) -> bool {
-        self.states.iter().any(|state| state.held.is_some())
+        self.states.iter().any(|state| state.held.is_some() && state.outlasts_wait)
     }
 
     pub(super) fn stance(&self) -> Stance {
@@ -111,9 +121,9 @@ mod tests {
                 DeviceFacts { cap_mw: Some(0.008), lingering: Some(lingering), ..lost.into() },
             );
             devices.set_condition(0, lost);
-            devices.note_orders(Some(&[&[Some(Power { p: 0.03, q: -0.01 }.into())]]));
+            devices.note_orders(Some(&[&[Some(Power { p: 0.03, q: -0.01 }.into())]]), true);
             let range = devices.problem(&site, &forecast).left_out[0].range;
-            [(0.03, -0.002), (0.01, -0.01)].map(|(p, q)| range.contains(Power { p, q }))
+            [(0.03, -0.002), (0.02, 0.0)].map(|(p, q)| range.contains(Power { p, q }))
         };
         assert_eq!(
             [Lingering::Ordered, Lingering::OrderedOrBridged].map(holds_bridge),

@@ -4,11 +4,8 @@
 //! not vote until it has heard about each one that was in reach before.
 //!
 //! **Devices out of reach** are *left out*: they get no setpoint, and the limits are proved for [all that they may
-//! do](left_out). Such a device may still hold an older setpoint when the bus votes. That is safe, because the bus confirms
-//! its release only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the
-//! device's revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
-//!
-//! If that would take too long, the device [lingers](lingering).
+//! do](left_out). That includes an older setpoint, if one [lingers](lingering) as the session begins. A device that is left
+//! out stays so until the next forecast.
 //!
 //! [`problem`] has what all that does to the problem of a session.
 
@@ -18,14 +15,12 @@ mod problem;
 mod rounding;
 
 pub use left_out::LeftOut;
-pub(crate) use left_out::Pull;
 pub(crate) use problem::Problem;
 pub(crate) use rounding::Sensitivity;
 
 use crate::steppers::{Course, Steering};
 use crate::{DeviceFacts, Lingering};
 use feederwide_model::{Capability, Position, Power, Resolution, Site};
-use left_out::Doubt;
 use lingering::Held;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +70,8 @@ pub(crate) struct Devices {
     pub is_assuming: bool,
     /// Whether they move this bus so far that no proof would cover its own.
     pub are_too_wide: bool,
+    /// How far below and above its limits the bus's voltage is allowed for, in the ranges of fallback curves.
+    excesses_pu: [f64; 2],
     is_buffer: bool,
     /// Whether a device cannot be released, and the bus has yet to learn what it was last told.
     awaits_orders: bool,
@@ -97,11 +94,15 @@ struct State {
     /// The least and the most that it was measured to inject while it would not obey.
     seen: Option<[Power; 2]>,
     lingering: Option<Lingering>,
+    outlasts_wait: bool,
+    /// The most that has lingered while this session was open. News of a range that shrinks would not cross a deep tree in time.
+    lingered: Option<Lingering>,
     /// What that comes to, by the bus's past orders.
     held: Option<Held>,
-    doubt: Doubt,
-    /// How often that has changed in this session.
-    turns: u8,
+    /// Whether a session has found no way to keep the limits at all its sun.
+    strains_limit: bool,
+    /// The end of its real powers that the session solves it at, in place of the likeliest.
+    worst_end: Option<usize>,
     /// The cap that was read back before it fell silent, once that is too long ago to narrow its range.
     former_cap_mw: Option<f64>,
     /// If it has two rates, the session keeps it to the convex part that is nearest to this.
@@ -116,6 +117,7 @@ impl Devices {
             has_changed,
             is_assuming: false,
             are_too_wide: false,
+            excesses_pu: [0.0; 2],
             is_buffer: false,
             awaits_orders: false,
             needs_probe: false,
@@ -159,22 +161,26 @@ impl Devices {
         self.states.iter().map(|state| state.has_answered).collect()
     }
 
-    pub fn recall_answered(&mut self, answered: &[bool]) {
-        self.states.iter_mut().zip(answered).for_each(|(state, &saved)| state.has_answered = saved);
+    /// A device that has answered was given its cap.
+    pub fn recall_answered(&mut self, site: &Site, answered: &[bool]) {
+        for ((state, device), &saved) in self.states.iter_mut().zip(&site.devices).zip(answered) {
+            (state.has_answered, state.former_cap_mw) = (saved, device.fallback_mw.filter(|_| saved));
+        }
     }
 
     /// Takes what bounds a device that is left out. Returns whether that is news.
-    pub fn set_bounds(
-        &mut self,
-        device: usize,
-        DeviceFacts { cap_mw, limits, seen, lingering, .. }: DeviceFacts,
-    ) -> bool {
+    pub fn set_bounds(&mut self, device: usize, facts: DeviceFacts) -> bool {
+        let DeviceFacts { cap_mw, limits, seen, lingering, outlasts_wait, is_handed_back, .. } = facts;
         let Some(state) = self.states.get_mut(device) else { return false };
-        state.former_cap_mw =
-            state.cap_mw.or(state.former_cap_mw).filter(|_| cap_mw.is_none() && seen.is_none());
-        let before = (state.cap_mw, state.capability, state.seen, state.lingering);
-        (state.cap_mw, state.capability, state.seen, state.lingering) = (cap_mw, limits, seen, lingering);
-        before != (cap_mw, limits, seen, lingering)
+        let cap_mw = cap_mw.filter(|_| !is_handed_back);
+        let may_have_aged = cap_mw.is_none() && seen.is_none() && !is_handed_back;
+        let before = (state.cap_mw, state.former_cap_mw, state.capability, state.seen);
+        state.former_cap_mw = state.cap_mw.or(state.former_cap_mw).filter(|_| may_have_aged);
+        state.strains_limit &= cap_mw.is_none();
+        (state.cap_mw, state.capability, state.seen) = (cap_mw, limits, seen);
+        (state.lingering, state.outlasts_wait) = (lingering, outlasts_wait);
+        state.lingered = state.lingered.max(lingering);
+        before != (cap_mw, state.former_cap_mw, limits, seen)
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
@@ -182,7 +188,7 @@ impl Devices {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
-            (state.turns, state.part_near) = Default::default();
+            (state.lingered, state.part_near, state.worst_end) = (state.lingering, None, None);
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {

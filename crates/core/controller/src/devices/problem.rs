@@ -1,5 +1,7 @@
 //! One bus's part of a session's problem, as its devices' conditions have shaped it.
 //!
+//! **Sun.** A solar plant is solved and proved within its sun. An upper bound beyond that is only its cap.
+//!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
@@ -49,9 +51,15 @@ impl Devices {
         let mut parts = Vec::new();
         for (place, (device, range)) in site.devices.iter_mut().zip(&mut forecast.ranges).enumerate() {
             *device = forecast.costs.get(&place).map_or(*device, |offer| offer.of(*device));
-            // A device that cannot be told any setpoint in its range is left out too.
-            let usable = self.states[place].resolution().filter(|_| !self.is_buffer).and_then(|resolution| {
-                let (device, range) = resolution.confine(*device, *range)?;
+            let resolution = self.states[place].resolution().filter(|_| !self.is_buffer);
+            // A device whose published limits leave nothing of its range is left out too.
+            let usable = resolution.and_then(|mut resolution| {
+                let sunlit = device.within_sun(*range);
+                if sunlit.p_max < range.p_max {
+                    resolution.capability.p_max = resolution.capability.p_max.min(range.p_max);
+                }
+                let (device, range) = resolution.confine(*device, sunlit)?;
+                let range = resolution.reaching_a_level(&device, range);
                 let near = self.states[place].part_near;
                 let (part, of_part) = resolution.nearest_part(device, range, near.unwrap_or_default())?;
                 parts.extend(near.map(|_| (place, part)));
@@ -61,7 +69,8 @@ impl Devices {
             (*device, *range) = match usable {
                 Some((_, able, _)) => able,
                 None => {
-                    let one = self.leave_out(place, device, *range, site.line);
+                    let one =
+                        self.leave_out(place, device, *range, forecast.unattended_mw.get(&place).copied());
                     left_out.push(one);
                     device.fixed_at(*range, one.range.expected.p)
                 }

@@ -1,11 +1,13 @@
 //! How the iteration makes room for the ranges of the devices that are left out, and when it gives that up.
 
 use super::Iteration;
-use crate::devices::{LeftOut, Pull};
+use crate::devices::LeftOut;
 use crate::pace::Urgency;
 use crate::voting::{Known, RangeBasis};
 use feederwide_certificate::LATE;
-use feederwide_model::{Declaration, Device, InjectionRange, Instant, Port, Power, Site, Spread};
+use feederwide_model::{
+    Declaration, Device, InjectionRange, Instant, Limit, Port, Power, Reach, Site, Spread,
+};
 use std::time::Duration;
 
 /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. So a session that stays
@@ -27,9 +29,7 @@ const WIDEST_PU: f64 = 0.12;
 /// The same for the magnitude of an exposed balanced bus.
 const WIDEST_BALANCED_PU: f32 = 0.22;
 
-/// The premium, in typical prices, that turns a doubtful device to the other end of its range.
-const TURNING_PREMIUM: f64 = 0.25;
-/// From each of the [`CAUTIONS`] on, the premium below which an inverter is taken to keep the cap that its case gives it.
+/// From each of the [`CAUTIONS`] on, the premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it.
 /// The last is about where wasting power pays, so that the cost cannot be proved.
 const STRAINED_PREMIUMS: [f64; 4] = [f64::NEG_INFINITY, -20.0, -5.0, -1.0];
 
@@ -43,8 +43,12 @@ impl Iteration {
 
     /// Which of the tree's ranges a vote counts on.
     pub fn range_basis(&self) -> RangeBasis {
+        let Spread { exposure, up_to_date, .. } = *self.solver.spread();
+        // The last session's ranges may be gone. A deep tree has no time to wait for that news.
+        let is_marked_by_former =
+            !self.is_deep && exposure != Declaration::default() && up_to_date.contains(&0.0);
         let known = match self.solver.spread().is_none() {
-            _ if self.spreads.awaits_comparison() => Known::Unsure,
+            _ if self.spreads.awaits_comparison() || is_marked_by_former => Known::Unsure,
             true => Known::Unmoved,
             false => Known::These(self.spreads.known_withdrawals()),
         };
@@ -117,7 +121,7 @@ impl Iteration {
         }
     }
 
-    /// After a step: moves each device whose fallback is doubtful to the point that needs least room.
+    /// After a step: lets the left-out devices follow what the prices and the declared voltages say of them.
     pub(super) fn follow_prices(&mut self, site: &Site, urgency: Urgency) {
         let Some(problem) = self.problem.as_ref().filter(|problem| !problem.left_out.is_empty()) else {
             return;
@@ -131,15 +135,23 @@ impl Iteration {
         let strained = STRAINED_PREMIUMS[self.range_reviews.min(if self.is_deep { 2 } else { 3 })];
         for one in &problem.left_out {
             let Power { p, q } = premiums[one.device];
-            let pull = match (p + one.range.q_per_p * q) / self.solver.typical_price() {
-                premium if premium < strained && urgency == Urgency::SessionOpen => Some(Pull::Strained),
-                premium if premium.abs() < TURNING_PREMIUM => None,
-                premium => Some(if premium > 0.0 { Pull::Down } else { Pull::Up }),
-            };
-            has_changed |= self.devices.follow(&site.devices[one.device], one, pull);
+            let premium = (p + one.range.q_per_p * q) / self.solver.typical_price();
+            if premium < strained && urgency == Urgency::SessionOpen {
+                has_changed |= self.devices.expect_case_cap(&site.devices[one.device], one);
+            }
+            if self.solver.spread().exposure.of(Limit::Current) != Reach::Kept {
+                has_changed |=
+                    self.devices.expect_worst_end(site, one, self.solver.operating_point().flow_mw());
+            }
         }
         if has_changed {
             self.solver.reclaim_room();
+        }
+        if problem.left_out.iter().any(|one| site.devices[one.device].has_curve()) {
+            let declared = self.solver.spread().exposure.or(self.solver.estimate().declared());
+            has_changed |= self.devices.allow_for_excesses(declared);
+        }
+        if has_changed {
             self.pose_again(site);
         }
     }

@@ -106,6 +106,7 @@ tagged! {
 
     struct Forecast {
         0 session, 1 energy_price, 2 loss_price, 3 load, 4 phase_loads, 5 ranges, 6 jump_factor, 7 costs, 8 flow_limit,
+        9 unattended_mw,
     };
 
     struct feederwide_model::FlowLimit { 0 import_max_mw, 1 export_max_mw, 2 target_mw, 3 tolerance_mw };

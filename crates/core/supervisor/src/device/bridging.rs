@@ -46,7 +46,7 @@ impl DeviceVisits {
 
     /// What lingers in it, if it `may_hold` this.
     pub(super) fn with_any_bridge(&self, may_hold: Lingering, &Turn { now, terms, .. }: &Turn) -> Lingering {
-        let may_have_one = self.bridged_at.is_some_and(|at| self.lapse.may_linger_unrenewed(at, now, terms));
+        let may_have_one = self.bridged_at.is_some_and(|at| self.lapse.may_have_unrenewed(at, now, terms));
         if may_hold == Lingering::Ordered && may_have_one { Lingering::OrderedOrBridged } else { may_hold }
     }
 

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 /// The columns that are read, with those that every body must have first.
-const COLUMNS: [&str; 16] = [
+const COLUMNS: [&str; 17] = [
     "bus",
     "p_kw",
     "session",
@@ -18,6 +18,7 @@ const COLUMNS: [&str; 16] = [
     "q_kvar",
     "p_min_kw",
     "p_max_kw",
+    "clear_sky_kw",
     "cost_p",
     "cost_pp",
     "capacity_kwh",
@@ -123,6 +124,7 @@ fn row(cells: [Cell<'_>; COLUMNS.len()]) -> Result<Row> {
         q_kvar,
         p_min_kw,
         p_max_kw,
+        clear_sky_kw,
         cost_p,
         cost_pp,
         capacity_kwh,
@@ -137,6 +139,7 @@ fn row(cells: [Cell<'_>; COLUMNS.len()]) -> Result<Row> {
         q_kvar: optional(q_kvar)?,
         p_min_kw: optional(p_min_kw)?,
         p_max_kw: optional(p_max_kw)?,
+        clear_sky_kw: optional(clear_sky_kw)?,
         cost_p: optional(cost_p)?,
         cost_pp: optional(cost_pp)?,
         capacity_kwh: optional(capacity_kwh)?,

@@ -23,10 +23,6 @@ use std::collections::{BTreeMap, BTreeSet};
 /// In the year 5138. A later time was surely meant in milliseconds.
 const LATEST_UNIX_S: f64 = 1e11;
 
-/// What is left of the range of a battery without a reading. A range that ended at 0 would say that it is full or empty, and so
-/// that it stops by itself while it is out of reach.
-const IDLE_KW: f64 = 1e-6;
-
 /// A client may round the ratio of a load to its peak by this much.
 const RATIO_ROUNDING: f64 = 0.005;
 
@@ -140,8 +136,8 @@ impl Submission {
     pub fn idle_unread(&mut self, batteries: &BTreeSet<DeviceId>) -> Vec<DeviceId> {
         let idle = |row: &mut Row| {
             let device = row.device.filter(|device| row.soc.is_none() && batteries.contains(device))?;
-            let (least, most) = row.p_min_kw.zip(row.p_max_kw).filter(|(least, most)| least <= most)?;
-            [row.p_min_kw, row.p_max_kw] = [least, most].map(|kw| Some(kw.clamp(-IDLE_KW, IDLE_KW)));
+            row.p_min_kw.zip(row.p_max_kw).filter(|(least, most)| least <= most)?;
+            [row.p_min_kw, row.p_max_kw] = [Some(0.0); 2];
             row.capacity_kwh = None;
             Some(device)
         };

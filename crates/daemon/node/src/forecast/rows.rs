@@ -30,6 +30,9 @@ pub struct Row {
     /// The device's greatest injection.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub p_max_kw: Option<f64>,
+    /// For a solar plant whose `p_kw` is a plan for less, its sun under a clear sky. It is proved for that while it is silent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clear_sky_kw: Option<f64>,
     /// The device's `cost_p` in this session, in place of its case's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cost_p: Option<f64>,
@@ -143,6 +146,14 @@ impl Row {
         Ok(Some(Charge { capacity_mwh: kwh / KW_PER_MW, soc }))
     }
 
+    /// As in [`Forecast::unattended_mw`].
+    fn unattended_mw(&self) -> Result<Option<f64>> {
+        let clear_mw = self.clear_sky_kw.map(|kw| megawatts("clear_sky_kw", Some(kw))).transpose()?;
+        let p = self.p_kw / KW_PER_MW;
+        let stopped_mw = self.charge()?.filter(|charge| charge.soon_stops(p)).map(|_| 0.0);
+        Ok(clear_mw.filter(|&mw| mw > p.abs()).or(stopped_mw))
+    }
+
     fn load(&self) -> Result<Power> {
         Ok(Power { p: megawatts("p_kw", Some(self.p_kw))?, q: megawatts("q_kvar", self.q_kvar)? })
     }
@@ -170,6 +181,7 @@ pub(super) struct Draft<'a> {
     phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
     costs: BTreeMap<usize, Offer>,
+    unattended_mw: BTreeMap<usize, f64>,
     pub(super) flow_limit: Option<FlowLimit>,
 }
 
@@ -181,6 +193,7 @@ impl<'a> Draft<'a> {
             phase_loads: Vec::new(),
             ranges: vec![None; wanted.devices.len()],
             costs: BTreeMap::new(),
+            unattended_mw: BTreeMap::new(),
             flow_limit: None,
         }
     }
@@ -208,6 +221,7 @@ impl<'a> Draft<'a> {
                 "device {device} has a row already"
             );
             self.costs.extend(offer.map(|offer| (index, offer)));
+            self.unattended_mw.extend(row.unattended_mw()?.map(|mw| (index, mw)));
         } else {
             ensure!(self.load.replace(row.load()?).is_none(), "bus {bus} has a load row already");
         }
@@ -246,6 +260,7 @@ impl<'a> Draft<'a> {
             load,
             ranges: ranges.collect::<Result<_>>()?,
             costs: self.costs,
+            unattended_mw: self.unattended_mw,
             flow_limit: self.flow_limit,
             phase_loads: self.phase_loads,
             jump_factor: submission.jump_factor,

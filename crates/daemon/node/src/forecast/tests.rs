@@ -117,12 +117,10 @@ fn a_battery_without_a_reading_is_idle_but_not_taken_to_stop_by_itself() {
         submission.idle_unread(&batteries.iter().copied().collect());
         forecasts_of(&submission, &sites()).map(|all| all[0].1.ranges[0])
     };
-    for (cells, is_sure) in
-        [("0,-8,8,,", true), ("0,-8,8,20,", true), ("-3,-8,8,,", false), ("3,2,8,,", false)]
+    for (cells, own_mw) in [("0,-8,8,,", 0.0), ("0,-8,8,20,", 0.0), ("-3,-8,8,,", -0.003), ("3,2,8,,", 0.003)]
     {
         let idle = range(cells, &[battery.id]).unwrap();
-        assert!(idle.p_min.abs().max(idle.p_max.abs()) < 1e-8, "{idle:?}");
-        assert_eq!(battery.farthest_fallback_p(idle) == battery.fallback(idle).p, is_sure, "{cells}");
+        assert_eq!((idle.p_min, idle.p_max, battery.fallback(idle).p), (0.0, 0.0, own_mw), "{cells}");
     }
     assert_eq!(range("0,-8,8,,", &[]).unwrap().p_max, 0.008);
     assert_eq!(range("0,-8,8,20,0.5", &[battery.id]).unwrap().p_max, 0.008);
@@ -222,4 +220,14 @@ fn a_row_has_the_number_that_an_editor_shows_even_after_a_cell_of_two_lines() {
     };
     assert_eq!(refusal("n/a"), "row 4: p_kw cannot be `n/a`");
     assert_eq!(refusal("inf"), "row 4: p_kw is inf, not a finite number");
+}
+
+#[test]
+fn a_row_says_what_its_device_may_do_unattended() {
+    let unattended = |cells: &str| {
+        let body = format!("bus,device,p_kw,p_min_kw,p_max_kw,clear_sky_kw,capacity_kwh,soc\n5,70,{cells}\n");
+        from_csv(None, &body).unwrap()[0].1.unattended_mw.get(&0).copied()
+    };
+    let rows = ["2,0,2,8,,", "2,0,2,1,,", "-4,-8,8,,20,1", "-4,-8,8,,20,0.98", "4,-8,8,,20,1"];
+    assert_eq!(rows.map(unattended), [Some(0.008), None, Some(0.0), None, None]);
 }

@@ -77,7 +77,7 @@ fn devices_obey(history: &History, own: &SessionHistory, span_s: Range<f64>) -> 
             .any(|(&device, range)| range.is_assumed && has_setpoint(history, device, span_s.start))
 }
 
-fn has_setpoint(history: &History, device: usize, at_s: f64) -> bool {
+pub fn has_setpoint(history: &History, device: usize, at_s: f64) -> bool {
     let orders = history.sessions.values().flat_map(|own| &own.orders).filter(|order| order.device == device);
     let told_s = orders.filter_map(|order| order.time_s.filter(|&time_s| time_s <= at_s)).reduce(f64::max);
     told_s.is_some_and(|told_s| {

@@ -8,7 +8,9 @@ use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, 
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
-use feederwide_model::{Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance};
+use feederwide_model::{
+    Device, DeviceRange, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -39,6 +41,11 @@ pub fn judge(
     let mut assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
     if let Some(order) = &allowances.order {
         super::orders::pose(history, session, order, faults, &mut assumed);
+    }
+    if let Some(steps) = allowances.step_mw.map(Resolution::uniform) {
+        for (range, (_, device)) in assumed.ranges.iter_mut().zip(history.case.network().devices()) {
+            *range = steps.reaching_a_level(device, device.within_sun(*range));
+        }
     }
     let as_given = Problem::new(history.case.network(), history.tree, &assumed);
     let capped = as_given.with_caps(&own.other_caps);
@@ -370,7 +377,9 @@ impl SessionCheck<'_> {
                 state.map(|state| (problem.terminal_voltage(state, bus, device) - setpoint.v_pu).abs());
             worst_pu = worst_pu.into_iter().chain(error_pu).reduce(f64::max);
             let miss_pu = error_pu.filter(|&error| error > tolerance::CURVE_PU);
-            if let Some(fault) = fault_of(setpoint, device, range, miss_pu) {
+            if let Some(fault) =
+                fault_of(setpoint, device, range, self.allowances.step_mw.unwrap_or(0.0), miss_pu)
+            {
                 self.breach(Promise::Converged, format!("device {} {fault}", device.id));
             }
         }
@@ -588,10 +597,18 @@ fn powers(setpoints: &[Setpoint]) -> Vec<Power> {
 }
 
 /// What is wrong with the cap or the curve of a setpoint whose curve may have been found to miss by `miss_pu`.
-fn fault_of(setpoint: Setpoint, device: &Device, range: DeviceRange, miss_pu: Option<f64>) -> Option<String> {
+fn fault_of(
+    setpoint: Setpoint,
+    device: &Device,
+    range: DeviceRange,
+    step_mw: f64,
+    miss_pu: Option<f64>,
+) -> Option<String> {
     let steepest = if device.has_curve() { STEEPEST_SLOPE * device.s_max_mva } else { 0.0 };
     let rests_at_p = |cap: f64| {
-        device.may_be_uncapped(range) && (cap.min(range.p_ref) - setpoint.p).abs() <= tolerance::DEVICE_MW
+        let is_next_step = range.p_max == range.p_ref && cap <= range.p_ref + step_mw;
+        (device.may_be_uncapped(range) || is_next_step)
+            && (cap.min(range.p_ref) - setpoint.p).abs() <= tolerance::DEVICE_MW
     };
     if !setpoint.cap.is_none_or(rests_at_p) {
         Some("has a cap that does not hold it at the proved point".to_owned())

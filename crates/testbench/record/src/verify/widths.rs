@@ -3,10 +3,12 @@
 //! A controller that has had no fault since it last gave a device a setpoint knows that device's cap, curve and orders. One that
 //! has had a fault may have lost all that, or have found the device defective. Only the rating and the sun then bound the range.
 
+use super::applied::has_setpoint;
 use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
+use crate::AFTERMATH_S;
 use feederwide_model::tolerance::{DEADLINE, DEVICE_MW};
-use feederwide_model::{Device, DeviceKind, DeviceRange, InjectionRange, Power, Session, Setpoint};
+use feederwide_model::{Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session, Setpoint};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A cap is read back in the steps of its register, which may be this share of the rating.
@@ -67,11 +69,23 @@ fn too_wide(
         let possible = if may_be_unsure {
             anything(device, forecast)
         } else {
-            // A setpoint may linger only behind buffers, and `left_out` sees that those are needed.
+            // A setpoint may linger for long only behind buffers, and `left_out` sees that those are needed.
             let has_buffers = !history.neighbours(bus).chain([bus]).any(|bus| commanded.contains(&bus));
-            past.known(device, forecast, span_s.end, has_buffers)
+            let mut declared = own.exposed.iter().chain(&own.exceeded);
+            let may_leave_band =
+                declared.any(|one| one.bus == history.bus_id(bus) && one.limit != Limit::Current);
+            let lately_s = span_s.start - AFTERMATH_S;
+            let may_hold = has_buffers || since_s > lately_s || has_setpoint(history, at, lately_s);
+            past.known(device, forecast, span_s.end, may_hold, may_leave_band)
         };
-        is_within(&claimed.of(device).corners(), &possible, DEVICE_MW + STEP_SHARE * device.s_max_mva)
+        // The far corners of the step to a held setpoint come with the shape of a range.
+        let range = claimed.of(device);
+        let unheld = InjectionRange { to_held: Power::default(), ..range }.corners();
+        is_within(
+            &[&unheld[..], &[range.held()]].concat(),
+            &possible,
+            DEVICE_MW + STEP_SHARE * device.s_max_mva,
+        )
     };
     own.ranges.iter().find(|&(&at, claimed)| !is_explained(at, claimed)).map(|(&at, _)| at)
 }
@@ -79,7 +93,7 @@ fn too_wide(
 fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
     let rating = device.s_max_mva;
     let [least, most] = match device.kind {
-        DeviceKind::Solar => [0.0, forecast.p_ref.max(forecast.p_max)],
+        DeviceKind::Solar => [0.0, forecast.p_ref],
         DeviceKind::Battery | DeviceKind::Flex => [-rating, rating],
     };
     vec![Power { p: least, q: -rating }, Power { p: most, q: rating }]
@@ -87,12 +101,19 @@ fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
 
 impl Past {
     /// The extremes of what the device may do `at_s`, for all that its controller knows.
-    fn known(&self, device: &Device, forecast: DeviceRange, at_s: f64, may_hold: bool) -> Vec<Power> {
+    fn known(
+        &self,
+        device: &Device,
+        forecast: DeviceRange,
+        at_s: f64,
+        may_hold: bool,
+        may_leave_band: bool,
+    ) -> Vec<Power> {
         let is_fresh =
             self.told_s.is_some_and(|told_s| at_s < told_s + InjectionRange::CAP_LIFETIME.as_secs_f64());
         let mut released =
             InjectionRange::without_setpoint(device, forecast, device.fallback_mw.filter(|_| is_fresh));
-        if device.has_curve() && self.told_s.is_none() {
+        if device.has_curve() && (self.told_s.is_none() || may_leave_band) {
             released = released.with_any_curve(device);
         }
         let held = self.setpoints.iter().filter(|_| may_hold);

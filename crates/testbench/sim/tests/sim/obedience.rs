@@ -61,8 +61,9 @@ fn a_lost_inverter_is_proved_at_its_sun_and_not_at_its_limit_on_export() {
 
 #[test]
 fn a_lost_battery_that_is_full_is_not_proved_to_charge() {
-    let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,-20,,0,40";
-    assert_limits_hold(&small_case(None, SOLAR_AND_BATTERY, forecast), &losing(1, 2));
+    let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,-20,,-40,40";
+    let full = [(1, Charge { capacity_mwh: 0.1, soc: 1.0 })].into();
+    assert_limits_hold(&small_case(None, SOLAR_AND_BATTERY, forecast).with_charges(full), &losing(1, 2));
 }
 
 #[test]
@@ -232,7 +233,7 @@ fn with_room_for_either_cap(r_and_x: &str) -> Case {
     small_case(Some(&buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20").with_solar_fallback(0.01)
 }
 
-/// All the sun would move the other inverter out of its dead band, so that is wider above until the lost one answers.
+/// Less than all the sun would move the other inverter out of its dead band, so that is wider below until the lost one answers.
 #[test]
 fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let case = with_room_for_either_cap("0.2,0.1").with_curves();
@@ -241,7 +242,7 @@ fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
     let Trial { summary, record, .. } = passed(&case, &with_script(&(lost + &wiped)));
     assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     let of_other = record.setpoints.iter().filter(|row| row.device == DeviceId(1));
-    let curves = of_other.map(|row| (row.setpoint.slope > 0.0, row.setpoint.widening_pu[1] > 0.009));
+    let curves = of_other.map(|row| (row.setpoint.slope > 0.0, row.setpoint.widening_pu[0] > 0.009));
     assert_eq!(Vec::from_iter(curves), [(true, false), (true, true), (true, false)]);
     assert_eq!(marks(&record), [false]);
 }

@@ -54,12 +54,18 @@ fn a_silent_device_goes_on_drawing_although_its_forecast_bars_that() {
 
 #[test]
 fn a_silent_inverter_keeps_the_room_of_the_setpoint_that_it_still_holds() {
-    let case = fork(["solar,250,,-40,10,50", PLANT], ["200,,0,200"; 2]).with_solar_fallback(0.01);
+    let case = fork(["solar,250,,-15,10,50", "battery,250,,35,10,50"], ["200,,0,200", "0,,0,200"])
+        .with_solar_fallback(0.01);
+    let bound = FlowLimit { export_max_mw: Some(0.16), ..FlowLimit::default() };
+    let case = changed(case, 1..=3, |conditions| {
+        conditions.flow_limits = [(1, bound)].into();
+        conditions.loads[0].p = 2.0;
+    });
     let lost = script("who = { devices = [0] }; session = 1; after_s = 299", "'unreachable'");
     let record = passed(&case, &with_script(&lost)).record;
     let found = problem_of(&case, 2).assess(&[told(&record, 1, 0).power(), told(&record, 2, 1).power()]);
     assert!(found.worst_excess <= 1.0, "{found}");
-    assert!(told(&record, 3, 1).p > 0.19, "the room is free once the setpoint has run out");
+    assert!(told(&record, 3, 1).p > 0.18, "the room is free once the setpoint has run out");
 }
 
 #[test]
@@ -68,7 +74,8 @@ fn a_target_is_met_beside_a_silent_battery_that_does_what_it_prefers() {
     let target = FlowLimit { target_mw: Some(0.15), ..FlowLimit::default() };
     let case = changed(case, 1..=3, |conditions| conditions.flow_limits = [(0, target)].into());
     let other = told(&passed(&case, &losing(0, 2)).record, 3, 1).power();
-    let found = problem_of(&case, 3).assess(&[Power { p: -0.06, q: 0.0 }, other]);
+    let found =
+        problem_of(&case, 3).with_fixed([(0, -0.06)]).problem().assess(&[Power { p: -0.06, q: 0.0 }, other]);
     assert!(found.worst_excess <= 1.0, "{found}");
 }
 

@@ -257,6 +257,7 @@ impl Case {
             ranges: conditions.ranges[devices].to_vec(),
             jump_factor: conditions.jump_factors.get(&bus).copied(),
             flow_limit: conditions.flow_limits.get(&bus).copied(),
+            unattended_mw: BTreeMap::new(),
         }
     }
 

@@ -152,10 +152,8 @@ fn known_issue_a_forgotten_device_that_answers_in_a_session_keeps_its_wide_range
     assert_recovers("found-again-in-a-session", with_witnesses(70, Profile::Radio, 13, 671002782));
 }
 
-/// Room for two silent loads costs 42%. The bound is credited for their linear swing, which is about 2% above the true one.
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_costly_room_is_credited_beyond_what_the_ranges_need() {
+fn a_commit_with_costly_room_for_two_silent_loads_is_within_its_tolerance() {
     assert_recovers("room-that-costs-much", with_witnesses(20, Profile::Uniform, 4, 671006400));
 }
 
