@@ -1,6 +1,6 @@
 # The publisher's memory, and the edition
 
-`publish` saves each session before it sends it, and every forecast may name its table. The edition is what keeps two tables out of one commit. The memory keeps that from costing sessions, and keeps the readings of a host that dies.
+`publish` saves each session before it sends it, and every forecast names its table. The edition is what keeps two tables out of one commit. The memory keeps that from costing sessions, and keeps the readings of a host that dies.
 
 ## The problem
 
@@ -18,7 +18,7 @@ It is a token in the API, which the node hashes to 64 bits. It joins `SessionHea
 
 | question | chosen | set aside, without building it |
 | --- | --- | --- |
-| Is it required? | No: none is an edition of its own. | Requiring it breaks every existing client. |
+| Is it required? | [Yes, of a client that posts part of a tree.](bugs/two-tables-without-an-edition-were-mixed.md) | It was optional at first, to keep existing clients, whose tables could then be mixed. |
 | Does none match any? | No. A session that is sent partly by `publish` and partly by another client fails, with its cause. | That needs a field in every vote, merged along the tree, and leaves the mixing open to exactly the clients that cause it. |
 | Where is it saved? | In the forecast's record and the header. | In `Forecast`, as the jump factor is. The solver's saved state holds that, and would have changed for a value that it never reads. |
 
@@ -70,4 +70,4 @@ In "Try failing a session whose forecast comes in two versions", such a bus chan
 
 It also breaks a promise that clients rely on: a refused post changes nothing (`a_bad_forecast_is_refused_and_leaves_no_trace` fails).
 No rule can do better. Let host A get table 1 and refuse table 2, and let B then get its rows. If those are of table 1 the session must commit, and if of table 2 it must not, yet no host can tell which.
-So the attempt was reverted, and `known_issue_two_tables_without_editions_are_mixed` keeps the case.
+So the attempt was reverted, and such a client is refused.

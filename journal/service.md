@@ -17,6 +17,8 @@ Users had to write their own loop. `publish` told only of the delivery, nothing 
 
 Only the last was built. In its test the active copy is frozen just after an issue, and the other took over 4 s later with the same session.
 
+The claim later came to depend on [the loop's progress](bugs/a-hung-service-kept-its-claim.md), and on [no wall clock](bugs/a-spare-service-with-a-fast-clock-spoilt-every-session.md). A locked ledger is [left behind](bugs/a-frozen-service-locked-the-other-out.md).
+
 ## Data
 
 A region of 120,000 buses on 1,000 hosts with standbys, with one process standing in for all of them on loopback:

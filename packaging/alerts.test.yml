@@ -158,8 +158,8 @@ tests:
       - { series: 'feederwide_assumed_devices{job="feederwide", instance="b"}', values: 0 2x5 }
       - { series: 'feederwide_exposed_limits{job="feederwide", instance="b"}', values: 0 3x35 }
     alert_rule_test:
-      - { eval_time: 30m, alertname: LimitsExposed, exp_alerts: [] }
-      - eval_time: 31m
+      - { eval_time: 5m, alertname: LimitsExposed, exp_alerts: [] }
+      - eval_time: 6m
         alertname: LimitsExposed
         exp_alerts:
           - exp_labels: { job: feederwide, severity: ticket }

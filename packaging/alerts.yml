@@ -73,7 +73,7 @@ groups:
       # That is usual for a while on a feeder at its limits.
       - alert: LimitsExposed
         expr: sum by (job) (feederwide_exposed_limits) > 0
-        for: 30m
+        for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Left-out devices may break {{ $value }} limits, if they do not do what is expected." }
 

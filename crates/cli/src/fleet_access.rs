@@ -45,6 +45,22 @@ impl FleetAccess {
         self.with_route(Fleet::read_with_idle_hosts(&self.roster)?, false)
     }
 
+    /// The same for the history, which each of those is asked for directly.
+    pub fn open_whole(&self) -> Result<(Fleet, Route)> {
+        self.with_route(Fleet::read_with_idle_hosts(&self.roster)?, true)
+    }
+
+    /// Where to read the archive. A reader need not be able to write there.
+    pub fn archive_dir(&self) -> Result<PathBuf> {
+        if let Some(named) = &self.memory {
+            named.metadata().with_context(|| format!("--memory {}", named.display()))?;
+        }
+        let beside = self.roster.join(MEMORY_DIR);
+        let may_be_beside =
+            beside.join(feederwide_service::history::ARCHIVE_FILE).try_exists().unwrap_or(true);
+        Ok(if self.memory.is_none() && may_be_beside { beside } else { self.memory_dir() })
+    }
+
     fn with_route(&self, fleet: Fleet, asks_hosts: bool) -> Result<(Fleet, Route)> {
         self.broker.as_deref().map(PublisherLogin::read).transpose()?;
         let mut route = Route { clients: Vec::new(), broker: self.broker.clone() };

@@ -39,14 +39,15 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let question = args.question().map_err(bad_input)?;
-    let (fleet, route) = args.hosts.open(true).map_err(bad_input)?;
+    let (fleet, route) = args.hosts.open_whole().map_err(bad_input)?;
+    let memory = args.hosts.archive_dir().map_err(bad_input)?;
     let out: Box<dyn Write> = match &args.out {
         Some(path) => {
             Box::new(File::create(path).with_context(|| path.display().to_string()).map_err(bad_input)?)
         }
         None => Box::new(std::io::stdout()),
     };
-    let totals = question.answer(&fleet, &route, &args.hosts.memory_dir(), out).map_err(bad_input)?;
+    let totals = question.answer(&fleet, &route, &memory, out).map_err(bad_input)?;
     eprintln!("{} rows.", totals.rows);
     for (why, kwh) in totals.curtailed_kwh.iter().filter(|(_, kwh)| **kwh > 0.0) {
         eprintln!("  {kwh:.3} kWh curtailed: {why}");
@@ -54,7 +55,10 @@ pub fn run(args: &Args) -> Result<Exit> {
     if totals.missing.is_empty() {
         return Ok(Exit::Success);
     }
-    eprintln!("The rows of {} hosts are missing, in part or in whole.", totals.missing.len());
+    eprintln!(
+        "The rows of {} hosts or other sources are missing, in part or in whole.",
+        totals.missing.len()
+    );
     totals.missing.iter().take(NAMED_HOSTS_MAX).for_each(|(host, why)| eprintln!("  {host}: {why}"));
     Ok(Exit::CheckFailed)
 }

@@ -9,7 +9,8 @@ use feederwide_model::Session;
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Submission};
 use feederwide_publish::{
-    Batch, Earlier, Fleet, Memory, Outcome, Request, SunSources, Verdict, now_unix_s, plan_for_high_sun,
+    Batch, Earlier, Fleet, Loads, Memory, Outcome, Request, SunSources, Verdict, now_unix_s,
+    plan_for_high_sun,
 };
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -73,9 +74,9 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let (fleet, route) = args.hosts.open(args.history || args.outcome).map_err(bad_input)?;
-    let tables = args.tables(&fleet).map_err(bad_input)?;
+    let mut tables = args.tables(&fleet).map_err(bad_input)?;
     let mut memory = args.memory().map_err(bad_input)?;
-    let forecast = match args.issue(&fleet, &route.clients, &tables, &mut memory).map_err(bad_input)? {
+    let forecast = match args.issue(&fleet, &route.clients, &mut tables, &mut memory).map_err(bad_input)? {
         Ok(forecast) => forecast,
         Err(first_unix_s) => {
             say!(
@@ -85,6 +86,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             return Ok(Exit::CheckFailed);
         }
     };
+    tables.follow(&fleet, &forecast, or_forget(memory.loads())).map_err(bad_input)?;
     let batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
     say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
     let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
@@ -109,6 +111,15 @@ struct Tables {
 }
 
 impl Tables {
+    /// Holds any provisional table to the `loads`, as the real `forecast` leaves them.
+    fn follow(&mut self, fleet: &Fleet, forecast: &Submission, mut loads: Loads) -> Result<()> {
+        loads.note(forecast);
+        self.provisional
+            .iter_mut()
+            .try_for_each(|table| loads.complete(fleet, table))
+            .context("--provisional")
+    }
+
     /// The messages of the `forecast` that was issued for the real one, and then any provisional ones.
     fn batches(&self, fleet: &Fleet, forecast: &Submission) -> Result<Vec<Batch>> {
         let issued_unix_s = forecast.issued_unix_s;
@@ -154,14 +165,16 @@ impl Args {
         &self,
         fleet: &Fleet,
         clients: &[Client],
-        tables: &Tables,
+        tables: &mut Tables,
         memory: &mut Memory,
     ) -> Result<Result<Submission, f64>> {
         let request = Request::of(&tables.real);
         let earlier = match or_forget(memory.recall(&request, now_unix_s())) {
             Some(earlier) => earlier,
             None => {
-                let mut planned = tables.real.clone();
+                let (mut planned, loads) = (tables.real.clone(), or_forget(memory.loads()));
+                loads.complete(fleet, &mut planned).with_context(|| self.table.display().to_string())?;
+                tables.follow(fleet, &planned, loads)?;
                 let sun = self.plan(fleet, clients, &mut planned, memory)?;
                 // The 60 seconds begin only now.
                 let now_unix_s = now_unix_s();

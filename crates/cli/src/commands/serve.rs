@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let same_hosts = hosts.clone();
     let fleet = Box::new(move || hosts.open(true));
     feederwide_service::run(Settings {
-        fleet_for_orders: Box::new(move || same_hosts.open_for_orders()),
+        whole_fleet: Box::new(move || same_hosts.open_whole()),
         forecasts,
         memory,
         period_s,

@@ -7,14 +7,14 @@ use crate::support::{Bench, Running, assert_says, curl, unix_s, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 
-struct Service {
-    process: Running,
-    url: String,
+pub struct Service {
+    pub process: Running,
+    pub url: String,
 }
 
 impl Service {
     /// It listens beside a host, on a port of its own, since two tests can draw the same address.
-    fn start(bench: &Bench, beside: &Host, options: &str) -> Self {
+    pub fn start(bench: &Bench, beside: &Host, options: &str) -> Self {
         let address = std::net::TcpListener::bind((beside.ip(), 0)).unwrap().local_addr().unwrap();
         let process = bench
             .start(&format!("serve bundles --energy-price 80 --loss-price 50 --listen {address} {options}"));
@@ -23,22 +23,22 @@ impl Service {
         service
     }
 
-    fn get(&self, path: &str) -> String {
+    pub fn get(&self, path: &str) -> String {
         curl(&[&format!("{}{path}", self.url)]).1
     }
 
-    fn sessions(&self) -> Vec<Value> {
+    pub fn sessions(&self) -> Vec<Value> {
         serde_json::from_str(&self.get("/v1/sessions")).unwrap()
     }
 
-    fn wait_for_applied(&self, count: usize) {
+    pub fn wait_for_applied(&self, count: usize) {
         wait_until("sessions are applied", || {
             self.sessions().iter().filter(|one| one["outcome"] == "applied").count() >= count
         });
     }
 }
 
-fn put_latest(bench: &Bench, text: &str) {
+pub fn put_latest(bench: &Bench, text: &str) {
     std::fs::create_dir_all(bench.path("forecasts")).unwrap();
     bench.write("forecasts/latest.csv", text);
 }

@@ -114,6 +114,15 @@ fn centres(hosts: &[Host]) -> Vec<u64> {
 }
 
 #[test]
+fn a_switched_out_host_is_asked_for_its_history() {
+    let (bench, hosts) = two_feeders("--links lan");
+    change(&bench, &hosts, "--open 1");
+    let said = bench.exits("history bundles --device 9", 1);
+    assert!(said.contains(hosts[3].name()), "{said}");
+    bench.refuses("history bundles --memory mistyped", "--memory mistyped");
+}
+
+#[test]
 fn a_load_transfer_touches_three_hosts_and_the_next_session_commits() {
     let (bench, hosts) = two_running_feeders("--links lan");
     assert_eq!(centres(&hosts), [5, 17]);

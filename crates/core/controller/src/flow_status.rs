@@ -1,10 +1,10 @@
 //! How a bounded flow of real power stands under a commit.
 
-use feederwide_model::{FlowLimit, KW_PER_MW, Spread};
+use feederwide_model::{FlowLimit, KW_PER_MW, SessionId, Spread};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// By the bus's estimate when it voted. Only the bounds are proved, and not the room that is left within them.
+/// By the bus's estimate when it heard of the commit. Only the bounds are proved, and not the room that is left within them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FlowStatus {
     /// What arrives. An export is negative.
@@ -17,12 +17,23 @@ pub struct FlowStatus {
     pub target_kw: Option<f64>,
 }
 
-/// What a vote keeps for the status: the bounds less the room that left-out devices may take, and the flow.
+/// The flow as a bus estimated it when it heard of a commit. Its vote may be older than all news of the session's loads.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CommittedFlow {
+    pub session: SessionId,
+    /// Whether the bus was then solving on provisional rows.
+    pub is_provisional: bool,
+    pub flow_mw: f64,
+}
+
+/// A commit proves that the flow is within its `limit`, to the tolerance of that.
+pub(crate) fn within(limit: FlowLimit, estimated_mw: f64) -> f64 {
+    limit.bounds().fold(estimated_mw, |mw, bound| mw - bound.kind.sign() * bound.excess_mw(mw).max(0.0))
+}
+
+/// What a vote's record holds: the bounds less the room that left-out devices may take, and the flow.
 pub(crate) fn as_voted(limit: FlowLimit, estimated_mw: f64, spread: &Spread) -> (FlowLimit, f64) {
-    // A commit proves that it is within them, to their tolerance.
-    let flow_mw =
-        limit.bounds().fold(estimated_mw, |mw, bound| mw - bound.kind.sign() * bound.excess_mw(mw).max(0.0));
-    (limit.narrowed(spread.flow_mw.map(|swing| swing.linear.into())), flow_mw)
+    (limit.narrowed(spread.flow_mw.map(|swing| swing.linear.into())), within(limit, estimated_mw))
 }
 
 impl FlowStatus {

@@ -235,7 +235,8 @@ impl Forecasts {
         session > newest && session.is_number_held(&known, known.iter().copied().fold(newest, SessionId::max))
     }
 
-    fn newest_real(&self) -> Option<&ForecastRecord> {
+    /// The real one that was issued last.
+    pub fn newest_real(&self) -> Option<&ForecastRecord> {
         self.iter().find(|kept| kept.kind == ForecastKind::Real)
     }
 

@@ -3,7 +3,8 @@
 use crate::{MeterState, Phase};
 use feederwide_link::LinkStatus;
 use feederwide_model::{
-    BusId, DeviceId, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session, SessionId, Setpoint, Site,
+    BusId, DeviceId, Edition, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session, SessionId,
+    Setpoint, Site,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,6 +27,9 @@ pub struct Status {
     /// The last two with their times of issue.
     #[serde(skip)]
     pub forecast_ids: (SessionId, SessionId),
+    /// The session that it is solving, and the table that its tree has for that.
+    #[serde(skip)]
+    pub edition: Option<(SessionId, Edition)>,
     /// Whether it is solving on a provisional forecast, because the real one has not come.
     pub is_provisional: bool,
     /// How far that session has come.
@@ -45,6 +49,9 @@ pub struct Status {
     /// leaves all its devices out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buffering: Option<Applied>,
+    /// Its part in the newest commit, while it has yet to apply that for any other reason.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaiting: Option<Applied>,
     /// Why the session failed, or what is holding it up.
     pub reason: Option<String>,
     /// The same as one of a few kinds.
@@ -83,6 +90,11 @@ impl Status {
         self.applied.as_ref().or(self.buffering.as_ref())
     }
 
+    /// Its part in the newest commit that it knows of. Other buses may apply that already, so its marks count.
+    pub fn newest_part(&self) -> Option<&Applied> {
+        self.committed().or(self.awaiting.as_ref())
+    }
+
     /// Of a bus whose controller is not known to run anywhere, when `session` is due to be reported.
     pub fn without_controller(site: &Site, session: SessionId) -> Self {
         let down = |&neighbour| LinkStatus {
@@ -100,6 +112,7 @@ impl Status {
             issued_unix_ms: session.issued_ms(),
             forecast: session.number(),
             forecast_ids: (session, SessionId(0)),
+            edition: None,
             provisional_forecast: Session(0),
             is_provisional: false,
             phase: Phase::InDoubt,
@@ -109,6 +122,7 @@ impl Status {
             residual: None,
             applied: None,
             buffering: None,
+            awaiting: None,
             reason: Some("its host has no lease, and knows of no other that runs the bus".to_owned()),
             cause: Some(Cause::NoLease),
             clock_error_s: None,

@@ -103,7 +103,7 @@ impl Bus {
         controller.clock_error_s = controller.clock_error_s.map(|error_s| error_s + corrected_s);
         if shard.is_displaced() {
             (controller.phase, controller.applied, controller.held_up_by) = (Phase::Displaced, None, None);
-            (controller.buffering, controller.lacks_setpoints) = (None, false);
+            (controller.buffering, controller.awaiting, controller.lacks_setpoints) = (None, None, false);
             controller.is_joining = false;
         } else if !shard.may_act(now) {
             return None;

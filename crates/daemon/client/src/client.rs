@@ -2,6 +2,7 @@
 
 use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
+use feederwide_model::DeviceId;
 use feederwide_node::briefing::Briefing;
 use feederwide_node::orders::OrderReport;
 use feederwide_node::{
@@ -10,9 +11,10 @@ use feederwide_node::{
 use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
 use serde::de::IgnoredAny;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +42,16 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 #[derive(Debug, thiserror::Error)]
 #[error("it keeps no history")]
 pub struct NoHistory;
+
+/// A view of a node's history.
+pub struct HistoryAnswer {
+    /// Its rows.
+    pub csv: String,
+    /// The present time, by the clock which stamps them.
+    pub date: Option<SystemTime>,
+    /// Up to when the node has dropped its samples, or 0.
+    pub dropped_until_s: i64,
+}
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
 #[derive(Clone)]
@@ -163,19 +175,29 @@ impl Client {
         Ok(Snapshot { node, buses: buses_in(&self.get("/v1/buses", LONG_ANSWER_BYTES_MAX).await?)? })
     }
 
-    /// Its history from this time on, as CSV. That is stamped by its own clock, so it is an error if the clock is wrong.
+    /// Its history from this time on, as CSV. It is an error if the clock which stamps that is wrong.
     pub async fn history(self, since_unix_s: f64) -> Result<String> {
-        let _seat = self.transport.seats.acquire().await?;
-        let path = format!("/v1/history.csv?since_unix_s={since_unix_s}");
-        let answer = self.request(Method::GET, &path).send().await?;
-        ensure!(answer.status() != StatusCode::NOT_FOUND, NoHistory);
-        let answer = answer.error_for_status()?;
-        let date =
-            answer.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+        let HistoryAnswer { csv, date, .. } =
+            self.history_at(&format!("/v1/history.csv?since_unix_s={since_unix_s}")).await?;
         if let Some(error) = date.map(|date| date.elapsed().unwrap_or_else(|ahead| ahead.duration())) {
             ensure!(error <= HISTORY_CLOCK_ERROR_MAX, "its clock is {} s from this one", error.as_secs());
         }
-        Ok(String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?)
+        Ok(csv)
+    }
+
+    async fn history_at(&self, path: &str) -> Result<HistoryAnswer> {
+        let _seat = self.transport.seats.acquire().await?;
+        let answer = self.request(Method::GET, path).send().await?;
+        ensure!(answer.status() != StatusCode::NOT_FOUND, NoHistory);
+        let answer = answer.error_for_status()?;
+        let header = |name: &str| answer.headers().get(name)?.to_str().ok();
+        let date = header(DATE.as_str()).and_then(|date| httpdate::parse_http_date(date).ok());
+        let dropped_until_s = header(feederwide_node::DROPPED_UNTIL_HEADER).map_or(Ok(0), str::parse)?;
+        Ok(HistoryAnswer {
+            csv: String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?,
+            date,
+            dropped_until_s,
+        })
     }
 
     /// Its batteries' charge. Given a time of issue, also that session's outcome, for which it may `wait`.
@@ -206,12 +228,17 @@ impl Client {
         }
     }
 
-    /// The account of its devices over a `span` of time, as CSV.
-    pub async fn account(self, span: std::ops::Range<i64>, step_s: i64) -> Result<String> {
-        let _seat = self.transport.seats.acquire().await?;
-        let path =
-            format!("/v1/account.csv?since_unix_s={}&until_unix_s={}&step_s={step_s}", span.start, span.end);
-        Ok(String::from_utf8(self.get(&path, LONG_ANSWER_BYTES_MAX).await?)?)
+    /// The account of one `device` or all over a `span` of time.
+    pub async fn account(
+        self,
+        span: Range<i64>,
+        step_s: i64,
+        device: Option<DeviceId>,
+    ) -> Result<HistoryAnswer> {
+        let (Range { start, end }, only) =
+            (span, device.map(|device| format!("&device={device}")).unwrap_or_default());
+        let path = format!("/v1/account.csv?since_unix_s={start}&until_unix_s={end}&step_s={step_s}{only}");
+        self.history_at(&path).await
     }
 
     /// Posts the JSON body of an operator's orders once, and returns how the node's devices stand.

@@ -6,6 +6,6 @@ mod client;
 mod snapshot;
 mod summaries;
 
-pub use client::{Client, NoHistory, Transport, ask_all};
+pub use client::{Client, HistoryAnswer, NoHistory, Transport, ask_all};
 pub use snapshot::Snapshot;
 pub use summaries::Summaries;

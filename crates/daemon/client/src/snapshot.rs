@@ -110,6 +110,6 @@ fn session_problem(bus: &BusStatus) -> Option<String> {
 }
 
 fn missing_forecast(bus: &BusStatus) -> Option<String> {
-    let session = bus.applied.as_ref().filter(|applied| applied.is_provisional)?.session;
+    let session = bus.committed().filter(|applied| applied.is_provisional)?.session;
     Some(format!("bus {} had no forecast for session {session}, and used its provisional one", bus.bus))
 }

@@ -5,7 +5,7 @@
 pub mod access;
 pub mod commands;
 pub mod exit;
-mod log;
+pub mod log;
 pub mod output;
 
 use feederwide_controller::WireVersions;

@@ -21,13 +21,15 @@ struct Backlog {
     dropped_lines: u64,
 }
 
+/// Each write to a reference is one line.
 pub struct Log {
     lines: SyncSender<Vec<u8>>,
     backlog: Arc<(Mutex<Backlog>, Condvar)>,
 }
 
 impl Log {
-    pub fn start() -> io::Result<Self> {
+    /// Once the reader has caught up, `tell_dropped` gets the number of lines that it has missed.
+    pub fn start(tell_dropped: fn(u64)) -> io::Result<Self> {
         let (lines, queue) = sync_channel::<Vec<u8>>(BACKLOG_LINES_MAX);
         let log = Self { lines, backlog: Arc::default() };
         let shared = Arc::clone(&log.backlog);
@@ -39,7 +41,7 @@ impl Log {
             let lines = if backlog.bytes == 0 { std::mem::take(&mut backlog.dropped_lines) } else { 0 };
             drop(backlog);
             if lines > 0 {
-                tracing::warn!(lines, "lines of this log were dropped, because it was not being read");
+                tell_dropped(lines);
             }
         };
         thread::Builder::new().name("log".into()).spawn(move || queue.into_iter().for_each(write))?;

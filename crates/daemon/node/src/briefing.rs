@@ -1,13 +1,13 @@
 //! What a publisher needs of a node: its batteries' charge before a session, and how the session has ended.
 
 use crate::BusStatus;
-use feederwide_controller::{Applied, Cause, Phase};
-use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
+use feederwide_controller::{Applied, Phase};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 
-pub use feederwide_controller::FlowStatus;
+pub use feederwide_controller::{Cause, FlowStatus};
 
 /// The answer to `GET /v1/briefing`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub use feederwide_controller::FlowStatus;
 pub struct Briefing {
     /// The newest session that any of its buses has heard of.
     pub session: Session,
+    /// The time by which it judges forecasts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unix_s: Option<f64>,
     /// The state of charge of each battery that gave one at its last visit.
     pub charges: BTreeMap<DeviceId, f64>,
     /// How the session that was asked about stands at the buses that run here.
@@ -22,7 +25,7 @@ pub struct Briefing {
     /// The flows that it has bounded there, if it is committed.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub flows: BTreeMap<BusId, FlowStatus>,
-    /// What its commit does not prove, at each of those buses that has any such thing.
+    /// What its commit does not prove, at each of those buses that has any such thing, or knows its part and waits.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub caveats: BTreeMap<BusId, Caveats>,
 }
@@ -37,6 +40,8 @@ pub struct Caveats {
     pub exposed_limits: u32,
     /// Limits that best effort exceeds.
     pub exceeded_limits: u32,
+    /// Buses at which it is proved for provisional rows, and not for the forecast.
+    pub provisional_buses: u32,
     /// Whether the cost is not proved to be within 1% of the optimum.
     pub is_unproved: bool,
 }
@@ -47,8 +52,14 @@ impl Caveats {
             assumed_devices: applied.assumed.len() as u32,
             exposed_limits: applied.exposed.len() as u32,
             exceeded_limits: applied.exceeded.len() as u32,
+            provisional_buses: applied.is_provisional.into(),
             is_unproved: applied.is_unproved,
         }
+    }
+
+    /// Those of the commits that these buses apply, or wait to apply.
+    pub(crate) fn in_force_at(buses: &[BusStatus]) -> Self {
+        buses.iter().filter_map(|bus| bus.newest_part()).map(Self::of).fold(Self::default(), Self::and)
     }
 
     /// Together with those of other buses.
@@ -57,6 +68,7 @@ impl Caveats {
             assumed_devices: self.assumed_devices.saturating_add(other.assumed_devices),
             exposed_limits: self.exposed_limits.saturating_add(other.exposed_limits),
             exceeded_limits: self.exceeded_limits.saturating_add(other.exceeded_limits),
+            provisional_buses: self.provisional_buses.saturating_add(other.provisional_buses),
             is_unproved: self.is_unproved || other.is_unproved,
         }
     }
@@ -73,6 +85,7 @@ impl fmt::Display for Caveats {
             (self.assumed_devices, "silent devices are only assumed"),
             (self.exposed_limits, "limits are exposed to silent devices"),
             (self.exceeded_limits, "limits are exceeded"),
+            (self.provisional_buses, "buses used provisional rows in place of the table's"),
         ];
         let counts =
             counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"));
@@ -86,6 +99,10 @@ impl fmt::Display for Caveats {
 pub struct BusGroup {
     /// Their tree, once they know it.
     pub tree: Option<Fingerprint>,
+    /// The number of their newest session with that time of issue, if they know of one.
+    pub session: Option<Session>,
+    /// The hash of that session's edition, while they are solving it.
+    pub edition: Option<u64>,
     /// How it stands.
     pub outcome: SessionOutcome,
     /// Why it has failed, or is in doubt.
@@ -133,12 +150,16 @@ impl SessionOutcome {
         matches!(self, Self::InDoubt | Self::Failed | Self::Buffering | Self::Applied)
     }
 
-    fn at(bus: &BusStatus, issued_unix_ms: u64) -> Self {
+    fn at(bus: &BusStatus, session: SessionId) -> Self {
         match bus.phase {
-            _ if bus.committed().is_some_and(|applied| applied.issued_unix_ms == issued_unix_ms) => {
-                if bus.applied.is_some() { Self::Applied } else { Self::Buffering }
+            _ if bus.committed().map(id_of) == Some(session) => {
+                if bus.applied.is_some() {
+                    Self::Applied
+                } else {
+                    Self::Buffering
+                }
             }
-            _ if bus.issued_unix_ms != issued_unix_ms => Self::Unknown,
+            _ if newest_at(bus) != session => Self::Unknown,
             Phase::Released | Phase::LocalControl | Phase::Applied => Self::Committed,
             Phase::Failed => Self::Failed,
             Phase::InDoubt => Self::InDoubt,
@@ -147,18 +168,35 @@ impl SessionOutcome {
     }
 }
 
+fn id_of(applied: &Applied) -> SessionId {
+    (applied.issued_unix_ms, applied.session).into()
+}
+
+fn newest_at(bus: &BusStatus) -> SessionId {
+    (bus.issued_unix_ms, bus.session).into()
+}
+
 impl Briefing {
-    /// With the outcome of the session that was issued at this time, if one is given.
-    pub(crate) fn of(buses: &[BusStatus], issued_unix_ms: Option<u64>) -> Self {
+    /// With the outcome of the newest session that was issued at this time, if one is given.
+    pub(crate) fn of(buses: &[BusStatus], issued_unix_ms: Option<u64>, now: UnixTime) -> Self {
+        let asked_at = |bus: &BusStatus| {
+            let mut known = [newest_at(bus)].into_iter().chain(bus.newest_part().map(id_of));
+            known.find(|session| Some(session.issued_ms()) == issued_unix_ms)
+        };
         let mut groups = BTreeMap::new();
-        for (bus, issued) in buses.iter().filter_map(|bus| Some((bus, issued_unix_ms?))) {
-            let (tree, outcome) = (bus.tree, SessionOutcome::at(bus, issued));
+        for bus in buses.iter().filter(|_| issued_unix_ms.is_some()) {
+            let (tree, asked) = (bus.tree, asked_at(bus));
+            let outcome = asked.map_or(SessionOutcome::Unknown, |asked| SessionOutcome::at(bus, asked));
+            let edition =
+                bus.edition.filter(|&(session, _)| Some(session) == asked).map(|(_, edition)| edition.0);
             let cause =
                 bus.cause.filter(|_| matches!(outcome, SessionOutcome::Failed | SessionOutcome::InDoubt));
             groups
-                .entry((tree, outcome))
+                .entry((tree, asked, edition, outcome))
                 .or_insert_with(|| BusGroup {
                     tree,
+                    session: asked.map(SessionId::number),
+                    edition,
                     outcome,
                     cause,
                     reason: cause.and(bus.reason.clone()),
@@ -168,25 +206,46 @@ impl Briefing {
                 .push(bus.bus);
         }
         let committed = buses.iter().filter_map(|bus| {
-            Some((bus.bus, bus.committed().filter(|own| Some(own.issued_unix_ms) == issued_unix_ms)?))
+            Some((bus, bus.newest_part().filter(|own| Some(id_of(own)) == asked_at(bus))?))
         });
         Self {
-            session: buses
-                .iter()
-                .max_by_key(|bus| bus.issued_unix_ms)
-                .map(|bus| bus.session)
-                .unwrap_or_default(),
+            unix_s: Some(now.as_micros() as f64 / 1e6),
+            session: buses.iter().max_by_key(|bus| newest_at(bus)).map(|bus| bus.session).unwrap_or_default(),
             charges: buses
                 .iter()
                 .flat_map(|bus| &bus.devices)
                 .filter_map(|one| Some((one.device, one.soc?)))
                 .collect(),
             groups: groups.into_values().collect(),
-            flows: committed.clone().filter_map(|(bus, own)| Some((bus, own.flow?))).collect(),
+            flows: committed.clone().filter_map(|(bus, own)| Some((bus.bus, own.flow?))).collect(),
             caveats: committed
-                .map(|(bus, own)| (bus, Caveats::of(own)))
-                .filter(|(_, own)| !own.is_empty())
+                .filter(|(bus, own)| bus.awaiting.is_some() || !Caveats::of(own).is_empty())
+                .map(|(bus, own)| (bus.bus, Caveats::of(own)))
                 .collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::applied_with;
+    use feederwide_controller::Status;
+    use feederwide_model::{Limit, Site};
+    use serde_json::json;
+
+    #[test]
+    fn the_marks_of_a_bus_that_cannot_apply_its_commit_are_counted_and_named() {
+        let (site, marks) = (Site::new(BusId(4)), json!([{"limit": Limit::Current, "excess": 0.47}]));
+        let buffering = applied_with(json!({"exposed": marks, "exceeded": marks, "is_provisional": true}));
+        let bus = BusStatus::new(
+            &site,
+            Status { buffering, ..Status::without_controller(&site, SessionId(0)) },
+            Vec::new(),
+        );
+        assert!(bus.exceeded().is_some());
+        let expected =
+            Caveats { exposed_limits: 1, exceeded_limits: 1, provisional_buses: 1, ..Caveats::default() };
+        assert_eq!(Caveats::in_force_at(&[bus]), expected);
     }
 }

@@ -1,5 +1,6 @@
 //! The node's monotonic clock, and a timer that is finer than the runtime's millisecond.
 
+use crate::BusStatus;
 use feederwide_host::Now;
 use feederwide_model::{Instant, UnixTime};
 use rustix::time::{
@@ -25,6 +26,21 @@ pub(crate) fn read() -> Now {
 /// The wall clock in microseconds since 1970.
 pub fn unix_micros() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
+}
+
+/// A reading of the node's `own` wall clock, as most of these `buses` correct it by their trees' other clocks.
+pub(crate) fn agreed(own: UnixTime, buses: &[BusStatus]) -> UnixTime {
+    let own_s = own.as_micros() as f64 / 1e6;
+    // Of two clocks a tree goes by the later, so a fresh forecast is needed to show that the other is the right one.
+    let is_borne_out =
+        |bus: &BusStatus, error_s| bus.has_fresh_forecast(own_s) && !bus.has_fresh_forecast(own_s - error_s);
+    let error_s = |bus: &BusStatus| {
+        bus.clock_error_s.map(|error_s| if is_borne_out(bus, error_s) { 0.0 } else { error_s })
+    };
+    let mut errors_s = Vec::from_iter(buses.iter().filter_map(error_s));
+    errors_s.sort_by(f64::total_cmp);
+    let error_s = errors_s.get(errors_s.len() / 2).unwrap_or(&0.0);
+    UnixTime::from_micros(own.as_micros().saturating_sub((error_s * 1e6) as i64))
 }
 
 /// Has the runtime watch a descriptor for input only. Its own sockets also wake it after every send.
@@ -68,6 +84,26 @@ impl Timer {
 mod tests {
     use super::*;
     use std::time::Duration;
+
+    #[test]
+    fn the_time_is_the_trees_unless_the_forecast_bears_out_the_nodes_own() {
+        let (site, issued) =
+            (feederwide_model::Site::new(Default::default()), UnixTime::from_secs_f64(1.8e9));
+        let session = feederwide_model::SessionId::new(issued, feederwide_model::Session(1));
+        let agreed_at = |own, clock_error_s| {
+            let status = feederwide_controller::Status::without_controller(&site, session);
+            agreed(
+                own,
+                &[BusStatus::new(
+                    &site,
+                    feederwide_controller::Status { clock_error_s, ..status },
+                    Vec::new(),
+                )],
+            )
+        };
+        assert_eq!(agreed_at(UnixTime::from_secs_f64(1.8e9 + 3600.0), Some(3600.0)), issued);
+        assert_eq!([Some(-3600.0), None].map(|error_s| agreed_at(issued, error_s)), [issued; 2]);
+    }
 
     #[tokio::test]
     async fn the_alarm_rings_every_time_and_not_before() {

@@ -36,8 +36,8 @@ pub use daemon::{die_with_parent, run, validate};
 pub use engine::untimed::{check_former_fleet, check_start as check_untimed_devices};
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, FlowRow, Heading, Row, RowsWanted, Submission};
-pub use history::ACCOUNT_COLUMNS;
-pub use http::{Role, SUMMARY_HEARTBEAT, Trust, listen};
+pub use history::{ACCOUNT_COLUMNS, DROPPED_UNTIL_HEADER};
+pub use http::{Authenticated, Role, SUMMARY_HEARTBEAT, Trust, accept, converse, listen};
 pub use status::{BusStatus, DrainState, NodeStatus, Powers};
 pub use store::{
     OLDEST_STORE_VERSION, STORE_VERSION, StoreCounters, StoreError, StoreOwner, copy_store, read_store,

@@ -194,23 +194,32 @@ impl BusStatus {
         Self { beyond_limit: beyond_limit(site, referral, self.measured, &self.devices), ..self }
     }
 
-    /// The limits that the setpoints in force exceed or leave exposed, in words, if there are any.
+    /// The limits that the commit in force exceeds or leaves exposed, in words, if there are any.
     pub fn exceeded(&self) -> Option<String> {
         let words = |one: &Exceeded| format!("{:#}", Violation::new(self.bus, one.limit, one.excess));
-        let Applied { exceeded, exposed, .. } = self.applied.as_ref()?;
+        let Applied { exceeded, exposed, .. } = self.newest_part()?;
         let exposed =
             exposed.iter().map(|one| words(one) + " if left-out devices do not do what is expected");
         let all: Vec<_> = exceeded.iter().map(words).chain(exposed).collect();
         (!all.is_empty()).then(|| all.join("; "))
     }
 
-    /// The real power that a device is held to, or under, by its setpoint or by shedding.
+    /// Whether its newest forecast says what is available at this time.
+    pub(crate) fn has_fresh_forecast(&self, unix_s: f64) -> bool {
+        FRESH_AGES_S.contains(&(unix_s - self.forecast_ids.0.issued_ms() as f64 / 1e3))
+    }
+
+    /// The real power that a device is held to, or under, by a setpoint that it follows, or by shedding.
     pub(crate) fn told_kw(&self, device: DeviceId) -> Option<f64> {
         let told = self.applied.as_ref()?.setpoints.iter().find(|told| told.device == device)?;
         let real = self.devices.iter().find(|status| status.device == device);
-        real.and_then(|real| real.shed_kw).or(told.cap_kw).or(Some(told.p_kw))
+        let is_followed = real.is_none_or(|real| real.state == DeviceState::Following);
+        is_followed.then(|| real.and_then(|real| real.shed_kw).or(told.cap_kw).unwrap_or(told.p_kw))
     }
 }
+
+/// Those of a forecast, whose client's clock may be a little ahead.
+const FRESH_AGES_S: RangeInclusive<f64> = -30.0..=900.0;
 
 /// The optimum lies on the limits, so a measurement counts only if it is this far beyond one.
 const VOLTAGE_ALLOWANCE_PU: f64 = 0.003;
@@ -339,6 +348,14 @@ impl Powers {
             highest_loading_share: meters().flat_map(|meter| meter.loading_share).reduce(f64::max),
         }
     }
+}
+
+/// A part in the commit of session 1, with these further `fields`.
+#[cfg(test)]
+pub(crate) fn applied_with(mut fields: serde_json::Value) -> Option<Applied> {
+    let mut all = serde_json::json!({"session": 1, "age_s": 1, "is_provisional": false, "is_unproved": false, "left_out": []});
+    all.as_object_mut()?.append(fields.as_object_mut()?);
+    serde_json::from_value(all).unwrap()
 }
 
 #[cfg(test)]

@@ -267,7 +267,7 @@ fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 7] {
 
 fn of_bus(status: &BusStatus) -> [Option<String>; 6] {
     let provisional =
-        status.applied.as_ref().filter(|applied| applied.is_provisional).map(|applied| applied.session);
+        status.committed().filter(|applied| applied.is_provisional).map(|applied| applied.session);
     let provisional = status.is_provisional.then_some(status.session).or(provisional);
     [
         match status.phase {

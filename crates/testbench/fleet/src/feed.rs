@@ -77,6 +77,7 @@ async fn post_when_due(
                 say(&format!("session {} is due", forecast.session));
             }
             forecast.issued_unix_s = Some(opens.duration_since(UNIX_EPOCH)?.as_secs_f64());
+            forecast.edition = Some(format!("session {} of the case", forecast.session));
             keep_delivered(client, &forecast, instant(closes)).await?;
         }
     }

@@ -64,7 +64,7 @@ struct Sample {
 }
 
 /// What one plan leaves for the next, which may find that the host with these readings has died.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SunMemory {
     /// For each plant and period, the reading that has shown the most sun.
     peaks: BTreeMap<DeviceId, Vec<Sample>>,

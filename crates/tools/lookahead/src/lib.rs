@@ -13,7 +13,7 @@ mod worth;
 
 pub use experience::Experience;
 pub use offers::Offers;
-pub use table::{plan_table, pose};
+pub use table::{plan_table, pose, pose_unplanned_car};
 
 use feederwide_grid::{Case, Conditions, SESSIONS_AN_HOUR, Storage};
 use losses::Losses;

@@ -50,6 +50,13 @@ pub fn pose(row: &mut Row, storage: Option<Storage>, offer: Offer) {
     [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| kw.map(within_need));
 }
 
+/// Holds a car that no plan has posed to what it needs. A node would take its `capacity_kwh` and `soc` for a battery's.
+pub fn pose_unplanned_car(row: &mut Row) {
+    let charge =
+        row.capacity_kwh.zip(row.soc).map(|(kwh, soc)| Charge { capacity_mwh: kwh / KW_PER_MW, soc });
+    pose(row, charge.map(|charge| Storage { charge, one_way: 1.0, due_hour: Some(0.0) }), Offer::default());
+}
+
 fn range(row: &Row) -> DeviceRange {
     let [p_ref, p_min, p_max] =
         [Some(row.p_kw), row.p_min_kw, row.p_max_kw].map(|kw| kw.unwrap_or(0.0) / KW_PER_MW);

@@ -93,7 +93,7 @@ pub fn offer(device: &Device, storage: Storage, steps: &[Step]) -> f64 {
     let worth = store.worth_at(&worths, store.soc_after(soc, p, *hours).min(1.0));
     // Losses put a kink at no power, which a session cannot pose. The expected price picks the side.
     let [charging, giving] = [worth * storage.one_way, worth / storage.one_way];
-    store.earns(market, p).clamp(charging.min(giving), charging.max(giving))
+    store.earns(market, p).max(charging.min(giving)).min(charging.max(giving))
 }
 
 impl Store<'_> {

@@ -216,6 +216,7 @@ impl<'a> Division<'a> {
         Submission {
             energy_price: Some(prices.energy_price),
             loss_price: Some(prices.loss_price),
+            edition: Some(format!("session {session} of the case")),
             ..unpriced
         }
     }

@@ -3,6 +3,7 @@
 //! | file | content |
 //! | --- | --- |
 //! | `roster.json` | which host wants which rows of a forecast |
+//! | `loads.json` | the buses that have a load in every session of the case |
 //! | `tokens.json` | each host's token for the publisher, to post forecasts and fetch the history (secret) |
 //! | `read-tokens.json` | not for the publisher: each host's token for reading all that it shows (secret) |
 //! | `trees` | the fingerprints of the trees, with commas between them, for a client other than `publish` |
@@ -19,6 +20,7 @@ use std::path::{Path, PathBuf};
 
 /// The file beside the bundles that lists the hosts. Each change of the network rewrites it.
 pub const ROSTER_FILE: &str = "roster.json";
+const LOADS_FILE: &str = "loads.json";
 const TOKENS_FILE: &str = "tokens.json";
 const TREES_FILE: &str = "trees";
 
@@ -44,7 +46,7 @@ pub struct Roster {
 }
 
 /// A host, as far as a publisher knows it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recipient {
     /// Its name.
@@ -76,6 +78,12 @@ impl Roster {
         Ok(files::read_json(&dir.join(ROSTER_FILE))?)
     }
 
+    /// Reads which buses have a load in every session of the case. A folder without that file names none.
+    pub fn read_loaded(dir: &Path) -> Result<BTreeSet<BusId>> {
+        let path = dir.join(LOADS_FILE);
+        Ok(if path.try_exists()? { files::read_json(&path)? } else { BTreeSet::new() })
+    }
+
     /// Reads the tokens in `dir`, by the names of their hosts.
     pub fn read_tokens(dir: &Path) -> Result<BTreeMap<String, String>> {
         Ok(files::read_json(&dir.join(TOKENS_FILE))?)
@@ -94,7 +102,7 @@ pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
 }
 
 impl Division<'_> {
-    /// Writes all four files into `dir`. `bundle_of` says where the bundle of a name is.
+    /// Writes all these files into `dir`. `bundle_of` says where the bundle of a name is.
     pub(crate) fn write_roster(&self, dir: &Path, bundle_of: impl Fn(&str) -> PathBuf) -> Result<()> {
         let mut buses = Vec::from_iter(self.case.sites().iter().map(RowsWanted::of));
         buses.sort_by_key(|wanted| wanted.bus);
@@ -108,6 +116,7 @@ impl Division<'_> {
         });
         let roster = Roster { hosts, buses, unsupplied, batteries, solar, flex };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
+        files::write_json(&dir.join(LOADS_FILE), &self.loaded_buses(), PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
         for host in self.hosts.iter().filter(|host| !host.is_retired()) {
@@ -121,6 +130,17 @@ impl Division<'_> {
         let trees = self.trees_of(&all);
         let numbers = Vec::from_iter(trees.iter().map(|tree| tree.0.to_string()));
         Ok(files::write_text(&dir.join(TREES_FILE), &(numbers.join(",") + "\n"), PUBLIC)?)
+    }
+
+    fn loaded_buses(&self) -> BTreeSet<BusId> {
+        let has_load = |bus: usize| {
+            let loads = self.case.sessions().map(|session| self.case.conditions(session).loads[bus]);
+            loads.map(|load| load != Default::default()).min() == Some(true)
+        };
+        (0..self.case.sites().len())
+            .filter(|&bus| has_load(bus))
+            .map(|bus| self.case.sites()[bus].bus)
+            .collect()
     }
 
     fn recipient(&self, host: usize) -> Option<Recipient> {

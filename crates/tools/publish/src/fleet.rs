@@ -2,7 +2,7 @@
 
 use crate::Outcome;
 use anyhow::{Result, ensure};
-use feederwide_model::{BusId, DeviceId, DeviceKind, Forecast, HostId, Peaks};
+use feederwide_model::{BusId, DeviceId, DeviceKind, Fingerprint, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission, packing};
 use feederwide_provision::{Recipient, Roster};
@@ -14,6 +14,7 @@ use std::path::Path;
 const PLAIN_BYTES_MAX: usize = 12 << 10;
 
 /// The hosts that forecasts go to.
+#[derive(Clone)]
 pub struct Fleet {
     pub(crate) hosts: Vec<Recipient>,
     pub(crate) buses: Vec<RowsWanted>,
@@ -23,6 +24,8 @@ pub struct Fleet {
     /// Likewise.
     pub solar: BTreeSet<DeviceId>,
     flex: BTreeSet<DeviceId>,
+    /// The buses with supply that have a load in every session of the case.
+    pub(crate) loaded: BTreeSet<BusId>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -50,7 +53,23 @@ impl Fleet {
         let Roster { hosts, buses, unsupplied, batteries, solar, flex } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(is_wanted));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
-        Ok(Self { places, hosts, buses, unsupplied, batteries, solar, flex })
+        let loaded = &Roster::read_loaded(dir)? & &buses.iter().map(|wanted| wanted.bus).collect();
+        Ok(Self { places, hosts, buses, unsupplied, batteries, solar, flex, loaded })
+    }
+
+    /// The same, but that these buses are sent nothing.
+    pub fn without(mut self, buses: &BTreeSet<BusId>) -> Self {
+        self.buses.retain(|wanted| !buses.contains(&wanted.bus));
+        for own in self.hosts.iter_mut().map(|host| &mut host.buses).chain([&mut self.loaded]) {
+            own.retain(|bus| !buses.contains(bus));
+        }
+        self.unsupplied.extend(buses);
+        self
+    }
+
+    /// The fingerprints of its trees.
+    pub fn trees(&self) -> BTreeSet<Fingerprint> {
+        self.hosts.iter().flat_map(|host| &host.trees).copied().collect()
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.

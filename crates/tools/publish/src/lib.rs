@@ -7,6 +7,7 @@
 
 mod fleet;
 mod http;
+mod loads;
 mod memory;
 mod mqtt;
 pub mod orders;
@@ -16,6 +17,7 @@ mod verdict;
 
 pub use fleet::{Batch, Fleet};
 pub use http::{clients_of, over_http};
+pub use loads::Loads;
 pub use memory::{Earlier, Memory, Request};
 pub use mqtt::through_broker;
 pub use sun::{SunPlan, SunSources, plan_for_high_sun};

@@ -4,7 +4,7 @@
 //! No promise rests on this. Without it two tables get two editions, and their session fails. So a publisher whose memory
 //! does not work carries on.
 
-use crate::Outcome;
+use crate::{Loads, Outcome};
 use anyhow::{Context, Result};
 use feederwide_grid::planning::SunMemory;
 use feederwide_model::{Session, SessionId, UnixTime};
@@ -29,7 +29,8 @@ const SCHEMA: &str = "
         forecast TEXT NOT NULL,
         PRIMARY KEY (issued_ms, number)
     );
-    CREATE TABLE IF NOT EXISTS sun (only INTEGER PRIMARY KEY CHECK (only = 0), readings TEXT NOT NULL);";
+    CREATE TABLE IF NOT EXISTS sun (only INTEGER PRIMARY KEY CHECK (only = 0), readings TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS loads (only INTEGER PRIMARY KEY CHECK (only = 0), buses TEXT NOT NULL);";
 
 /// How long a session is remembered.
 const KEPT_S: f64 = 3600.0;
@@ -174,13 +175,29 @@ impl Memory {
             "UPDATE sessions SET is_confirmed = ifnull(is_confirmed, 0) OR ? WHERE issued_ms = ? AND number = ?",
             params![outcomes.iter().any(Outcome::shows_arrival), issued_ms, number],
         )?;
+        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Undecided(_))) {
+            let mut loads = self.loads()?;
+            loads.note(forecast);
+            self.0.execute(
+                "INSERT OR REPLACE INTO loads (only, buses) VALUES (0, ?)",
+                [serde_json::to_string(&loads)?],
+            )?;
+        }
         Ok(())
+    }
+
+    /// The loads of the sessions that hosts have taken.
+    pub fn loads(&self) -> Result<Loads> {
+        self.recalled("SELECT buses FROM loads")
     }
 
     /// What the last session that was planned from the hosts' histories has left.
     pub fn sun(&self) -> Result<SunMemory> {
-        let saved =
-            self.0.query_row("SELECT readings FROM sun", [], |row| row.get::<_, String>(0)).optional()?;
+        self.recalled("SELECT readings FROM sun")
+    }
+
+    fn recalled<T: Default + serde::de::DeserializeOwned>(&self, query: &str) -> Result<T> {
+        let saved = self.0.query_row(query, [], |row| row.get::<_, String>(0)).optional()?;
         Ok(saved.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default())
     }
 }

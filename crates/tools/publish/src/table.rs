@@ -16,6 +16,8 @@ impl Fleet {
         notes.extend(whole.columns_note().map(|note| format!("{}: {note}.", name())));
         let unread = whole.idle_unread(&self.batteries);
         let forecasts = self.check(whole).with_context(name)?;
+        notes
+            .extend(self.compare_loads(whole).with_context(name)?.map(|note| format!("{}: {note}.", name())));
         let peaks = self.peaks().into_iter();
         let sure = Peaks::sure_factor(peaks.map(|(bus, own)| (own, &forecasts[&bus].phase_loads[..])));
         whole.jump_factor = match case.filter(|_| sure.is_some()) {

@@ -4,11 +4,11 @@ use crate::{Fleet, now_unix_s};
 use anyhow::Result;
 use feederwide_client::Client;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
-use feederwide_node::Submission;
-use feederwide_node::briefing::{Briefing, Caveats, FlowStatus, SessionOutcome};
+use feederwide_model::{BusId, Fingerprint, Session, SessionId, UnixTime};
+use feederwide_node::briefing::{Briefing, Cause, Caveats, FlowStatus, SessionOutcome};
+use feederwide_node::{FlowRow, Submission};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
@@ -42,6 +42,12 @@ pub struct Verdict {
     /// The flows that it has bounded, by their buses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flows: Vec<BusFlow>,
+    /// How many buses of the trees that have committed it have not said what that leaves unproved.
+    #[serde(default)]
+    pub unheard_buses: usize,
+    /// The buses whose bounds or targets are not known to be in the commit, since they used provisional rows.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_limits: BTreeSet<BusId>,
 }
 
 /// One bounded flow.
@@ -80,7 +86,8 @@ struct Word {
     cause: Option<&'static str>,
     reason: Option<Rc<str>>,
     flow: Option<FlowStatus>,
-    caveats: Caveats,
+    /// If the bus has told them.
+    caveats: Option<Caveats>,
 }
 
 impl Verdict {
@@ -96,13 +103,14 @@ impl Verdict {
         let end_s = (issued_s.min(now_unix_s()) + DEADLINE.as_secs_f64()).max(now_unix_s()) + GRACE_S;
         let until =
             Instant::now() + Duration::from_secs_f64((end_s.min(latest_unix_s) - now_unix_s()).max(1.0));
+        let sought = (forecast.session, forecast.hashed_edition()?.0);
         let mut words = HashMap::<BusId, Word>::new();
         tokio::runtime::Runtime::new()?.block_on(async {
             // When each host is next asked, unless it is being asked.
             let (mut due, mut asked) = (vec![Some(Instant::now()); clients.len()], JoinSet::new());
             while Instant::now() < until {
                 while let Some(Ok((host, briefing))) = asked.try_join_next() {
-                    note(&mut words, fleet, host, briefing);
+                    note(&mut words, fleet, host, briefing, sought);
                     due[host] = Some(Instant::now() + ASK_AGAIN);
                 }
                 let is_open = |bus: &BusId| words.get(bus).is_none_or(|word| !word.outcome.is_final());
@@ -123,10 +131,10 @@ impl Verdict {
                 sleep(Duration::from_millis(50)).await;
             }
         });
-        Ok(Self::of(fleet, &words))
+        Ok(Self::of(fleet, &words, &forecast.flow_limits))
     }
 
-    fn of(fleet: &Fleet, words: &HashMap<BusId, Word>) -> Self {
+    fn of(fleet: &Fleet, words: &HashMap<BusId, Word>, limits: &[FlowRow]) -> Self {
         let unknown = TreeVerdict {
             source: None,
             outcome: SessionOutcome::Unknown,
@@ -144,7 +152,7 @@ impl Verdict {
                 continue;
             };
             tree.source = tree.source.or(wanted.is_source.then_some(wanted.bus));
-            tree.caveats = tree.caveats.and(word.caveats);
+            tree.caveats = tree.caveats.and(word.caveats.unwrap_or_default());
             if word.outcome > tree.outcome {
                 (tree.outcome, tree.cause) = (word.outcome, word.cause.map(String::from));
                 tree.reason = word.reason.as_deref().map(String::from);
@@ -160,11 +168,30 @@ impl Verdict {
             })
         };
         let flows = fleet.buses().filter_map(flow_at).collect();
+        let has_committed =
+            |tree| trees.get(tree).is_some_and(|tree| tree.outcome >= SessionOutcome::Committed);
+        let homes = HashMap::<_, _>::from_iter(
+            fleet.hosts.iter().flat_map(|host| host.own_buses.iter().map(move |&bus| (bus, host))),
+        );
+        let is_unheard = |bus: &BusId| match words.get(bus) {
+            Some(word) if word.caveats.is_some() => false,
+            Some(Word { tree: Some(tree), .. }) if trees.contains_key(tree) => has_committed(tree),
+            _ => homes.get(bus).is_some_and(|home| home.trees.iter().any(has_committed)),
+        };
+        let unheard_buses = fleet.buses().filter(is_unheard).count();
+        let is_lost = |limit: &&FlowRow| {
+            let provisional = words
+                .get(&limit.bus)
+                .filter(|word| word.caveats.is_some_and(|own| own.provisional_buses > 0));
+            provisional.is_some_and(|word| !word.flow.is_some_and(|flow| limit.shows_in(flow)))
+        };
         let mut trees = Vec::from_iter(trees.into_values());
         trees.sort_by_key(|tree| (tree.outcome, tree.source));
         Self {
             trees,
             flows,
+            unheard_buses,
+            lost_limits: limits.iter().filter(is_lost).map(|limit| limit.bus).collect(),
             buses: fleet.buses.len(),
             applied_buses: words.values().filter(|word| word.outcome == SessionOutcome::Applied).count(),
         }
@@ -175,15 +202,29 @@ impl Verdict {
         self.trees.first().map_or(SessionOutcome::Unknown, |tree| tree.outcome)
     }
 
-    /// Whether every tree has committed it.
+    /// Whether every tree has committed it, and none without one of its limits.
     pub fn is_success(&self) -> bool {
-        self.outcome() >= SessionOutcome::Committed
+        self.outcome() >= SessionOutcome::Committed && self.lost_limits.is_empty()
     }
 }
 
-/// A host is believed only about the buses that it can run.
-fn note(words: &mut HashMap<BusId, Word>, fleet: &Fleet, host: usize, briefing: Briefing) {
-    for group in briefing.groups {
+/// A host is believed only about the buses that it can run, and about the `sought` number and edition.
+fn note(
+    words: &mut HashMap<BusId, Word>,
+    fleet: &Fleet,
+    host: usize,
+    briefing: Briefing,
+    sought: (Session, u64),
+) {
+    for mut group in briefing.groups {
+        if group.session.is_some_and(|number| number != sought.0) {
+            (group.outcome, group.cause, group.reason) = (SessionOutcome::Unknown, None, None);
+        } else if group.outcome >= SessionOutcome::Committed
+            && group.edition.is_some_and(|edition| edition != sought.1)
+        {
+            (group.outcome, group.cause) = (SessionOutcome::Failed, Some(Cause::DifferentTables));
+            group.reason = Some("another table is committed under this number and time of issue".to_owned());
+        }
         let reason = group
             .reason
             .map(|text| format!("{:.REASON_CHARACTERS_MAX$}", text.replace(char::is_control, " ")).into());
@@ -193,12 +234,17 @@ fn note(words: &mut HashMap<BusId, Word>, fleet: &Fleet, host: usize, briefing: 
             cause: group.cause.map(Into::into),
             reason,
             flow: None,
-            caveats: Caveats::default(),
+            caveats: None,
         };
         for &bus in group.buses.iter().filter(|bus| fleet.hosts[host].buses.contains(bus)) {
             if words.get(&bus).is_none_or(|known| known.outcome <= word.outcome) {
-                let caveats = briefing.caveats.get(&bus).copied().unwrap_or_default();
-                words.insert(bus, Word { flow: briefing.flows.get(&bus).copied(), caveats, ..word.clone() });
+                let mut own = word.clone();
+                if own.outcome >= SessionOutcome::Committed {
+                    own.flow = briefing.flows.get(&bus).copied();
+                    let none = (own.outcome > SessionOutcome::Committed).then(Caveats::default);
+                    own.caveats = briefing.caveats.get(&bus).copied().or(none);
+                }
+                words.insert(bus, own);
             }
         }
     }
@@ -230,6 +276,15 @@ impl fmt::Display for Verdict {
             if !caveats.is_empty() {
                 write!(out, ", but {caveats}")?;
             }
+        }
+        if self.unheard_buses > 0 {
+            write!(out, "\n  what the commit leaves unproved at {} buses is not known", self.unheard_buses)?;
+        }
+        for bus in self.lost_limits.iter().take(SHOWN_FLOWS_MAX) {
+            write!(
+                out,
+                "\n  the limit at bus {bus} is not proved, since that used provisional rows: publish a new session"
+            )?;
         }
         for &BusFlow { bus, flow, is_assumed } in self.flows.iter().take(SHOWN_FLOWS_MAX) {
             let caveat =

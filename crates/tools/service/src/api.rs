@@ -1,15 +1,18 @@
 //! The service's HTTP API. Every copy answers, whether or not it is at work.
 
-use crate::ledger::{Entry, Ledger};
-use crate::tables::draft;
-use crate::{Service, parse_time, tables};
+use crate::ledger::Entry;
+use crate::stalls::{LOOK_EVERY, Stalls};
+use crate::tables::{Post, Tables, Useless, draft};
+use crate::{Service, parse_time};
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use feederwide_node::briefing::SessionOutcome;
+use feederwide_node::{Authenticated, accept, converse};
 use feederwide_publish::now_unix_s;
 use feederwide_publish::orders::Book;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::ConstGauge};
@@ -19,6 +22,7 @@ use serde_json::{Value, json};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 use strum::VariantArray;
 use tokio::runtime::Runtime;
 
@@ -30,26 +34,52 @@ const SESSIONS_SHOWN: u32 = 288;
 
 type Answer<T> = Result<T, (StatusCode, Json<Value>)>;
 
+/// What is known of a request before it is handled.
+#[derive(Clone, Copy)]
+struct Caller {
+    has_token: bool,
+    /// The earliest at which it can have come.
+    since: Instant,
+}
+
 /// Serves for as long as the runtime is kept.
 pub(crate) fn start(service: &Arc<Service>) -> Result<Runtime> {
     let (runtime, address) = (Runtime::new()?, service.settings.listen);
     let credential = blake3::hash(format!("Bearer {}", token(&service.settings.memory)?).as_bytes());
+    let (inside, stalls) = (runtime.handle().enter(), Arc::new(Stalls::new(Instant::now())));
+    let watched = Arc::clone(&stalls);
+    runtime.spawn(async move {
+        loop {
+            watched.look(Instant::now());
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    });
+    let identify =
+        move |Extension(connection): Extension<Authenticated>, mut request: Request, next: Next| {
+            // Hashes are compared in constant time.
+            let shown = request.headers().get(header::AUTHORIZATION);
+            let has_token = shown.is_some_and(|shown| blake3::hash(shown.as_bytes()) == credential);
+            if has_token {
+                connection.set();
+            }
+            request.extensions_mut().insert(Caller { has_token, since: stalls.look(Instant::now()) });
+            next.run(request)
+        };
     let routes = Router::new()
-        .route(
-            "/v1/forecasts",
-            post(move |service, due, request| take_table(service, credential, due, request)),
-        )
+        .route("/v1/forecasts", post(take_table))
         .route("/v1/sessions", get(sessions))
         .route("/metrics", get(metrics))
+        .layer(from_fn(identify))
         .with_state(Arc::clone(service));
-    let listener = runtime
-        .block_on(tokio::net::TcpListener::bind(address))
-        .with_context(|| format!("failed to listen at {address}"))?;
+    let listener =
+        feederwide_node::listen(address).with_context(|| format!("failed to listen at {address}"))?;
     log!("Listening at http://{}.", listener.local_addr()?);
     if !address.ip().is_loopback() {
         log!("warning: the API is open to the network without TLS, so its token can be overheard");
     }
-    runtime.spawn(axum::serve(listener, routes).into_future());
+    runtime
+        .spawn(accept(listener, move |stream, _, connection| converse(stream, routes.clone(), connection)));
+    drop(inside);
     Ok(runtime)
 }
 
@@ -82,47 +112,58 @@ struct Due {
 
 async fn take_table(
     State(service): State<Arc<Service>>,
-    credential: blake3::Hash,
+    Extension(caller): Extension<Caller>,
     Query(due): Query<Due>,
     request: Request,
 ) -> Answer<Json<Value>> {
-    // Hashes are compared in constant time.
-    if request
-        .headers()
-        .get(header::AUTHORIZATION)
-        .is_none_or(|shown| blake3::hash(shown.as_bytes()) != credential)
-    {
+    if !caller.has_token {
         return Err(problem(StatusCode::UNAUTHORIZED)(anyhow!(
             "a table needs `Authorization: Bearer TOKEN`, with the file service-token"
         )));
     }
+    let (tables, refuse) = (Tables::of(&service.settings), problem(StatusCode::UNPROCESSABLE_ENTITY));
+    let sent_at = on_disk(|| Ok(tables.clock()? - caller.since.elapsed()))?;
     let body = axum::body::to_bytes(request.into_body(), TABLE_BYTES_MAX).await;
     let body = body.context("the table").map_err(problem(StatusCode::PAYLOAD_TOO_LARGE))?;
-    let (settings, refuse) = (&service.settings, problem(StatusCode::UNPROCESSABLE_ENTITY));
     // A query turns the plus of an offset into a space.
-    let from_s = due
-        .from
-        .map_or(Ok(now_unix_s() as i64), |text| parse_time(&text.replace(' ', "+")))
-        .map_err(&refuse)?;
-    if !tables::is_of_use(settings, from_s) {
-        return Err(refuse(anyhow!("its time has passed, so no session would use it")));
-    }
-    let ((fleet, _), last) =
-        on_disk(|| Ok(((settings.fleet)()?, Ledger::open(&settings.memory)?.newest()?.unwrap_or_default())))?;
-    let table = tokio::task::block_in_place(|| tables::read(&body, settings, &fleet, &last.forecast))
-        .map_err(&refuse)?;
-    let (folder, name) = (tables::posted(settings), format!("{from_s}.csv"));
-    on_disk(|| {
-        std::fs::create_dir_all(&folder)?;
-        tables::drop_spent(settings)?;
-        draft(&folder, &body)?.persist(folder.join(&name))?;
-        Ok(std::fs::File::open(&folder)?.sync_all()?)
-    })?;
-    Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": table.columns_note() })))
+    let from_s = due.from.map(|text| parse_time(&text.replace(' ', "+"))).transpose().map_err(&refuse)?;
+    let post = Post { csv: &body, from_s, received_s: now_unix_s() as i64, sent_at };
+    let take = |preparer: &crate::Preparer| {
+        let read = |csv: &[u8]| preparer.read(csv, Path::new("the table"));
+        let table = read(&body).map_err(&refuse)?;
+        match tables.save(&post, |csv| read(csv).is_ok()).map_err(problem(StatusCode::SERVICE_UNAVAILABLE))? {
+            Ok(name) => {
+                Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": table.columns_note() })))
+            }
+            Err(why @ Useless::Overtaken) => Err(problem(StatusCode::CONFLICT)(why.into())),
+            Err(why) => Err(refuse(why.into())),
+        }
+    };
+    on_disk(|| service.with_preparer(take))?
 }
 
-async fn sessions(State(service): State<Arc<Service>>) -> Answer<Json<Vec<Entry>>> {
-    on_disk(|| Ledger::open(&service.settings.memory)?.entries(SESSIONS_SHOWN)).map(Json)
+async fn sessions(
+    State(service): State<Arc<Service>>,
+    Extension(caller): Extension<Caller>,
+) -> Answer<Json<Vec<Value>>> {
+    let shown = |entry| if caller.has_token { json!(entry) } else { for_anybody(entry) };
+    Ok(Json(on_disk(|| service.ledger.entries(SESSIONS_SHOWN))?.into_iter().map(shown).collect()))
+}
+
+/// Without powers, and without the reasons, which may name a limit.
+fn for_anybody(mut entry: Entry) -> Value {
+    let Some(verdict) = &mut entry.verdict else { return json!(entry) };
+    for reason in verdict.trees.iter_mut().filter_map(|tree| tree.reason.as_mut()) {
+        *reason = "the details need a token".to_owned();
+    }
+    let flows = Vec::from_iter(
+        verdict.flows.drain(..).map(|own| json!({ "bus": own.bus, "is_assumed": own.is_assumed })),
+    );
+    let mut shown = json!(entry);
+    if !flows.is_empty() {
+        shown["flows"] = flows.into();
+    }
+    shown
 }
 
 async fn metrics(State(service): State<Arc<Service>>) -> Answer<impl IntoResponse> {
@@ -131,8 +172,7 @@ async fn metrics(State(service): State<Arc<Service>>) -> Answer<impl IntoRespons
 }
 
 fn render_metrics(service: &Service) -> Result<String> {
-    let (ledger, mut registry) =
-        (Ledger::open(&service.settings.memory)?, Registry::with_prefix("feederwide_service"));
+    let (ledger, mut registry) = (&service.ledger, Registry::with_prefix("feederwide_service"));
     let sessions = Family::<[(&str, String); 1], Counter>::default();
     for outcome in SessionOutcome::VARIANTS.iter().map(ToString::to_string) {
         sessions.get_or_create(&[("outcome", outcome.clone())]).inc_by(ledger.count(&outcome)?.into());

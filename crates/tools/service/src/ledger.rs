@@ -2,18 +2,26 @@
 //!
 //! A session is saved before any host is sent it, and a period has room for only one. That alone keeps a session from being
 //! doubled. The claim only keeps two copies from sending the same bytes, so a copy that wakes from a pause does no harm.
+//!
+//! SQLite's locks have no lease, so a frozen copy can hold the file for ever. The other then [moves](Ledger::move_on) to a copy of it.
 
-use anyhow::{Context, Result};
+use crate::claim::CLAIM_LASTS;
+use anyhow::{Context, Result, ensure};
 use feederwide_grid::planning::SunMemory;
 use feederwide_lookahead::Experience;
+use feederwide_model::BusId;
 use feederwide_node::{Submission, packing};
-use feederwide_publish::Verdict;
-use rusqlite::{Connection, OptionalExtension, TransactionBehavior, params};
+use feederwide_publish::{Loads, Verdict};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::{RwLock, RwLockReadGuard};
+use std::time::Duration;
 
-/// A copy that has not renewed its claim for this long is replaced.
-const CLAIM_LASTS_S: f64 = 4.0;
+const FILE: &str = "service.db";
 
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS claim (only INTEGER PRIMARY KEY CHECK (only = 0), copy INTEGER NOT NULL, unix_s REAL NOT NULL);
@@ -28,7 +36,33 @@ const SCHEMA: &str = "
     );
     CREATE INDEX IF NOT EXISTS by_outcome ON sessions (outcome);";
 
-pub(crate) struct Ledger(Connection);
+/// It is opened anew for each use, since its file may have moved.
+pub(crate) struct Ledger {
+    dir: PathBuf,
+    /// Closing any descriptor of a file ends all of the process's locks on it, so a move waits for every connection.
+    in_use: RwLock<()>,
+}
+
+struct Open<'a> {
+    connection: Connection,
+    _in_use: RwLockReadGuard<'a, ()>,
+}
+
+impl Deref for Open<'_> {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+/// The word of a copy that it is at work.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Claim {
+    pub copy: i64,
+    /// By that copy's clock.
+    pub unix_s: f64,
+}
 
 /// All that another copy needs to carry on with a session.
 #[derive(Default, Serialize, Deserialize)]
@@ -38,6 +72,13 @@ pub(crate) struct Issue {
     pub table: String,
     pub forecast: Submission,
     pub provisional: Option<Submission>,
+    /// That of the table which the provisional forecast is from.
+    pub provisional_digest: Option<String>,
+    #[serde(default)]
+    pub loads: Loads,
+    /// The buses of the trees that it is not sent to.
+    #[serde(default)]
+    pub withheld: BTreeSet<BusId>,
     pub sun: SunMemory,
     pub experience: Experience,
 }
@@ -60,31 +101,109 @@ pub(crate) fn open_database(dir: &Path, file: &str, schema: &str) -> Result<Conn
     let open = || {
         std::fs::create_dir_all(dir)?;
         let connection = Connection::open(dir.join(file))?;
+        connection.busy_timeout(CLAIM_LASTS)?;
         connection.execute_batch(schema)?;
         anyhow::Ok(connection)
     };
     open().with_context(|| dir.join(file).display().to_string())
 }
 
+fn is_locked(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) == Some(ErrorCode::DatabaseBusy)
+}
+
+fn journal_of(file: &Path) -> PathBuf {
+    let mut name = file.as_os_str().to_owned();
+    name.push("-journal");
+    name.into()
+}
+
 impl Ledger {
-    pub fn open(dir: &Path) -> Result<Self> {
-        open_database(dir, "service.db", SCHEMA).map(Self)
+    pub fn in_folder(dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), in_use: RwLock::default() }
     }
 
-    /// Whether this `copy` is the one at work. A claim from the future is as void as an old one.
-    pub fn claim(&self, copy: i64, now_unix_s: f64) -> Result<bool> {
-        let claim = "INSERT INTO claim VALUES (0, ?1, ?2) ON CONFLICT DO UPDATE SET copy = ?1, unix_s = ?2 WHERE copy = ?1 OR abs(?2 - unix_s) > ?3";
-        Ok(self.0.execute(claim, params![copy, now_unix_s, CLAIM_LASTS_S])? > 0)
+    fn open(&self) -> Result<Open<'_>> {
+        let _in_use = self.in_use.read().expect("nothing panics while it is held");
+        Ok(Open { connection: open_database(&self.dir, FILE, SCHEMA)?, _in_use })
+    }
+
+    fn file(&self) -> std::io::Result<PathBuf> {
+        self.dir.join(FILE).canonicalize()
+    }
+
+    /// Does `work`, if need be after leaving the file to whoever has held it for as long as a claim lasts.
+    fn despite_locks<T>(&self, work: impl Fn(Open) -> Result<T>) -> Result<T> {
+        let held = self.file();
+        match self.open().and_then(&work) {
+            Err(error) if is_locked(&error) => self.move_on(&held?).and_then(|()| work(self.open()?)),
+            done => done,
+        }
+    }
+
+    /// Makes [`FILE`] a link to a copy of the file that is `held`. With its journal, that is what a crash would have left.
+    /// The copy has a name of its own, since SQLite finds a journal by name, and a holder that wakes will delete its own.
+    fn move_on(&self, held: &Path) -> Result<()> {
+        let _alone = self.in_use.write().expect("nothing panics while it is held");
+        let try_lock = || {
+            let connection = Connection::open(held)?;
+            connection.busy_timeout(Duration::ZERO)?;
+            anyhow::Ok(connection.execute_batch("BEGIN EXCLUSIVE")?)
+        };
+        if self.file()? != held || !try_lock().is_err_and(|error| is_locked(&error)) {
+            return Ok(());
+        }
+        let content = || anyhow::Ok([fs::read(held)?, fs::read(journal_of(held)).unwrap_or_default()]);
+        let (before, copy) =
+            (content()?, tempfile::Builder::new().prefix("service-").suffix(".db").tempfile_in(&self.dir)?);
+        let [pages, journal] = &before;
+        fs::write(&copy, pages)?;
+        copy.as_file().set_permissions(held.metadata()?.permissions())?;
+        if !journal.is_empty() {
+            fs::write(journal_of(copy.path()), journal)?;
+        }
+        Connection::open(&copy)?.execute_batch(SCHEMA)?;
+        copy.as_file().sync_all()?;
+        let (copy, dir) = (copy.into_temp_path(), File::open(&self.dir)?);
+        dir.sync_all()?;
+        let name = copy.file_name().context("a file has a name")?;
+        let link =
+            tempfile::Builder::new().make_in(&self.dir, |link| std::os::unix::fs::symlink(name, link))?;
+        ensure!(content()? == before && self.file()? == held, "another copy is slow to write {FILE}");
+        copy.keep()?;
+        link.persist(self.dir.join(FILE))?;
+        dir.sync_all()?;
+        _ = fs::remove_file(journal_of(held));
+        if !held.ends_with(FILE) {
+            _ = fs::remove_file(held);
+        }
+        log!("warning: a copy that hangs has locked {FILE}, so that now links to a new file");
+        Ok(())
+    }
+
+    pub fn claim(&self) -> Result<Option<Claim>> {
+        let read = |row: &rusqlite::Row| Ok(Claim { copy: row.get(0)?, unix_s: row.get(1)? });
+        self.despite_locks(|file| {
+            Ok(file.query_row("SELECT copy, unix_s FROM claim", [], read).optional()?)
+        })
+    }
+
+    /// Returns whether the claim was still the `old` one.
+    pub fn replace_claim(&self, old: Option<Claim>, new: Claim) -> Result<bool> {
+        let replace = "INSERT INTO claim VALUES (0, ?1, ?2) ON CONFLICT DO UPDATE SET copy = ?1, unix_s = ?2 WHERE copy = ?3 AND unix_s = ?4";
+        let (copy, unix_s) = old.map(|old| (old.copy, old.unix_s)).unzip();
+        self.despite_locks(|file| Ok(file.execute(replace, params![new.copy, new.unix_s, copy, unix_s])? > 0))
     }
 
     pub fn has_period(&self, period_unix_s: i64) -> Result<bool> {
-        Ok(self.0.prepare("SELECT 1 FROM sessions WHERE period_unix_s = ?")?.exists([period_unix_s])?)
+        Ok(self.open()?.prepare("SELECT 1 FROM sessions WHERE period_unix_s = ?")?.exists([period_unix_s])?)
     }
 
-    /// Saves a session, unless the newest is no longer that of the period `after` which it was made. Returns whether it has.
-    pub fn save(&mut self, issue: &Issue, after: Option<i64>) -> Result<bool> {
+    /// Saves a session, unless the newest is no longer that of the period `after` which it was made. Returns whether it surely has.
+    pub fn save(&self, issue: &Issue, after: Option<i64>) -> Result<bool> {
         let packed = packing::pack(&serde_json::to_vec(issue)?);
-        let transaction = self.0.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        let Open { connection, .. } = &mut self.open()?;
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let newest = "SELECT period_unix_s FROM sessions ORDER BY rowid DESC LIMIT 1";
         if transaction.query_row(newest, [], |row| row.get(0)).optional()? != after {
             return Ok(false);
@@ -95,21 +214,27 @@ impl Ledger {
         )?;
         transaction.execute("INSERT OR REPLACE INTO newest VALUES (0, ?)", [packed])?;
         transaction.commit()?;
-        Ok(true)
+        let file = self.file()?;
+        Ok(connection.path().is_none_or(|written| Path::new(written).file_name() == file.file_name()))
     }
 
-    /// The session that was saved last.
-    pub fn newest(&self) -> Result<Option<Issue>> {
-        let packed =
-            self.0.query_row("SELECT issue FROM newest", [], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-        packed.map(|packed| Ok(serde_json::from_slice(&packing::unpack(&packed, usize::MAX)?)?)).transpose()
+    /// The session that was saved last, or an empty one.
+    pub fn newest(&self) -> Result<Issue> {
+        let packed = self
+            .open()?
+            .query_row("SELECT issue FROM newest", [], |row| row.get::<_, Vec<u8>>(0))
+            .optional()?;
+        let Some(packed) = packed else { return Ok(Issue::default()) };
+        let mut issue: Issue = serde_json::from_slice(&packing::unpack(&packed, usize::MAX)?)?;
+        issue.loads.note(&issue.forecast);
+        Ok(issue)
     }
 
     /// The first verdict stands, since a copy that was paused may ask when the buses have moved on.
     pub fn close(&self, period_unix_s: i64, verdict: &Verdict) -> Result<()> {
         let close =
             "UPDATE sessions SET outcome = ?, verdict = ? WHERE period_unix_s = ? AND outcome IS NULL";
-        self.0.execute(
+        self.open()?.execute(
             close,
             params![verdict.outcome().to_string(), serde_json::to_string(verdict)?, period_unix_s],
         )?;
@@ -118,7 +243,8 @@ impl Ledger {
 
     /// The last so many sessions, newest first.
     pub fn entries(&self, count: u32) -> Result<Vec<Entry>> {
-        let mut query = self.0.prepare("SELECT number, period_unix_s, issued_unix_s, table_name, outcome, verdict FROM sessions ORDER BY rowid DESC LIMIT ?")?;
+        let connection = self.open()?;
+        let mut query = connection.prepare("SELECT number, period_unix_s, issued_unix_s, table_name, outcome, verdict FROM sessions ORDER BY rowid DESC LIMIT ?")?;
         let entries = query.query_map([count], |row| {
             let verdict = row.get::<_, Option<String>>(5)?.and_then(|json| serde_json::from_str(&json).ok());
             Ok(Entry {
@@ -135,7 +261,7 @@ impl Ledger {
 
     pub fn count(&self, outcome: &str) -> Result<u32> {
         Ok(self
-            .0
+            .open()?
             .query_row("SELECT count(*) FROM sessions WHERE outcome = ?", [outcome], |row| row.get(0))?)
     }
 }
@@ -143,21 +269,43 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::claim::Claimant;
+    use std::time::Instant;
+
+    fn issue(period_unix_s: i64) -> Issue {
+        let forecast = Submission { issued_unix_s: Some(0.0), ..Default::default() };
+        Issue { period_unix_s, forecast, ..Default::default() }
+    }
 
     #[test]
     fn a_copy_that_wakes_from_a_pause_has_lost_its_claim_and_saves_nothing() {
-        let folder = tempfile::tempdir().unwrap();
-        let [mut paused, mut other] = [(); 2].map(|()| Ledger::open(folder.path()).unwrap());
-        let issue = |period_unix_s| Issue {
-            period_unix_s,
-            forecast: Submission { issued_unix_s: Some(0.0), ..Default::default() },
-            ..Default::default()
+        let (folder, start) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (ledger, mut paused, mut other) =
+            (Ledger::in_folder(folder.path()), Claimant::new(), Claimant::new());
+        let claims = |copy: &mut Claimant, time_s| {
+            copy.claim(&ledger, true, start + std::time::Duration::from_secs_f64(time_s), time_s).unwrap()
         };
-        assert!(
-            paused.claim(1, 0.0).unwrap() && !other.claim(2, 1.0).unwrap() && other.claim(2, 10.0).unwrap()
+        assert!(claims(&mut paused, 0.0) && !claims(&mut other, 1.0) && claims(&mut other, 10.0));
+        assert!(ledger.save(&issue(600), None).unwrap());
+        assert!(!ledger.save(&issue(600), None).unwrap() && !ledger.save(&issue(300), None).unwrap());
+        assert!(!claims(&mut paused, 11.0) && ledger.entries(9).unwrap().len() == 1);
+    }
+
+    #[test]
+    fn a_copy_that_is_frozen_while_it_writes_holds_up_no_other_and_its_write_is_undone() {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::in_folder(folder.path());
+        assert!(ledger.save(&issue(300), None).unwrap());
+        let frozen = open_database(folder.path(), FILE, SCHEMA).unwrap();
+        frozen.execute_batch("BEGIN EXCLUSIVE; DELETE FROM sessions").unwrap();
+        frozen.cache_flush().unwrap();
+
+        assert!(Claimant::new().claim(&ledger, true, Instant::now(), 0.0).unwrap());
+        assert!(ledger.save(&issue(600), Some(300)).unwrap());
+        _ = frozen.execute_batch("COMMIT");
+        assert_eq!(
+            Vec::from_iter(ledger.entries(9).unwrap().iter().map(|entry| entry.period_unix_s)),
+            [600, 300]
         );
-        assert!(other.save(&issue(600), None).unwrap());
-        assert!(!paused.save(&issue(600), None).unwrap() && !paused.save(&issue(300), None).unwrap());
-        assert!(!paused.claim(1, 11.0).unwrap() && paused.entries(9).unwrap().len() == 1);
     }
 }

@@ -3,38 +3,53 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `sessions` | the loop: one session in each period, from its table to its outcome |
-//! | `tables` | which table is due, and whether it is whole |
+//! | `tables` | where tables lie, and which one is due |
+//! | `prepare` | from a table to a session that the hosts take |
 //! | `shares` | dividing a transformer's load among its buses |
-//! | `ledger` | what has been issued, and which copy of the service is at work |
+//! | `ledger` | what has been issued |
+//! | `claim` | which copy of the service is at work |
 //! | `api` | tables in; outcomes and metrics out |
+//! | `stalls` | how long a request may have waited |
 //! | [`history`] | the devices' history across hosts, and its archive |
 
-/// A log that cannot be written stops nothing.
+/// A log that cannot be written, or is not read, stops nothing.
 macro_rules! log {
     ($($line:tt)+) => {
-        _ = std::io::Write::write_all(&mut std::io::stderr(), format!("{:.0} {}\n", jiff::Timestamp::now(), format!($($line)+)).as_bytes())
+        _ = std::io::Write::write_all(&mut &*$crate::LOG, format!("{:.0} {}\n", jiff::Timestamp::now(), format!($($line)+)).as_bytes())
     };
 }
 
 mod api;
+mod claim;
 pub mod history;
 mod ledger;
+mod prepare;
 mod sessions;
 mod shares;
+mod stalls;
 mod tables;
 
 use anyhow::{Context, Result};
+use claim::{Claimant, Fitness};
 use feederwide_publish::orders::{Book, Courier};
 use feederwide_publish::{Fleet, Route, now_unix_s};
+use feederwided::log::Log;
 use ledger::Ledger;
+use prepare::Preparer;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tables::{Stored, Tables};
 
 const TICK: Duration = Duration::from_millis(500);
+
+static LOG: LazyLock<Log> = LazyLock::new(|| {
+    let tell = |lines| log!("warning: {lines} lines of this log were dropped, because it was not being read");
+    Log::start(tell).expect("a thread can be started")
+});
 
 /// How the service is to run.
 pub struct Settings {
@@ -59,11 +74,20 @@ pub struct Settings {
     /// Reads the roster, with a client of each host. It is called anew for each session, so a change needs no restart.
     pub fleet: Box<dyn Fn() -> Result<(Fleet, Route)> + Send + Sync>,
     /// The same with the hosts whose buses are all switched out.
-    pub fleet_for_orders: Box<dyn Fn() -> Result<(Fleet, Route)> + Send + Sync>,
+    pub whole_fleet: Box<dyn Fn() -> Result<(Fleet, Route)> + Send + Sync>,
+}
+
+impl Settings {
+    /// When the period of this time begins.
+    fn period_at(&self, unix_s: f64) -> i64 {
+        unix_s as i64 / i64::from(self.period_s) * i64::from(self.period_s)
+    }
 }
 
 struct Service {
     settings: Settings,
+    ledger: Ledger,
+    fitness: Fitness,
     /// Whether this copy is the one at work.
     is_active: AtomicBool,
     /// Whether the newest table that was due has been refused.
@@ -75,20 +99,30 @@ pub fn run(settings: Settings) -> Result<()> {
     (settings.fleet)()?;
     settings.shares.as_deref().map(shares::Shares::read).transpose()?;
     std::fs::create_dir_all(&settings.forecasts).with_context(|| settings.forecasts.display().to_string())?;
-    let (mut sessions, ledger) =
-        (sessions::Sessions::new(Ledger::open(&settings.memory)?), Ledger::open(&settings.memory)?);
-    let service = Arc::new(Service { settings, is_active: false.into(), has_bad_table: false.into() });
+    let (ledger, fitness) = (Ledger::in_folder(&settings.memory), Fitness::new());
+    ledger.claim()?;
+    let service =
+        Arc::new(Service { settings, ledger, fitness, is_active: false.into(), has_bad_table: false.into() });
     let _api = api::start(&service)?;
-    service.while_active("no session", move |service| sessions.step(service));
+    if service.settings.case.is_some() {
+        prepare::log_time_zone();
+    }
+    let (mut sessions, mut seen) = (sessions::Sessions::default(), None);
+    service.repeat("no session", move |service| {
+        let stepped = if service.is_active.load(Relaxed) { sessions.step(service) } else { Ok(()) };
+        service.fitness.lasts(4 * TICK);
+        stepped
+    });
+    service.while_active("no copy of latest.csv is kept", move |service| keep_latest(service, &mut seen));
     service.while_active("orders are not being delivered", deliver_orders);
     service.while_active("the history is not being archived", |service| {
         let archived = history::archive(&service.settings);
         sleep(Duration::from_secs(service.settings.period_s.into()));
         archived
     });
-    let (copy, mut was_failing) = (rand::random(), false);
+    let (mut copy, mut was_failing) = (Claimant::new(), false);
     loop {
-        let claim = ledger.claim(copy, now_unix_s());
+        let claim = copy.claim(&service.ledger, service.fitness.is_fit(), Instant::now(), now_unix_s());
         if let Some(error) = claim.as_ref().err().filter(|_| !was_failing) {
             log!("warning: the ledger does not work: {error:#}");
         }
@@ -103,8 +137,19 @@ pub fn run(settings: Settings) -> Result<()> {
 }
 
 impl Service {
-    /// Repeats some `work` in a thread of its own. A problem that lasts is logged once, after its `effect`.
     fn while_active(
+        self: &Arc<Self>,
+        effect: &'static str,
+        mut work: impl FnMut(&Self) -> Result<()> + Send + 'static,
+    ) {
+        self.repeat(
+            effect,
+            move |service| if service.is_active.load(Relaxed) { work(service) } else { Ok(()) },
+        );
+    }
+
+    /// Repeats some `work` in a thread of its own. A problem that lasts is logged once, after its `effect`.
+    fn repeat(
         self: &Arc<Self>,
         effect: &'static str,
         mut work: impl FnMut(&Self) -> Result<()> + Send + 'static,
@@ -112,24 +157,41 @@ impl Service {
         let (service, mut last) = (Arc::clone(self), None);
         thread::spawn(move || {
             loop {
-                if service.is_active.load(Relaxed) {
-                    let problem = work(&service).err().map(|error| format!("{error:#}"));
-                    if let Some(problem) = problem.as_ref().filter(|_| problem != last) {
-                        log!("warning: {effect}: {problem}");
-                    }
-                    last = problem;
+                let problem = work(&service).err().map(|error| format!("{error:#}"));
+                if let Some(problem) = problem.as_ref().filter(|_| problem != last) {
+                    log!("warning: {effect}: {problem}");
                 }
+                last = problem;
                 sleep(if last.is_some() { 2 * TICK } else { TICK });
             }
         });
     }
+
+    /// Does some `work` with what tables are judged by at present.
+    fn with_preparer<T>(&self, work: impl FnOnce(&Preparer) -> T) -> Result<T> {
+        let ((fleet, _), last) = ((self.settings.fleet)()?, self.ledger.newest()?);
+        Ok(work(&Preparer { settings: &self.settings, fleet: &fleet, loads: &last.loads }))
+    }
+}
+
+/// Copies a good `latest.csv` that is not the one last `seen`, since a bad one may replace it before any session.
+fn keep_latest(service: &Service, seen: &mut Option<Stored>) -> Result<()> {
+    let tables = Tables::of(&service.settings);
+    let latest = tables.due_at(now_unix_s() as i64).tables.into_iter().find(Stored::is_latest);
+    let Some(latest) = latest.filter(|latest| Some(latest) != seen.as_ref()) else { return Ok(()) };
+    let csv = latest.read()?;
+    if service.with_preparer(|preparer| preparer.read(&csv, &latest.path).is_ok())? {
+        tables.keep_latest(&latest, &csv)?;
+    }
+    *seen = Some(latest);
+    Ok(())
 }
 
 /// Takes the orders to each host as soon as it returns. One that has lost its disk gets them when this begins again.
 fn deliver_orders(service: &Service) -> Result<()> {
     const HOUR_S: f64 = 3600.0;
     let ((fleet, route), book) =
-        ((service.settings.fleet_for_orders)()?, Book::in_folder(&service.settings.memory));
+        ((service.settings.whole_fleet)()?, Book::in_folder(&service.settings.memory));
     let (mut courier, began_s) = (Courier::new(&fleet, &route), now_unix_s());
     while service.is_active.load(Relaxed) {
         let (orders, now_s) = (book.orders()?, now_unix_s());

@@ -1,24 +1,26 @@
 //! The loop: one session in each period, from its table to its outcome.
 
-use crate::ledger::{Issue, Ledger};
-use crate::{Service, Settings, history, tables};
-use anyhow::{Context, Result, anyhow};
+use crate::claim::CLAIM_LASTS;
+use crate::ledger::Issue;
+use crate::prepare::Preparer;
+use crate::tables::{Listing, Stored, Tables};
+use crate::{Service, TICK};
+use anyhow::{Result, anyhow};
 use feederwide_client::ask_all;
-use feederwide_grid::Case;
 use feederwide_grid::planning::SunMemory;
-use feederwide_lookahead::{Experience, plan_table};
+use feederwide_model::timings::CLOCK_ERROR;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{DeviceId, Session};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
 use feederwide_node::Submission;
+use feederwide_node::briefing::SessionOutcome;
 use feederwide_publish::{
     Fleet, Outcome, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
-use jiff::{Zoned, civil::Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
-use std::path::{Path, PathBuf};
+use std::mem::replace;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A host that gets its rows later than this after their issue cannot vote in time.
 const DELIVERY_S: f64 = 40.0;
@@ -26,178 +28,283 @@ const DELIVERY_S: f64 = 40.0;
 /// What a session can take, from the reading of the charges to its outcome.
 const SESSION_S: f64 = 75.0;
 
+/// What it can take to make a session, if some host gives neither its charges nor its history.
+const PREPARATION: Duration = Duration::from_secs(15);
+
+/// A copy that seems to be at fault waits for another to take over, but at most this often, since it may be alone.
+const MAKE_WAY_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
 pub(crate) struct Sessions {
-    ledger: Ledger,
+    made_way_at: Option<Instant>,
+    /// Each bus's tree, after the period in which the hosts have told that.
+    trees: (i64, BTreeMap<BusId, Fingerprint>),
+    /// Whether a session has been dropped for a newer table since one was last issued.
+    has_begun_anew: bool,
+}
+
+/// What the hosts say just before a session.
+#[derive(Default)]
+struct Readings {
+    /// The batteries' states of charge.
+    charges: BTreeMap<DeviceId, f64>,
+    highest: Session,
+    /// Whether any has answered, and most of those have this copy's time.
+    is_in_touch: bool,
 }
 
 /// All that one session is made from, but its table.
 struct Occasion<'a> {
-    settings: &'a Settings,
-    fleet: &'a Fleet,
+    service: &'a Service,
+    preparer: Preparer<'a>,
     route: &'a Route,
-    /// The batteries' states of charge, as their nodes have just told them.
-    charges: BTreeMap<DeviceId, f64>,
+    last: &'a Issue,
 }
 
 impl Sessions {
-    pub fn new(ledger: Ledger) -> Self {
-        Self { ledger }
-    }
-
     /// Sees an open session to its end, whichever copy has issued it, or else begins this period's.
     pub fn step(&mut self, service: &Service) -> Result<()> {
-        let (settings, now_s) = (&service.settings, now_unix_s());
-        let period_s = i64::from(settings.period_s);
-        let period_unix_s = now_s as i64 / period_s * period_s;
-        let newest = self.ledger.entries(1)?.pop();
+        let (Service { settings, ledger, fitness, .. }, now_s) = (service, now_unix_s());
+        let (period_s, period_unix_s) = (i64::from(settings.period_s), settings.period_at(now_s));
+        let newest = ledger.entries(1)?.pop();
         let is_open = newest.as_ref().is_some_and(|entry| entry.outcome.is_none());
         // The next period's session would cut it short.
         let is_late = ((period_unix_s + period_s) as f64 - now_s) < SESSION_S.min(period_s as f64 / 2.0);
-        if !is_open && (is_late || self.ledger.has_period(period_unix_s)?) {
+        if !is_open && (is_late || ledger.has_period(period_unix_s)?) {
             return Ok(());
         }
-        let ((fleet, route), mut issue) = ((settings.fleet)()?, self.ledger.newest()?.unwrap_or_default());
+        let ((fleet, route), mut issue) = ((settings.fleet)()?, ledger.newest()?);
         if !is_open {
-            issue = next_issue(service, &fleet, &route, period_unix_s, issue)?;
-            if !self.ledger.save(&issue, newest.map(|entry| entry.period_unix_s))? {
-                return Ok(());
+            let preparer = Preparer { settings, fleet: &fleet, loads: &issue.loads };
+            let withheld =
+                self.withheld(&Occasion { service, preparer, route: &route, last: &issue }, period_unix_s)?;
+            let preparer =
+                Preparer { settings, fleet: &fleet.clone().without(&withheld), loads: &issue.loads };
+            let next = self.next_issue(
+                &Occasion { service, preparer, route: &route, last: &issue },
+                withheld,
+                now_s,
+            )?;
+            match next {
+                Some(next) if ledger.save(&next, newest.map(|entry| entry.period_unix_s))? => issue = next,
+                _ => return Ok(()),
             }
             log!("Session {} is issued, from {}.", issue.forecast.session, issue.table);
         }
         let end_s = (issue.period_unix_s + period_s) as f64;
-        if let Err(error) = deliver(&fleet, &route, &issue, end_s) {
+        fitness.lasts(Duration::from_secs_f64((end_s - now_unix_s()).clamp(0.0, SESSION_S)) + CLAIM_LASTS);
+        if let Err(error) = deliver(&fleet.clone().without(&issue.withheld), &route, &issue, end_s) {
             log!("warning: session {} was not delivered: {error:#}", issue.forecast.session);
         }
         let verdict = Verdict::await_for(&fleet, &route.clients, &issue.forecast, end_s)?;
+        fitness.lasts(CLAIM_LASTS);
         log!(
             "{}Session {}: {verdict}",
             if verdict.is_success() { "" } else { "warning: " },
             issue.forecast.session
         );
-        self.ledger.close(issue.period_unix_s, &verdict)
-    }
-}
-
-fn next_issue(
-    service: &Service,
-    fleet: &Fleet,
-    route: &Route,
-    period_unix_s: i64,
-    last: Issue,
-) -> Result<Issue> {
-    let settings = &service.settings;
-    let read = |path: &Path| {
-        let csv = std::fs::read(path).map_err(anyhow::Error::from);
-        csv.and_then(|csv| Ok((tables::read(&csv, settings, fleet, &last.forecast)?, csv)))
-            .with_context(|| path.display().to_string())
-    };
-    let (from_s, path, mut table) = newest_whole(service, read)?;
-    let next_s = period_unix_s + i64::from(settings.period_s);
-    let next =
-        tables::due_at(settings, next_s)?.into_iter().next().filter(|&(next_from_s, _)| next_from_s > from_s);
-    let next = next.and_then(|(_, path)| Some((read(&path).ok()?.0, path)));
-
-    let (mut charges, mut highest) = (BTreeMap::new(), last.forecast.session);
-    let briefings = ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
-    for (own, briefing) in
-        zip(fleet.devices(), briefings).filter_map(|(own, briefing)| Some((own, briefing.ok()?)))
-    {
-        charges.extend(
-            briefing
-                .charges
-                .into_iter()
-                .filter(|(device, soc)| own.contains(device) && (0.0..=1.0).contains(soc)),
-        );
-        highest = highest.max(briefing.session);
-    }
-    let after = |session: Session| Session(session.0.checked_add(1).unwrap_or(1));
-    table.session = after(highest);
-    if now_unix_s() as i64 - from_s > settings.period_s.max(300).into() {
-        let old = table
-            .rows
-            .iter_mut()
-            .filter(|row| row.device.is_some_and(|device| fleet.batteries.contains(&device)));
-        old.for_each(|row| row.soc = None);
-    }
-    let occasion = Occasion { settings, fleet, route, charges };
-    let sun = occasion.plan_sun(&mut table, last.sun)?;
-    let mut experience = last.experience;
-    occasion.adjust(&mut table, &path, &mut experience)?;
-    let provisional = next.and_then(|(mut next, path)| {
-        next.session = after(table.session);
-        occasion.adjust(&mut next, &path, &mut experience.clone()).ok()?;
-        Some(Submission { energy_price: None, loss_price: None, ..next })
-    });
-
-    // The 60 seconds begin only now.
-    table.issued_unix_s = None;
-    let forecast = Request::of(&table).issue(table, now_unix_s());
-    let provisional = provisional.map(|next| Submission { issued_unix_s: forecast.issued_unix_s, ..next });
-    let table = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    Ok(Issue { period_unix_s, table, forecast, provisional, sun, experience })
-}
-
-/// The newest table that is due and is not refused, with the time from which it serves.
-fn newest_whole(
-    service: &Service,
-    read: impl Fn(&Path) -> Result<(Submission, Vec<u8>)>,
-) -> Result<(i64, PathBuf, Submission)> {
-    let mut refusal = None;
-    for (from_s, path) in tables::due_at(&service.settings, now_unix_s() as i64)? {
-        let table = read(&path).map_err(|error| _ = refusal.get_or_insert(error));
-        service.has_bad_table.store(refusal.is_some(), Relaxed);
-        if let Ok((table, csv)) = table {
-            if let Err(error) = tables::keep_if_latest(&service.settings, &path, from_s, &csv) {
-                log!("warning: no copy of {} is kept: {error:#}", path.display());
-            }
-            refusal
-                .iter()
-                .for_each(|error| log!("warning: a table is refused, so an older one serves: {error:#}"));
-            return Ok((from_s, path, table));
+        // No host takes a forecast from the future.
+        if verdict.trees.iter().any(|tree| tree.outcome > SessionOutcome::Unknown) {
+            Tables::of(settings).drop_spent(issue.period_unix_s);
         }
+        ledger.close(issue.period_unix_s, &verdict)
     }
-    let folder = service.settings.forecasts.display();
-    Err(refusal.unwrap_or_else(|| {
-        anyhow!(
-            "{folder} has no table for now: name it latest.csv, or by its time, such as 2027-01-08T12:05Z.csv"
-        )
-    }))
+
+    /// No bus if some table is whole. Otherwise those of the trees for which the newest lacks rows, as after a change there.
+    /// It is an error if no tree can have a session.
+    fn withheld(&mut self, occasion: &Occasion, period_unix_s: i64) -> Result<BTreeSet<BusId>> {
+        let Occasion { service, preparer, route, .. } = occasion;
+        let listing = Tables::of(&service.settings).due_at(now_unix_s() as i64);
+        let (tables, is_bad) =
+            (listing.tables.clone(), listing.problem.is_some() || !listing.tables.is_empty());
+        let Err(refusal) =
+            occasion.with_newest_good(listing, |stored| preparer.read(&stored.read()?, &stored.path))
+        else {
+            return Ok(BTreeSet::new());
+        };
+        service.has_bad_table.fetch_or(is_bad, Relaxed);
+        let gaps =
+            tables.iter().find_map(|stored| preparer.gaps(&stored.read().ok()?).ok()).unwrap_or_default();
+        let mut whole = preparer.fleet.trees();
+        if gaps.is_empty() || whole.len() < 2 {
+            return Err(refusal);
+        }
+        if self.trees.0 != period_unix_s {
+            self.trees = (period_unix_s, trees_by_bus(route)?);
+        }
+        gaps.iter().filter_map(|bus| self.trees.1.get(bus)).for_each(|tree| _ = whole.remove(tree));
+        let (served, withheld): (BTreeSet<_>, _) = preparer
+            .fleet
+            .buses()
+            .partition(|bus| self.trees.1.get(bus).is_some_and(|tree| whole.contains(tree)));
+        if served.is_empty() {
+            return Err(refusal);
+        }
+        log!("warning: the trees of {} buses get no session: {refusal:#}", withheld.len());
+        Ok(withheld)
+    }
+
+    /// Nothing if it has to begin again.
+    fn next_issue(
+        &mut self,
+        occasion: &Occasion,
+        withheld: BTreeSet<BusId>,
+        began_s: f64,
+    ) -> Result<Option<Issue>> {
+        let Service { settings, fitness, .. } = occasion.service;
+        let due = || Tables::of(settings).due_at(now_unix_s() as i64);
+        fitness.lasts(PREPARATION);
+        let mut readings = Readings::take(occasion.preparer.fleet, occasion.route)?;
+        // A pause of this copy makes every request time out.
+        if !readings.is_in_touch {
+            readings = Readings::take(occasion.preparer.fleet, occasion.route)?;
+        }
+        if !readings.is_in_touch && self.made_way_at.is_none_or(|at| at.elapsed() > MAKE_WAY_EVERY) {
+            log!("warning: the hosts do not answer, or have another time, so any other copy may take over");
+            self.made_way_at = Some(Instant::now());
+            fitness.lasts(Duration::ZERO);
+            std::thread::sleep(CLAIM_LASTS + 8 * TICK);
+            return Ok(None);
+        }
+        let listing = due();
+        let newest = listing.tables.first().cloned();
+        let (issue, refusal) =
+            occasion.with_newest_good(listing, |stored| occasion.issue(stored, &readings))?;
+        // This copy may have been paused meanwhile.
+        let now_s = now_unix_s();
+        let is_stale =
+            (now_s - began_s).abs() > SESSION_S || settings.period_at(now_s) != issue.period_unix_s;
+        let is_replaced = due().tables.first() != newest.as_ref();
+        if is_stale || (is_replaced && !replace(&mut self.has_begun_anew, true)) {
+            return Ok(None);
+        }
+        self.has_begun_anew = false;
+        refusal
+            .iter()
+            .for_each(|error| log!("warning: a table is refused, so an older one serves: {error:#}"));
+        occasion.service.has_bad_table.store(refusal.is_some() || !withheld.is_empty(), Relaxed);
+        Ok(Some(Issue { withheld, ..issue }))
+    }
+}
+
+fn trees_by_bus(route: &Route) -> Result<BTreeMap<BusId, Fingerprint>> {
+    let briefings =
+        ask_all(route.clients.iter().cloned(), |client| client.briefing(Some(0), Duration::ZERO))?;
+    let groups = briefings.into_iter().flatten().flat_map(|briefing| briefing.groups);
+    Ok(groups
+        .flat_map(|group| group.buses.into_iter().filter_map(move |bus| Some((bus, group.tree?))))
+        .collect())
+}
+
+impl Readings {
+    fn take(fleet: &Fleet, route: &Route) -> Result<Self> {
+        let (mut readings, asked_s, mut agreements) = (Self::default(), now_unix_s(), Vec::new());
+        let briefings =
+            ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
+        let error_s = 2.0 * CLOCK_ERROR.as_secs_f64();
+        let right_s = asked_s - error_s..=now_unix_s() + error_s;
+        for (own, briefing) in zip(fleet.devices(), briefings) {
+            let Ok(briefing) = briefing else { continue };
+            let is_credible =
+                |(device, soc): &(DeviceId, f64)| own.contains(device) && (0.0..=1.0).contains(soc);
+            readings.charges.extend(briefing.charges.into_iter().filter(is_credible));
+            readings.highest = readings.highest.max(briefing.session);
+            agreements.push(briefing.unix_s.is_none_or(|unix_s| right_s.contains(&unix_s)));
+        }
+        let agreeing = agreements.iter().filter(|&&agrees| agrees).count();
+        Ok(Self { is_in_touch: agreeing > 0 && 2 * agreeing >= agreements.len(), ..readings })
+    }
 }
 
 impl Occasion<'_> {
-    /// The one place where a table is adjusted before it is sent.
-    fn adjust(&self, table: &mut Submission, path: &Path, experience: &mut Experience) -> Result<()> {
-        for row in table.rows.iter_mut().filter(|row| row.capacity_kwh.is_some()) {
-            row.soc = row.device.and_then(|device| self.charges.get(&device).copied()).or(row.soc);
+    /// What `make` gives for the first table that it does not refuse, and why a newer one may have been passed over.
+    fn with_newest_good<T>(
+        &self,
+        Listing { tables, mut problem }: Listing,
+        make: impl Fn(&Stored) -> Result<T>,
+    ) -> Result<(T, Option<anyhow::Error>)> {
+        let made = tables
+            .iter()
+            .find_map(|stored| make(stored).map_err(|error| _ = problem.get_or_insert(error)).ok());
+        let folder = self.service.settings.forecasts.display();
+        match (made, problem) {
+            (Some(made), problem) => Ok((made, problem)),
+            (None, Some(problem)) => Err(problem),
+            (None, None) => Err(anyhow!(
+                "{folder} has no table for now: name it latest.csv, or by its time, such as 2027-01-08T12:05Z.csv"
+            )),
         }
-        // A session is worth more than its plan.
-        match self.settings.case.as_deref().map(Case::read_for_planning) {
-            Some(Ok(Some(case))) => {
-                let since_midnight = Zoned::now().time().duration_since(Time::midnight());
-                let losses = history::losses(&self.settings.memory).unwrap_or_else(|error| {
-                    log!("warning: what solar plants have lost so far is not counted: {error:#}");
-                    Default::default()
-                });
-                plan_table(&case, since_midnight.as_secs_f64() / 3600.0, &losses, experience, table);
-            }
-            Some(Err(error)) => log!("warning: the devices keep their fixed costs: {error}"),
-            _ => {}
+    }
+
+    fn issue(&self, stored: &Stored, readings: &Readings) -> Result<Issue> {
+        let (Self { preparer, last, .. }, settings) = (self, &self.service.settings);
+        let (csv, charge) = (stored.read()?, |device| readings.charges.get(&device).copied());
+        let mut table = preparer.read(&csv, &stored.path)?;
+        table.session = number_after(last, readings.highest, &csv);
+        if now_unix_s() as i64 - stored.from_s > settings.period_s.max(300).into() {
+            let is_battery = |device| preparer.fleet.batteries.contains(&device);
+            table
+                .rows
+                .iter_mut()
+                .filter(|row| row.device.is_some_and(is_battery))
+                .for_each(|row| row.soc = None);
         }
-        for note in self.fleet.complete(table, path, self.settings.case.as_deref())? {
-            log!("{note}");
-        }
-        Ok(())
+        let (sun, mut experience) = (self.plan_sun(&mut table)?, last.experience.clone());
+        let mut table = preparer.prepare(table, &stored.path, charge, &mut experience)?;
+
+        let mut loads = last.loads.clone();
+        loads.note(&table);
+        let next_s = settings.period_at(now_unix_s()) + i64::from(settings.period_s);
+        let next = Tables::of(settings).due_at(next_s).tables.into_iter().next();
+        let next = next.filter(|next| next.from_s > stored.from_s).and_then(|next| {
+            let (preparer, csv) = (Preparer { loads: &loads, ..*preparer }, next.read().ok()?);
+            let rows = Submission { session: after(table.session), ..preparer.read(&csv, &next.path).ok()? };
+            Some((preparer.prepare(rows, &next.path, charge, &mut experience.clone()).ok()?, digest_of(&csv)))
+        });
+        let (provisional, provisional_digest) = next.unzip();
+
+        // The 60 seconds begin only now.
+        let now_s = now_unix_s();
+        table.issued_unix_s = None;
+        let unpriced =
+            |next| Submission { energy_price: None, loss_price: None, issued_unix_s: Some(now_s), ..next };
+        Ok(Issue {
+            period_unix_s: settings.period_at(now_s),
+            table: stored.path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            forecast: Request::of(&table).issue(table, now_s),
+            provisional: provisional.map(unpriced),
+            provisional_digest,
+            loads,
+            withheld: BTreeSet::new(),
+            sun,
+            experience,
+        })
     }
 
     /// Returns what is to be remembered for the next session.
-    fn plan_sun(&self, table: &mut Submission, earlier: SunMemory) -> Result<SunMemory> {
-        if !self.settings.plans_sun {
+    fn plan_sun(&self, table: &mut Submission) -> Result<SunMemory> {
+        if !self.service.settings.plans_sun {
             return Ok(SunMemory::default());
         }
         table.issued_unix_s = Some(now_unix_s());
-        let sources = SunSources { files: &[], hosts: Some(&self.route.clients), earlier };
-        Ok(plan_for_high_sun(self.fleet, table, sources, now_unix_s())?.memory)
+        let sources =
+            SunSources { files: &[], hosts: Some(&self.route.clients), earlier: self.last.sun.clone() };
+        Ok(plan_for_high_sun(self.preparer.fleet, table, sources, now_unix_s())?.memory)
     }
+}
+
+fn after(session: Session) -> Session {
+    Session(session.0.checked_add(1).unwrap_or(1))
+}
+
+fn digest_of(csv: &[u8]) -> String {
+    blake3::hash(csv).to_string()
+}
+
+/// The number for the table `csv`. Provisional rows stand in only for their own number, so that is skipped if they are outdated.
+fn number_after(last: &Issue, highest: Session, csv: &[u8]) -> Session {
+    let outdated = last.provisional.as_ref().filter(|_| last.provisional_digest != Some(digest_of(csv)));
+    after(highest.max(outdated.unwrap_or(&last.forecast).session))
 }
 
 fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Result<()> {
@@ -227,4 +334,22 @@ fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Resu
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn provisional_rows_cannot_stand_in_for_a_table_that_has_replaced_theirs() {
+        let numbered = |number| Submission { session: Session(number), ..Submission::default() };
+        let last = Issue {
+            forecast: numbered(7),
+            provisional: Some(numbered(8)),
+            provisional_digest: Some(digest_of(b"as delivered ahead")),
+            ..Issue::default()
+        };
+        assert_eq!(number_after(&last, Session(7), b"as delivered ahead"), Session(8));
+        assert_eq!(number_after(&last, Session(7), b"with a new limit"), Session(9));
+    }
 }

@@ -39,25 +39,32 @@ impl Shares {
     /// Replaces each transformer's load row by one for each of its buses. Errors name those by the row that they come from.
     pub fn spread(&self, table: &mut Submission) {
         for (row, number) in zip(take(&mut table.rows), take(&mut table.row_numbers)) {
-            match self
-                .0
-                .get(&row.bus)
-                .filter(|_| row.device.is_none() && row.tap_pu.or(row.capacitor_kvar).is_none())
-            {
+            match self.0.get(&row.bus).filter(|_| row.device.is_none()) {
                 None => table.rows.push(row),
-                Some(shares) => {
-                    table.rows.extend(shares.iter().map(|&Share { bus, connection, weight }| Row {
-                        bus,
-                        connection: connection.or(row.connection),
-                        p_kw: weight * row.p_kw,
-                        q_kvar: row.q_kvar.map(|kvar| weight * kvar),
-                        ..row
-                    }))
-                }
+                Some(shares) => table.rows.extend(divided(row, shares)),
             }
             table.row_numbers.resize(table.rows.len(), number);
         }
     }
+}
+
+/// A capacitor or a tap stays at the transformer, in a row without load.
+fn divided(row: Row, shares: &[Share]) -> impl Iterator<Item = Row> {
+    let part = move |weight: f64| Row {
+        p_kw: weight * row.p_kw,
+        q_kvar: row.q_kvar.map(|kvar| weight * kvar),
+        ..row
+    };
+    let equipment = row.tap_pu.or(row.capacitor_kvar).map(|_| part(0.0));
+    // A row for those alone must not pass for the buses' loads.
+    let shares = if equipment == Some(row) { &[] } else { shares };
+    equipment.into_iter().chain(shares.iter().map(move |&Share { bus, connection, weight }| Row {
+        bus,
+        connection: connection.or(row.connection),
+        capacitor_kvar: None,
+        tap_pu: None,
+        ..part(weight)
+    }))
 }
 
 #[cfg(test)]
@@ -65,11 +72,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_load_beside_a_capacitor_or_a_tap_is_divided_and_those_stay() {
+        let shares =
+            Shares([(BusId(5), vec![Share { bus: BusId(6), connection: None, weight: 1.0 }])].into());
+        let csv = b"bus,p_kw,q_kvar,capacitor_kvar,tap_pu\n5,40,8,30,\n5,20,0,,1.05\n5,0,0,10,\n";
+        let mut table = crate::prepare::parse(csv, [Some(1.0); 2]).unwrap();
+        shares.spread(&mut table);
+        let rows = table.rows.iter().map(|row| (row.bus.0, row.p_kw, row.capacitor_kvar.or(row.tap_pu)));
+        assert_eq!(
+            Vec::from_iter(rows),
+            [
+                (5, 0.0, Some(30.0)),
+                (6, 40.0, None),
+                (5, 0.0, Some(1.05)),
+                (6, 20.0, None),
+                (5, 0.0, Some(10.0))
+            ]
+        );
+    }
+
+    #[test]
     fn a_transformers_load_is_divided_by_weight_and_its_devices_are_left_alone() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "transformer,bus,weight,connection\n5,6,1000,2\n5,7,3000,\n").unwrap();
         let csv = b"bus,device,p_kw,q_kvar\n5,,40,8\n5,1,9,\n8,,2,0\n";
-        let mut table = crate::tables::parse(csv, [Some(1.0); 2]).unwrap();
+        let mut table = crate::prepare::parse(csv, [Some(1.0); 2]).unwrap();
         Shares::read(file.path()).unwrap().spread(&mut table);
         let rows = Vec::from_iter(table.rows.iter().map(|row| (row.bus.0, row.p_kw, row.q_kvar)));
         assert_eq!(rows, [(6, 10.0, Some(2.0)), (7, 30.0, Some(6.0)), (5, 9.0, None), (8, 2.0, Some(0.0))]);

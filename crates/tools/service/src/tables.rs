@@ -1,29 +1,86 @@
-//! The folder of tables: which one is due, and whether it is whole.
+//! Where tables lie, and which one is due.
+//!
+//! The table with the latest time serves. Of two for one time, it is the one that came later.
 
-use crate::shares::Shares;
 use crate::{Settings, parse_time};
-use anyhow::{Context, Result, anyhow, ensure};
-use feederwide_model::{BusId, Session};
-use feederwide_node::{Heading, Row, Submission};
-use feederwide_publish::{Fleet, now_unix_s};
-use feederwide_table::{Cell, InputError, Table};
-use std::collections::BTreeSet;
-use std::fs;
-use std::io::Write;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tempfile::NamedTempFile;
 
 /// A table serves for this long from its time, or for one period if that is longer.
 const LASTS_S: u32 = 900;
 
-/// A table may lack the rows of this share of the buses that had loads in the last session.
-const LOST_LOADS_SHARE: f64 = 0.02;
+/// A file system's times are coarse.
+const FILE_TIME_ERROR: Duration = Duration::from_millis(100);
 
-/// The folder of the tables that came over HTTP.
-pub(crate) fn posted(settings: &Settings) -> PathBuf {
-    settings.memory.join("posted")
+/// The user's folder and the service's own.
+pub(crate) struct Tables<'a> {
+    forecasts: &'a Path,
+    memory: &'a Path,
+    lasts_s: i64,
+}
+
+/// A table on the disk.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Stored {
+    pub path: PathBuf,
+    /// The time from which it serves.
+    pub from_s: i64,
+    version: Version,
+    /// When it got its name, by the file system's clock. A change of its owner or its mode moves that too.
+    named_at: SystemTime,
+}
+
+/// It differs once a file is written or replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Version {
+    inode: u64,
+    written_at: SystemTime,
+}
+
+/// What lies beside a posted table.
+#[derive(Default, Serialize, Deserialize)]
+struct Arrival {
+    /// Whether it was to serve at once, so that its time is only that of the copy which took it.
+    is_undated: bool,
+    /// The tables that were there for its time.
+    replaces: Vec<Version>,
+}
+
+/// Some tables, with the one that takes precedence first.
+pub(crate) struct Listing {
+    pub tables: Vec<Stored>,
+    /// Why there may be more.
+    pub problem: Option<anyhow::Error>,
+}
+
+/// A table that has come over HTTP.
+pub(crate) struct Post<'a> {
+    pub csv: &'a [u8],
+    /// The time that its client gave.
+    pub from_s: Option<i64>,
+    pub received_s: i64,
+    /// The earliest at which it can have been sent, by [`Tables::clock`].
+    pub sent_at: SystemTime,
+}
+
+/// Why no session would use a post.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Useless {
+    #[error("its time has passed, so no session would use it")]
+    Spent,
+    #[error("a table for the later time {0} serves already, so no session would use it")]
+    Outdated(i64),
+    #[error(
+        "another table has come since it was sent, and may be newer. If this one is to serve, post it again"
+    )]
+    Overtaken,
 }
 
 /// A hidden file that is whole on the disk, and is yet to get its name.
@@ -33,162 +90,164 @@ pub(crate) fn draft(dir: &Path, content: &[u8]) -> std::io::Result<NamedTempFile
     file.as_file().sync_all().map(|()| file)
 }
 
-/// The copy of the last `latest.csv` that has served. It serves on if a bad one takes that name.
-fn former_latest(settings: &Settings) -> PathBuf {
-    settings.memory.join("former-latest.csv")
-}
-
-fn is_latest(path: &Path) -> bool {
-    path.file_stem().is_some_and(|name| name == "latest")
-}
-
-/// Keeps such a copy of the table at `path`, if that is one.
-pub(crate) fn keep_if_latest(settings: &Settings, path: &Path, from_unix_s: i64, csv: &[u8]) -> Result<()> {
-    if is_latest(path) {
-        let copy = draft(&settings.memory, csv)?;
-        copy.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(from_unix_s.try_into()?))?;
-        copy.persist(former_latest(settings))?;
+impl Stored {
+    /// Without a time of its own, it serves from when it was written.
+    fn at(path: PathBuf, from_s: Option<i64>) -> std::io::Result<Self> {
+        let file = path.metadata()?;
+        let version = Version { inode: file.ino(), written_at: file.modified()? };
+        let named_at =
+            UNIX_EPOCH + Duration::new(file.ctime().max(0).cast_unsigned(), file.ctime_nsec() as u32);
+        Ok(Self { path, from_s: from_s.unwrap_or(file.mtime()), version, named_at })
     }
-    Ok(())
+
+    pub fn is_latest(&self) -> bool {
+        self.path.file_stem().is_some_and(|name| name == "latest")
+    }
+
+    pub fn read(&self) -> Result<Vec<u8>> {
+        fs::read(&self.path).with_context(|| self.path.display().to_string())
+    }
+
+    fn arrival(&self) -> Arrival {
+        feederwide_node::files::read_json(&self.path.with_extension("json")).unwrap_or_default()
+    }
+
+    /// Another copy may have been quicker.
+    fn remove(&self) {
+        _ = [self.path.clone(), self.path.with_extension("json")].map(fs::remove_file);
+    }
 }
 
-/// Whether a table that serves from this time does so now or later.
-pub(crate) fn is_of_use(settings: &Settings, from_unix_s: i64) -> bool {
-    now_unix_s() as i64 - from_unix_s < LASTS_S.max(settings.period_s).into()
-}
+impl<'a> Tables<'a> {
+    pub fn of(Settings { forecasts, memory, period_s, .. }: &'a Settings) -> Self {
+        Self { forecasts, memory, lasts_s: LASTS_S.max(*period_s).into() }
+    }
 
-/// Deletes the posted tables that are of no more use. The user's own files are left alone.
-pub(crate) fn drop_spent(settings: &Settings) -> Result<()> {
-    for path in fs::read_dir(posted(settings))?.flatten().map(|entry| entry.path()) {
-        if path
-            .file_stem()
-            .and_then(|name| name.to_str()?.parse().ok())
-            .is_some_and(|from_s| !is_of_use(settings, from_s))
-        {
-            // Another copy may have been quicker.
-            let _ = fs::remove_file(path);
+    fn posted(&self) -> PathBuf {
+        self.memory.join("posted")
+    }
+
+    fn is_posted(&self, table: &Stored) -> bool {
+        table.path.starts_with(self.posted())
+    }
+
+    /// The copy of the last good `latest.csv`. It serves on if a bad one takes that name.
+    fn former_latest(&self) -> PathBuf {
+        self.memory.join("former-latest.csv")
+    }
+
+    /// The time of the file system, which all copies share.
+    pub fn clock(&self) -> Result<SystemTime> {
+        Ok(tempfile::tempfile_in(self.memory)?.metadata()?.modified()?)
+    }
+
+    fn serves_at(&self, from_s: i64, unix_s: i64) -> bool {
+        (0..self.lasts_s).contains(&(unix_s - from_s))
+    }
+
+    /// Those that can serve at this time.
+    pub fn due_at(&self, unix_s: i64) -> Listing {
+        self.list(|from_s| self.serves_at(from_s, unix_s))
+    }
+
+    fn list(&self, is_wanted: impl Fn(i64) -> bool) -> Listing {
+        let (mut tables, mut problem) = (Vec::new(), None);
+        let posted = Some(self.posted()).filter(|folder| folder.try_exists().unwrap_or(true));
+        for folder in posted.as_deref().into_iter().chain([self.forecasts]) {
+            let found = tables_in(folder, &is_wanted).unwrap_or_else(|error| vec![Err(error)]);
+            tables.extend(found.into_iter().flat_map(|table| table.map_err(|error| problem = Some(error))));
         }
-    }
-    Ok(())
-}
-
-/// The tables that can serve at this time, newest first, each after the time from which it does.
-pub(crate) fn due_at(settings: &Settings, unix_s: i64) -> Result<Vec<(i64, PathBuf)>> {
-    let (folder, mut tables) = (&settings.forecasts, Vec::new());
-    let files = fs::read_dir(folder).with_context(|| folder.display().to_string())?;
-    let written_s = |path: &Path| path.metadata().ok().map(|file| file.mtime());
-    let is_due = |from_s: &i64| (0..LASTS_S.max(settings.period_s).into()).contains(&(unix_s - from_s));
-    for entry in files.chain(fs::read_dir(posted(settings)).into_iter().flatten()) {
-        let path = entry?.path();
-        let name = path.file_stem().unwrap_or_default().to_string_lossy();
-        if name.starts_with('.') || !path.extension().is_some_and(|ending| ending.eq_ignore_ascii_case("csv"))
-        {
-            continue;
+        let former = self.former_latest();
+        let latest_s = tables.iter().find(|table| table.is_latest()).map(|table| table.from_s);
+        if let Some(latest_s) = latest_s.or(problem.as_ref().map(|_| i64::MAX)) {
+            let copy = Stored::at(former.clone(), None).ok();
+            tables.extend(copy.map(|copy| Stored { from_s: copy.from_s.min(latest_s), ..copy }));
         }
-        // Any other name may be meant for a time that has not come.
-        let from_s = if is_latest(&path) { written_s(&path) } else { parse_time(&name).ok() };
-        tables.extend(from_s.filter(is_due).map(|from_s| (from_s, path)));
+        tables.retain(|table| is_wanted(table.from_s));
+        let posts = tables.iter().filter(|table| self.is_posted(table));
+        let replaced = Vec::from_iter(posts.flat_map(|table| table.arrival().replaces));
+        tables.sort_by_cached_key(|Stored { path, from_s, version, named_at }| {
+            Reverse((*from_s, *path != former, !replaced.contains(version), *named_at, path.clone()))
+        });
+        Listing { tables, problem }
     }
-    let former = former_latest(settings);
-    if let Some(&(latest_s, _)) = tables.iter().find(|(_, path)| is_latest(path)) {
-        tables.extend(written_s(&former).filter(is_due).map(|from_s| (from_s.min(latest_s), former.clone())));
-    }
-    tables.sort_by_cached_key(|(from_s, path)| std::cmp::Reverse((*from_s, *path != former, path.clone())));
-    Ok(tables)
-}
 
-/// Its `prices` come from its own columns, or else are these. It has no number yet.
-pub(crate) fn parse(csv: &[u8], prices: [Option<f64>; 2]) -> Result<Submission> {
-    const PRICES: [&str; 2] = ["energy_price", "loss_price"];
-    let mut table = Submission::from_csv(&Heading::default(), csv)?;
-    table.unread_columns.retain(|title| !PRICES.contains(&title.as_str()));
-    let own = || {
-        let (mut columns, mut own) = (Table::from_reader(Path::new(""), csv, PRICES, &PRICES)?, [None; 2]);
-        while let Some(cells) = columns.next_row()? {
-            for (own, cell) in own.iter_mut().zip(cells) {
-                if cell.optional(Cell::number)?.is_some_and(|price| *own.get_or_insert(price) != price) {
-                    return Err(cell.error("but an earlier row has another"));
-                }
+    /// Keeps a copy of a good `latest.csv`.
+    pub fn keep_latest(&self, latest: &Stored, csv: &[u8]) -> Result<()> {
+        let copy = draft(self.memory, csv)?;
+        copy.as_file().set_modified(latest.version.written_at)?;
+        Ok(copy.persist(self.former_latest()).map(drop)?)
+    }
+
+    /// Saves a post so that it serves, and returns its name. Only a table that `is_good` can be in its way.
+    pub fn save(&self, post: &Post, is_good: impl Fn(&[u8]) -> bool) -> Result<Result<String, Useless>> {
+        let &Post { csv, received_s, sent_at, .. } = post;
+        let (from_s, is_undated) = (post.from_s.unwrap_or(received_s), post.from_s.is_none());
+        if received_s - from_s >= self.lasts_s {
+            return Ok(Err(Useless::Spent));
+        }
+        let (folder, name) = (self.posted(), format!("{from_s}.csv"));
+        fs::create_dir_all(&folder)?;
+        File::open(self.memory)?.sync_all()?;
+        let own = draft(&folder, csv)?;
+        let replaces =
+            self.list(|other_s| other_s == from_s).tables.iter().map(|other| other.version).collect();
+        let arrival = draft(&folder, &serde_json::to_vec(&Arrival { is_undated, replaces })?)?;
+
+        let others =
+            self.list(|other_s| other_s >= from_s || (is_undated && self.serves_at(other_s, from_s))).tables;
+        let are_both_undated =
+            |other: &Stored| is_undated && self.is_posted(other) && other.arrival().is_undated;
+        for other in &others {
+            let is_later = other.from_s > from_s;
+            let has_come_since =
+                other.named_at > sent_at + FILE_TIME_ERROR && other.path != self.former_latest();
+            let why = if is_later && other.from_s <= received_s {
+                Useless::Outdated(other.from_s)
+            } else if has_come_since && (!is_later || are_both_undated(other)) {
+                Useless::Overtaken
+            } else {
+                continue;
+            };
+            if other.read().is_ok_and(|theirs| theirs != csv && is_good(&theirs)) {
+                return Ok(Err(why));
             }
         }
-        Ok(own)
-    };
-    let own = own().map_err(|bad: InputError| anyhow!("row {}: {}", bad.row.unwrap_or(1), bad.problem))?;
-    let price = |nth: usize| {
-        own[nth]
-            .or(prices[nth])
-            .with_context(|| format!("it has no {}, and the service was given none", PRICES[nth]))
-    };
-    (table.energy_price, table.loss_price) = (Some(price(0)?), Some(price(1)?));
-    Ok(table)
+        arrival.persist(folder.join(&name).with_extension("json"))?;
+        own.persist(folder.join(&name))?;
+        // A clock that was ahead has dated these.
+        others
+            .iter()
+            .filter(|other| other.from_s > from_s && are_both_undated(other))
+            .for_each(Stored::remove);
+        File::open(&folder)?.sync_all()?;
+        Ok(Ok(name))
+    }
+
+    /// Deletes the posts that are of no use from this time on, which the hosts must have borne out. The user's files stay.
+    pub fn drop_spent(&self, unix_s: i64) {
+        let spent = tables_in(&self.posted(), |from_s| unix_s - from_s >= self.lasts_s);
+        spent.iter().flatten().flatten().for_each(Stored::remove);
+    }
 }
 
-/// Reads a table, and refuses it unless the hosts would take it and it has the loads of the `last` forecast.
-pub(crate) fn read(csv: &[u8], settings: &Settings, fleet: &Fleet, last: &Submission) -> Result<Submission> {
-    let mut table =
-        Submission { session: Session(1), issued_unix_s: Some(0.0), ..parse(csv, settings.prices)? };
-    if let Some(path) = &settings.shares {
-        Shares::read(path)?.spread(&mut table);
-    }
-    let mut trial = table.clone();
-    trial.idle_unread(&fleet.batteries);
-    fleet.check(&trial)?;
-    check_loads(&table.rows, &last.rows, &fleet.buses().collect())?;
-    Ok(table)
-}
-
-/// A bus without a load row consumes nothing, so a broken export would be solved and proved as an empty network.
-fn check_loads(rows: &[Row], last: &[Row], supplied: &BTreeSet<BusId>) -> Result<()> {
-    let is_load = |row: &&Row| row.device.is_none() && supplied.contains(&row.bus);
-    ensure!(
-        rows.iter().filter(is_load).any(|row| row.p_kw != 0.0),
-        "it has lost its loads: no bus consumes anything"
-    );
-    let had =
-        BTreeSet::from_iter(last.iter().filter(is_load).filter(|row| row.p_kw != 0.0).map(|row| row.bus));
-    let lost = &had - &rows.iter().filter(is_load).map(|row| row.bus).collect();
-    match lost.first().filter(|_| lost.len() as f64 > LOST_LOADS_SHARE * had.len() as f64) {
-        None => Ok(()),
-        Some(bus) => Err(anyhow!(
-            "it has lost the loads of {} of {} buses, such as bus {bus}. If that is meant, give them rows with 0",
-            lost.len(),
-            had.len()
-        )),
-    }
+/// Any `latest.csv`, and those whose time `is_wanted`. A file with another name may be meant for a time that has not come.
+fn tables_in(folder: &Path, is_wanted: impl Fn(i64) -> bool) -> Result<Vec<Result<Stored>>> {
+    let paths: std::io::Result<Vec<_>> =
+        fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let table = |path: PathBuf| {
+        path.extension().filter(|ending| ending.eq_ignore_ascii_case("csv"))?;
+        let from_s = match path.file_stem()?.to_str()? {
+            "latest" => None,
+            name => Some(parse_time(name).ok().filter(|&from_s| is_wanted(from_s))?),
+        };
+        match Stored::at(path.clone(), from_s) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => None,
+            table => Some(table.with_context(|| path.display().to_string())),
+        }
+    };
+    Ok(paths.with_context(|| folder.display().to_string())?.into_iter().filter_map(table).collect())
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_load_may_go_only_with_its_supply_or_by_a_row_with_0() {
-        let rows = |text: &str| parse(format!("bus,p_kw\n{text}").as_bytes(), [Some(1.0); 2]).unwrap().rows;
-        let passes =
-            |text| check_loads(&rows(text), &rows("1,5\n2,5\n3,5"), &[BusId(1), BusId(2)].into()).is_ok();
-        assert_eq!(
-            ["1,5\n2,4", "1,5\n2,0", "1,5\n3,5", "1,0\n2,0", ""].map(passes),
-            [true, true, false, false, false]
-        );
-    }
-
-    #[test]
-    fn a_tables_own_price_comes_first_and_its_session_is_ignored() {
-        let prices = |csv: &str| {
-            parse(csv.as_bytes(), [Some(1.0), None]).ok().map(|table| (table.energy_price, table.loss_price))
-        };
-        assert_eq!(
-            prices("session,bus,p_kw,energy_price,loss_price\n9,1,5,,\n9,2,5,-3,4"),
-            Some((Some(-3.0), Some(4.0)))
-        );
-        assert_eq!(
-            [
-                "bus,p_kw\n1,5",
-                "bus,p_kw,loss_price\n1,5,2\n2,5,3",
-                "session,bus,p_kw,loss_price\n1,1,5,2\n2,1,5,2"
-            ]
-            .map(prices),
-            [None; 3]
-        );
-    }
-}
+mod tests;

@@ -40,6 +40,11 @@ impl<P: Payload> Agreement<P> {
         Some((self.commit_record.commit?, &vote.setpoints))
     }
 
+    /// This bus's part in the newest commit, whether or not it applies that.
+    pub fn own_part(&self) -> Option<(Commit, &P::Setpoints)> {
+        Some((self.commit_record.commit?, &self.applicable_vote()?.setpoints))
+    }
+
     /// Whether the newest session has ended here. An apply has, once the devices have confirmed it, and a failure at the
     /// deadline, when it is reported. A buffer has nothing to wait for.
     pub fn is_between_sessions(&self, now: Instant) -> bool {

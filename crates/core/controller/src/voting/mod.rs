@@ -106,6 +106,8 @@ pub(crate) struct Voting {
     stage: (SessionId, Duration),
     /// The last vote that was sent to the disk.
     drafted: Option<VoteId>,
+    /// Of the last commit that had a bound or a target here.
+    flow: Option<crate::flow_status::CommittedFlow>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -178,6 +180,7 @@ impl Voting {
             applied_before_boot: applied_before_boot.unwrap_or_default(),
             certificate: None,
             drafted: None,
+            flow: None,
             stage: (SessionId(0), Duration::ZERO),
         }
     }
@@ -331,6 +334,7 @@ impl Voting {
                 }
             }
         }
+        self.note_flow(basis);
         // The agreement may only just have learnt how old the session is.
         if self.next_stage().is_some_and(|(_, at)| at <= now) {
             return self.advance(basis, records, pending_io, now, out);

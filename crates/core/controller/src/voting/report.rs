@@ -1,6 +1,7 @@
 //! Puts what the agreement says into the words of the record and of the status.
 
-use super::{Hindrance, Objection, Plan, Voting};
+use super::{Basis, Hindrance, Objection, Plan, Voting};
+use crate::flow_status::{CommittedFlow, within};
 use crate::iteration::Iteration;
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, LeftOut};
@@ -97,19 +98,46 @@ impl Voting {
         has_commit && self.agreement.applying().is_none() && self.released_at.is_none()
     }
 
+    /// Keeps the flow once the session is committed. An incarnation that has not voted may have an iterate from its start.
+    pub(super) fn note_flow(&mut self, Basis { iteration, is_provisional, .. }: Basis) {
+        let session = self.agreement.committed();
+        let is_news = self.drafted.is_some() && self.flow.is_none_or(|flow| flow.session != session);
+        let problem = iteration.solved_problem().filter(|_| is_news && iteration.session() == session);
+        if let Some(limit) = problem.and_then(|problem| problem.forecast.flow_limit) {
+            let flow_mw = within(limit, iteration.solver().operating_point().flow_mw());
+            self.flow = Some(CommittedFlow { session, is_provisional, flow_mw });
+        }
+    }
+
     /// The `iteration` has what is known now of the devices.
     pub fn applied(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
-        Some(Self::shown(self.agreement.applying()?, site, iteration, now - self.applied_at))
+        Some(self.shown(self.agreement.applying()?, site, iteration, now - self.applied_at))
     }
 
     /// Likewise for a commit in which the bus is a buffer.
     pub fn buffering(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
-        let since = self.released_at.filter(|_| self.agreement.is_buffer())?;
-        Some(Self::shown(self.agreement.buffering()?, site, iteration, now - since))
+        let since = self.released_at?;
+        Some(self.shown(self.agreement.buffering()?, site, iteration, now - since))
     }
 
-    fn shown((commit, plan): (Commit, &Plan), site: &Site, iteration: &Iteration, age: Duration) -> Applied {
+    /// Likewise for any other that it has yet to apply.
+    pub fn awaiting(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
+        let is_shown =
+            self.agreement.applying().or(self.released_at.and(self.agreement.buffering())).is_some();
+        let part = self.agreement.own_part().filter(|_| !is_shown)?;
+        Some(self.shown(part, site, iteration, now - self.released_at.unwrap_or(now)))
+    }
+
+    fn shown(
+        &self,
+        (commit, plan): (Commit, &Plan),
+        site: &Site,
+        iteration: &Iteration,
+        age: Duration,
+    ) -> Applied {
         let Commit { session, unproved, .. } = commit;
+        let flow =
+            self.flow.filter(|flow| (flow.session, flow.is_provisional) == (session, plan.is_provisional));
         let doubts = site.steppers().iter().zip(iteration.doubts());
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
@@ -130,7 +158,7 @@ impl Voting {
             is_provisional: plan.is_provisional,
             exceeded: shown(&plan.exceeded),
             exposed: shown(&plan.exposed),
-            flow: plan.flow.map(|(limit, flow_mw)| crate::FlowStatus::of(limit, flow_mw)),
+            flow: plan.flow.zip(flow).map(|((limit, _), flow)| crate::FlowStatus::of(limit, flow.flow_mw)),
             is_unproved: unproved.is_some(),
             gap_share: unproved.and_then(CostGap::share),
             setpoints: devices()

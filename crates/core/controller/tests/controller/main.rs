@@ -4,6 +4,7 @@ mod feeder;
 mod forecasts;
 mod parameters;
 mod provisional;
+mod reports;
 mod restarts;
 mod second_copy;
 mod session_numbers;

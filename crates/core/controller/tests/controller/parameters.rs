@@ -59,30 +59,6 @@ fn rows_of_two_tables_are_never_committed_together_even_after_a_restart() {
     }
 }
 
-/// A client without editions gives one bus the first table, and `gap_s` later the second to the others, or `to_all`.
-/// Returns for how many choices of that bus the mixture is committed.
-fn mixed_commits(gap_s: f64, to_all: bool) -> usize {
-    let is_mixed = |&odd: &usize| {
-        let mut feeder = Feeder::after(1);
-        feeder.give(odd, Forecast { load: Default::default(), ..forecast(2) }).unwrap();
-        feeder.run(gap_s);
-        if to_all {
-            assert_eq!(feeder.give(odd, forecast(2)), Err(ForecastError::Conflicting(Session(2))));
-        }
-        feeder.offer_to_all_but(2, odd);
-        feeder.run(61.0);
-        feeder.is_applying(2)
-    };
-    (0..BUSES).filter(is_mixed).count()
-}
-
-#[test]
-#[should_panic(expected = "rows of two tables are committed")]
-fn known_issue_two_tables_without_editions_are_mixed() {
-    let mixed = [(0.0, true), (5.0, true), (5.0, false)].map(|(gap_s, to_all)| mixed_commits(gap_s, to_all));
-    assert_eq!(mixed, [0; 3], "rows of two tables are committed");
-}
-
 #[test]
 fn two_versions_of_a_forecast_are_told_apart_by_their_times_of_issue() {
     let mut feeder = Feeder::after(1);

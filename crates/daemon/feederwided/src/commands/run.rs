@@ -43,7 +43,9 @@ enum LogFormat {
 /// Runs the node until it is told to stop.
 pub fn run(args: &Args, load: Load) -> Result<Exit> {
     args.die_with_parent.map(feederwide_node::die_with_parent).transpose()?;
-    let writer = Arc::new(Log::start()?);
+    let tell =
+        |lines: u64| tracing::warn!(lines, "lines of this log were dropped, because it was not being read");
+    let writer = Arc::new(Log::start(tell)?);
     let (last_words, report_panic) = (Arc::clone(&writer), panic::take_hook());
     panic::set_hook(Box::new(move |panic| {
         last_words.drain();

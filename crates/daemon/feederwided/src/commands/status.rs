@@ -167,7 +167,7 @@ impl<'a> BusRow<'a> {
 
 /// If the bus applies setpoints that are safe but unproved, what was proved of their cost.
 fn unproved_gap(bus: &BusStatus) -> Option<String> {
-    let applied = bus.applied.as_ref().filter(|applied| applied.is_unproved)?;
+    let applied = bus.committed().filter(|applied| applied.is_unproved)?;
     Some(applied.gap_share.map_or("no bound".to_owned(), |share| format!("within {:.2}%", 100.0 * share)))
 }
 
@@ -220,7 +220,7 @@ impl<'a> DeviceRow<'a> {
             let (p_kw, q_kvar) = (Some(setpoint.p_kw), Some(setpoint.q_kvar));
             rows.insert(setpoint.device, Self { p_kw, q_kvar, ..blank(setpoint.device) });
         }
-        for &device in bus.applied.iter().flat_map(|applied| &applied.left_out) {
+        for &device in bus.committed().into_iter().flat_map(|applied| &applied.left_out) {
             rows.insert(device, Self { left_out: true, ..blank(device) });
         }
         for status in &bus.devices {

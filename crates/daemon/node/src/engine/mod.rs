@@ -253,6 +253,15 @@ impl Engine {
         self.carry_out_all();
     }
 
+    /// The buses of these `records` that have a load in the forecast before.
+    pub fn loaded_before(&self, records: &[(BusId, ForecastRecord)]) -> std::collections::BTreeSet<BusId> {
+        records
+            .iter()
+            .filter(|(bus, record)| self.host.had_load_before(*bus, record))
+            .map(|(bus, _)| *bus)
+            .collect()
+    }
+
     /// Takes a bundle in which nothing but the keys differs.
     pub fn reload_keys(&mut self, bundle: &Bundle) -> Result<()> {
         let config = bundle.host_config(self.devices.timing())?;

@@ -1,6 +1,7 @@
 //! What the event loop shows of itself.
 
 use super::Engine;
+use crate::briefing::Caveats;
 use crate::{BusStatus, NodeStatus, STORE_VERSION, clock};
 use feederwide_controller::WIRE_VERSION;
 use feederwide_model::BusId;
@@ -36,8 +37,8 @@ impl Engine {
         for device in buses.iter().flat_map(|bus| &bus.devices) {
             *devices.entry(device.state).or_default() += 1;
         }
-        let applied = || buses.iter().flat_map(|bus| &bus.applied);
-        let committed = || buses.iter().filter_map(|bus| bus.committed());
+        let caveats = Caveats::in_force_at(&buses);
+        let committed = || buses.iter().filter_map(|bus| bus.newest_part());
         let clock_errors_s = buses.iter().filter_map(|bus| bus.clock_error_s);
         NodeStatus {
             name: self.bundle.config.name.clone(),
@@ -57,20 +58,20 @@ impl Engine {
             session: real.iter().copied().max().unwrap_or_default().number(),
             oldest_session: real.into_iter().min().unwrap_or_default().number(),
             provisional_session: provisional.into_iter().min().unwrap_or_default().number(),
-            provisional_buses: applied().filter(|applied| applied.is_provisional).count(),
+            provisional_buses: caveats.provisional_buses as usize,
             phases,
             devices,
             left_out_devices: committed().map(|applied| applied.left_out.len()).sum(),
-            exposed_limits: applied().map(|applied| applied.exposed.len()).sum(),
-            assumed_devices: committed().map(|applied| applied.assumed.len()).sum(),
+            exposed_limits: caveats.exposed_limits as usize,
+            assumed_devices: caveats.assumed_devices as usize,
             ordered_devices: orders_of(&buses).count(),
             noncompliant_devices: orders_of(&buses)
                 .filter(|order| order.compliance < Compliance::Unmeasured)
                 .count(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),
-            unproved_buses: applied().filter(|applied| applied.is_unproved).count(),
-            exceeded_limits: applied().map(|applied| applied.exceeded.len()).sum(),
+            unproved_buses: committed().filter(|applied| applied.is_unproved).count(),
+            exceeded_limits: caveats.exceeded_limits as usize,
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
             broker_problem: self.broker_problem.clone(),
             clock_error_s: clock_errors_s.max_by(|a, b| a.abs().total_cmp(&b.abs())),

@@ -1,5 +1,6 @@
 //! What a posted forecast asks of the real power that arrives at a bus.
 
+use feederwide_controller::FlowStatus;
 use feederwide_model::{BusId, Forecast};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,18 @@ impl FlowRow {
     /// The one that gives `bus` the limit in this forecast, if it has any.
     pub fn of(bus: BusId, forecast: &Forecast) -> Option<Self> {
         Self::new(bus, forecast.flow_limit?.cells_kw())
+    }
+
+    /// Whether a commit that reports this `flow` has just these bounds and this target.
+    pub fn shows_in(self, flow: FlowStatus) -> bool {
+        let pairs = [
+            (self.import_max_kw, flow.import_room_kw.map(|room_kw| room_kw + flow.p_kw)),
+            (self.export_max_kw, flow.export_room_kw.map(|room_kw| room_kw - flow.p_kw)),
+            (self.target_kw, flow.target_kw),
+        ];
+        pairs
+            .into_iter()
+            .all(|(own, shown)| own.is_none_or(|own| shown.is_some_and(|kw| (kw - own).abs() < 1e-3)))
     }
 
     pub(super) fn cells_kw(self) -> [Option<f64>; 4] {

@@ -1,7 +1,7 @@
 //! The way from a client's forecast to the controllers, whether it came over HTTP or from the broker.
 
-use super::{BadForecast, Row, RowsWanted, Submission};
-use crate::engine::Handle;
+use super::{BadForecast, Row, RowsWanted, Submission, edition};
+use crate::engine::{Engine, Handle};
 use crate::{FailoverPlan, Part};
 use feederwide_controller::{ForecastError, ForecastKind, ForecastRecord};
 use feederwide_model::{BusId, DeviceId, HostId, Site};
@@ -94,6 +94,8 @@ pub(crate) struct Intake {
     batteries: BTreeSet<DeviceId>,
     /// The shard of each bus that the node only stands by for.
     standby_shards: BTreeMap<BusId, HostId>,
+    /// Whether no other host has, or can have, any bus of its trees.
+    is_alone: bool,
     /// The hashes of the last real forecasts that all their buses took, newest first.
     taken: Mutex<VecDeque<blake3::Hash>>,
 }
@@ -105,7 +107,14 @@ impl Intake {
         };
         let standby_shards = part.failover.as_ref().map(of_others).unwrap_or_default();
         let (sites, batteries) = (part.sites.clone(), part.batteries.clone());
-        Self { engine, sites, batteries, standby_shards, taken: Mutex::default() }
+        Self {
+            engine,
+            sites,
+            batteries,
+            standby_shards,
+            is_alone: part.failover.is_none(),
+            taken: Mutex::default(),
+        }
     }
 
     /// The size of the largest forecast that is read.
@@ -122,7 +131,10 @@ impl Intake {
     pub async fn give(&self, mut submission: Submission, kind: ForecastKind) -> Result<Given, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
         let unread = submission.idle_unread(&self.batteries);
-        let records = submission.records(kind, &self.sites)?;
+        let mut records = submission.records(kind, &self.sites)?;
+        if kind == ForecastKind::Real && submission.edition.is_none() && !self.is_alone {
+            edition::derive(&mut records, &self.sites).map_err(BadForecast)?;
+        }
         let shares = BTreeMap::from_iter(records.iter().map(|(bus, record)| (*bus, &record.forecast)));
         if let Some(why) =
             self.sites.iter().find_map(|site| submission.check_jumps(site, shares.get(&site.bus)?).err())
@@ -137,7 +149,10 @@ impl Intake {
         let json = serde_json::to_vec(&submission).expect("plain data always serialises");
         let (hash, kept) =
             ((kind == ForecastKind::Real).then(|| blake3::hash(&json)), Arc::from(&records[..]));
-        let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
+        let take = move |engine: &mut Engine| {
+            submission.check_loads(&engine.loaded_before(&records)).map(|()| engine.take_forecasts(records))
+        };
+        let (refusals, saved) = self.engine.ask(take).await?;
         Ok(Given { hash, records: kept, refusals, saved: Box::pin(async { _ = saved.await }) })
     }
 

@@ -1,6 +1,7 @@
 //! A forecast as a client sends it, and its division among the node's buses.
 
 mod csv;
+mod edition;
 mod flow_row;
 mod intake;
 mod rows;
@@ -15,7 +16,7 @@ pub use rows::{Row, RowsWanted};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};
-use feederwide_model::{BusId, DeviceId, Edition, Fingerprint, Forecast, Peaks, Session, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Peaks, Session, Site, UnixTime};
 use rows::{Draft, within};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,9 +32,6 @@ const BYTES_PER_ROW_MAX: usize = 512;
 
 /// And for this many more at each bus with phases. Rows are far shorter, so that holds a load for each connection and exponent.
 const ROWS_OF_PHASES: usize = 16;
-
-/// Enough for any digest in hexadecimal.
-const EDITION_BYTES_MAX: usize = 128;
 
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
@@ -63,7 +61,7 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
     /// Names the table that it was cut from: a digest, or any token that changes whenever a row does. Buses commit together
-    /// only if they all have the same, or all have none.
+    /// only if they all have the same. A node that gets only part of a tree's rows requires it.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "text_or_integer")]
     pub edition: Option<String>,
     /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. A node
@@ -79,7 +77,7 @@ pub struct Submission {
     /// The greatest ratio of a load to its peak that the factor allows for, if the lines have shown that to be more than the factor itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jump_ratio: Option<f64>,
-    /// The loads and devices. A bus without a load row consumes nothing; every device needs a row.
+    /// The loads and devices. Every device needs a row, and so does every bus that had a load in the last forecast.
     pub rows: Vec<Row>,
     /// Bounds and targets for the real power that arrives at buses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -144,6 +142,22 @@ impl Submission {
         self.rows.iter_mut().filter_map(idle).collect()
     }
 
+    /// The buses that it has a load row for, be that with 0.
+    pub fn buses_with_load_rows(&self) -> BTreeSet<BusId> {
+        self.rows.iter().filter(|row| row.device.is_none()).map(|row| row.bus).collect()
+    }
+
+    /// Refuses it unless it has a load row for each of the buses that are known to be `loaded`.
+    pub fn check_loads(&self, loaded: &BTreeSet<BusId>) -> Result<(), BadForecast> {
+        let lost = loaded - &self.buses_with_load_rows();
+        let Some(bus) = lost.first() else { return Ok(()) };
+        Err(BadForecast(anyhow!(
+            "it has lost its loads at {} of {} buses, such as bus {bus}. If that is meant, give them rows with 0",
+            lost.len(),
+            loaded.len()
+        )))
+    }
+
     /// Refuses a bus's `share` if its loads could jump further than the limits of the session would allow for.
     fn check_jumps(&self, site: &Site, share: &Forecast) -> Result<()> {
         site.check_jump_factor(self.jump_factor).map_err(anyhow::Error::msg)?;
@@ -175,25 +189,13 @@ impl Submission {
         }
         let wanted = Vec::from_iter(sites.iter().map(RowsWanted::of));
         let mut forecasts = self.forecasts(&wanted, &BTreeSet::new()).map_err(BadForecast)?;
-        let edition = self.edition().map_err(BadForecast)?;
+        let edition = self.hashed_edition().map_err(BadForecast)?;
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
             let record = ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast);
             Some((site.bus, ForecastRecord { edition, ..record }))
         };
         Ok(sites.iter().filter_map(record).collect())
-    }
-
-    /// The token as the controllers compare it.
-    fn edition(&self) -> Result<Edition> {
-        let Some(token) = &self.edition else { return Ok(Edition::default()) };
-        let bytes = token.len();
-        ensure!(
-            (1..=EDITION_BYTES_MAX).contains(&bytes),
-            "edition has {bytes} bytes, not 1 to {EDITION_BYTES_MAX}"
-        );
-        let hash = blake3::hash(token.as_bytes());
-        Ok(Edition(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))))
     }
 
     /// The rows of a JSON body count from 1.

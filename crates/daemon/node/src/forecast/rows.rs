@@ -93,6 +93,11 @@ impl RowsWanted {
 }
 
 impl Row {
+    /// Whether it is a load row, and not one with 0.
+    pub fn has_load(&self) -> bool {
+        self.device.is_none() && (self.p_kw != 0.0 || self.q_kvar.is_some_and(|kvar| kvar != 0.0))
+    }
+
     fn offer(&self) -> Result<Offer> {
         let checked =
             |name, cost: Option<f64>| cost.map(|_| within(name, cost, Forecast::LARGEST)).transpose();

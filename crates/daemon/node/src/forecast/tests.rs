@@ -1,5 +1,5 @@
 use super::*;
-use feederwide_model::{Connection, Device, DeviceKind, DeviceRange, Power};
+use feederwide_model::{Connection, Device, DeviceKind, DeviceRange, Edition, Power};
 use proptest::prelude::*;
 
 const HEADER: &str = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n";

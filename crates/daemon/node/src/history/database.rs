@@ -168,6 +168,13 @@ impl Database {
         })
     }
 
+    /// The time of its oldest sample, if it has dropped any. Rows are numbered from 1.
+    pub fn dropped_until_s(&mut self) -> Result<Option<f64>, Unanswered> {
+        let oldest =
+            "SELECT iif((SELECT min(rowid) FROM history) > 1, (SELECT min(unix_s) FROM history), NULL)";
+        self.with_connection(|connection| Ok(connection.query_row(oldest, [], |row| row.get(0))?))
+    }
+
     /// A damaged file is set aside, so that the next sample begins a new one.
     fn with_connection<T>(
         &mut self,
@@ -227,7 +234,10 @@ mod tests {
     fn old_rows_go_but_not_all_at_once() {
         let folder = tempfile::tempdir().unwrap();
         let mut database = database(folder.path(), 4);
-        (0..10).for_each(|unix_s| database.append(&sample(unix_s, 3)).unwrap());
+        for unix_s in 0..10 {
+            database.append(&sample(unix_s, 3)).unwrap();
+            assert_eq!(database.dropped_until_s().unwrap(), (unix_s > 4).then(|| f64::from(unix_s - 4)));
+        }
         assert_eq!(times(&mut database), [5, 6, 7, 8, 9]);
         database.append(&sample(1_000_000, 3)).unwrap();
         assert_eq!(times(&mut database), [7, 8, 9, 1_000_000]);

@@ -26,9 +26,15 @@ use tokio::time::{sleep, timeout};
 const QUEUED_JOBS_MAX: usize = 8;
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 
+/// The header of an answer that says up to when the node has dropped its samples, if it has dropped any.
+pub const DROPPED_UNTIL_HEADER: &str = "dropped-until-unix-s";
+
+/// CSV, and what goes into that header.
+type Answer = (String, Option<f64>);
+
 enum Job {
     Keep(Vec<Row>),
-    Tell(View, Span, oneshot::Sender<Result<String, Unanswered>>, OwnedSemaphorePermit),
+    Tell(View, Span, oneshot::Sender<Result<Answer, Unanswered>>, OwnedSemaphorePermit),
 }
 
 /// The file's thread ends with the last of these.
@@ -67,7 +73,10 @@ impl History {
                 is_failing = problem.is_some();
                 lost.fetch_add(is_failing.into(), Relaxed);
             }
-            Job::Tell(view, span, answer, _turn) => _ = answer.send(database.csv(view, span)),
+            Job::Tell(view, span, answer, _turn) => {
+                _ = answer
+                    .send(database.csv(view, span).and_then(|csv| Ok((csv, database.dropped_until_s()?))))
+            }
         };
         std::thread::Builder::new().name("history".into()).spawn(move || queue.into_iter().for_each(work))?;
         let devices = bundle.part.sites.iter().map(|site| (site.bus, site.devices.clone())).collect();
@@ -76,17 +85,24 @@ impl History {
     }
 
     async fn sample(self, engine: Handle, devices: BTreeMap<BusId, Vec<Device>>, every: Duration) {
-        let mut last = None;
+        let (mut last, mut error_us) = (None, 0);
         loop {
-            let (tick, until_next) = last_tick(clock::read().wall, every);
+            let now = UnixTime::from_micros(clock::read().wall.as_micros().saturating_sub(error_us));
+            let (tick, until_next) = last_tick(now, every);
             if last == Some(tick) {
                 sleep(until_next).await;
                 continue;
             }
-            // The first sample stands for no time, or each reload would count some twice.
-            let span_s = last.replace(tick).map_or(0.0, |_| every.as_secs_f64());
-            let buses = engine.ask(|engine| engine.bus_statuses(None)).await;
-            let unix_s = (clock::read().wall.as_micros() / 1000) as f64 / 1e3;
+            let (buses, own) = engine.ask(|engine| (engine.bus_statuses(None), clock::read().wall)).await;
+            let now = clock::agreed(own, &buses);
+            error_us = own.as_micros().saturating_sub(now.as_micros());
+            let (tick, unix_s) = (last_tick(now, every).0, (now.as_micros() / 1000) as f64 / 1e3);
+            let span_s = match last.replace(tick) {
+                Some(last) if last == tick => continue,
+                Some(_) => every.as_secs_f64(),
+                // The first sample stands for no time, or each reload would count some twice.
+                None => 0.0,
+            };
             let rows = Vec::from_iter(buses.iter().flat_map(|bus| {
                 rows_of(bus, devices.get(&bus.bus).map_or(&[], Vec::as_slice), unix_s, span_s)
             }));
@@ -96,7 +112,7 @@ impl History {
         }
     }
 
-    pub async fn csv(&self, view: View, span: Span) -> Result<String, Unanswered> {
+    pub async fn csv(&self, view: View, span: Span) -> Result<Answer, Unanswered> {
         let ask = async {
             let (turn, (answer, answered)) =
                 (Arc::clone(&self.turn).acquire_owned().await.ok()?, oneshot::channel());

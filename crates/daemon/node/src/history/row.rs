@@ -7,9 +7,6 @@ use feederwide_controller::Phase;
 use feederwide_model::{ACCURACY_SHARE, BusId, Device, DeviceId, DeviceKind, KW_PER_MW, Session};
 use std::collections::BTreeMap;
 
-/// An older forecast says nothing of what is available now.
-const FORECAST_LASTS_S: f64 = 900.0;
-
 #[derive(Clone, Copy, Default)]
 pub(super) struct Row {
     pub unix_s: f64,
@@ -52,7 +49,7 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
             (Some(device.state.into()), device.kept_kw.or(device.fallback_kw).or(row.told_kw));
         (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
     }
-    let is_forecast_fresh = unix_s - bus.forecast_ids.0.issued_ms() as f64 / 1e3 < FORECAST_LASTS_S;
+    let is_forecast_fresh = bus.has_fresh_forecast(unix_s);
     for (place, model) in models.iter().enumerate() {
         let Some(row) = devices.get_mut(&model.id) else { continue };
         let status = bus.devices.iter().find(|status| status.device == model.id);
@@ -64,7 +61,7 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
                 .filter(|order| order.compliance >= Compliance::Exceeding);
             row.told_kw =
                 row.told_kw.into_iter().chain(order.and_then(|order| order.export_kw)).reduce(f64::min);
-            row.curtailed_kw = curtailed_kw(row, model);
+            row.curtailed_kw = curtailed_kw(row, model).filter(|_| !status.is_some_and(is_out_of_reach));
         }
     }
     let meter = bus.meter.map(|state| Row {
@@ -79,15 +76,31 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
     meter.into_iter().chain(devices.into_iter().map(named)).collect()
 }
 
+fn is_out_of_reach(status: &DeviceStatus) -> bool {
+    matches!(status.state, DeviceState::Unconfirmed | DeviceState::Lapsed) && status.problem.is_some()
+}
+
+/// Whether it is under an order, and has no lower cap of its own.
+fn is_set_by_order(status: &DeviceStatus) -> bool {
+    status.order.is_some_and(|order| {
+        let is_handed_back = order.export_kw.or(order.import_kw).is_none();
+        // A device rounds an order's cap down to its steps.
+        let least_kw = order
+            .export_kw
+            .map_or(f64::MAX, |kw| kw * (1.0 - ACCURACY_SHARE) - status.step_kw.unwrap_or(0.0));
+        is_handed_back || status.fallback_kw.is_none_or(|kw| kw >= least_kw)
+    })
+}
+
 fn why(bus: &BusStatus, status: Option<&DeviceStatus>) -> &'static str {
     let Some(status) = status else { return "advisory" };
     match status.state {
-        DeviceState::Unconfirmed | DeviceState::Lapsed if status.problem.is_some() => "out_of_reach",
-        _ if status.order.is_some() => "order",
+        _ if is_out_of_reach(status) => "out_of_reach",
+        _ if is_set_by_order(status) => "order",
         DeviceState::Following if status.shed_kw.is_some() => "shedding",
         DeviceState::Following if matches!(bus.phase, Phase::Failed | Phase::InDoubt) => "old_setpoint",
         DeviceState::Following => "setpoint",
-        DeviceState::Unconfirmed => "changeover",
+        DeviceState::Unconfirmed if status.fallback_kw.is_none() => "changeover",
         _ => "fallback",
     }
 }
@@ -103,6 +116,57 @@ fn curtailed_kw(row: &Row, model: &Device) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What is kept of an inverter with 8 kW of sun, whose bus applies a setpoint of 3 kW.
+    fn told_curtailed_and_why(device: DeviceStatus) -> (Option<f64>, Option<f64>, &'static str) {
+        let devices = vec![Device::new(DeviceId(0), DeviceKind::Solar, 0.01)];
+        let site = feederwide_model::Site { devices, ..feederwide_model::Site::new(BusId(1)) };
+        let mut status = feederwide_controller::Status::without_controller(&site, Default::default());
+        status.applied = crate::status::applied_with(
+            serde_json::json!({"setpoints": [{"device": 0, "p_kw": 3, "q_kvar": 0}]}),
+        );
+        (status.phase, status.preferred_mw) = (Phase::Applied, vec![0.008]);
+        let row = rows_of(&BusStatus::new(&site, status, vec![device]), &site.devices, 0.0, 1.0)[0];
+        (row.told_kw, row.curtailed_kw, row.why.unwrap())
+    }
+
+    fn order(export_kw: Option<f64>) -> Option<feederwide_supervisor::OrderStatus> {
+        let order = serde_json::json!({"compliance": "complied", "export_kw": export_kw, "is_lasting": true, "overrides_setpoint": false});
+        serde_json::from_value(order).unwrap()
+    }
+
+    #[test]
+    fn a_setpoint_counts_only_while_it_is_followed() {
+        let following = DeviceStatus { state: DeviceState::Following, ..Default::default() };
+        assert_eq!(told_curtailed_and_why(following), (Some(3.0), Some(5.0), "setpoint"));
+        let silent =
+            DeviceStatus { state: DeviceState::Lapsed, problem: Some(String::new()), ..Default::default() };
+        assert_eq!(told_curtailed_and_why(silent), (None, None, "out_of_reach"));
+        let handed_back = DeviceStatus {
+            state: DeviceState::Released,
+            order: order(None),
+            p_kw: Some(5.0),
+            ..Default::default()
+        };
+        assert_eq!(told_curtailed_and_why(handed_back), (None, Some(0.0), "order"));
+    }
+
+    #[test]
+    fn a_loss_is_charged_to_the_least_cap() {
+        let under = |kw| {
+            let (state, fallback_kw) = (DeviceState::Released, Some(1.5));
+            told_curtailed_and_why(DeviceStatus {
+                state,
+                fallback_kw,
+                order: order(Some(kw)),
+                ..Default::default()
+            })
+        };
+        assert_eq!(
+            [9.0, 1.0].map(under),
+            [(Some(1.5), Some(6.5), "fallback"), (Some(1.0), Some(7.0), "order")]
+        );
+    }
 
     #[test]
     fn only_an_inverter_that_is_held_at_its_cap_is_curtailed() {

@@ -19,9 +19,10 @@ const GRACE: Duration = Duration::from_millis(250);
 
 /// Whether a connection has shown the token. Each of its requests carries this as an extension.
 #[derive(Clone, Default)]
-pub(crate) struct Authenticated(Arc<AtomicBool>);
+pub struct Authenticated(Arc<AtomicBool>);
 
 impl Authenticated {
+    /// Says that it has.
     pub fn set(&self) {
         self.0.store(true, Ordering::Relaxed);
     }

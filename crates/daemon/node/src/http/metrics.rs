@@ -95,7 +95,11 @@ impl Page {
         self.count("provisional_buses", "Buses whose setpoints rest on a provisional forecast", provisional);
         let unproved = node.unproved_buses;
         self.count("unproved_buses", "Buses that apply setpoints proved safe, at an unproved cost", unproved);
-        let gaps = applied().filter(|applied| applied.is_unproved).filter_map(|applied| applied.gap_share);
+        let gaps = buses
+            .iter()
+            .filter_map(|bus| bus.newest_part())
+            .filter(|applied| applied.is_unproved)
+            .filter_map(|applied| applied.gap_share);
         self.gauge("unproved_gap_ratio", "How far from the optimum the cost of those can be", gaps);
         self.count("exceeded_limits", "Limits that the setpoints in force exceed", node.exceeded_limits);
     }
@@ -160,7 +164,7 @@ impl Page {
         self.gauge("loading_ratio", "The highest measured current, over its rating", loading);
         let excesses = buses.iter().flat_map(|bus| {
             let labels = |limit: Limit| vec![("bus", bus.bus.to_string()), ("limit", limit.to_string())];
-            let exceeded = bus.applied.iter().flat_map(|applied| &applied.exceeded);
+            let exceeded = bus.newest_part().into_iter().flat_map(|applied| &applied.exceeded);
             exceeded.map(move |one| (labels(one.limit), one.excess))
         });
         let help = "By how much at most, in per unit or as a share of a rating";

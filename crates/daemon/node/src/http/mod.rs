@@ -10,18 +10,18 @@ mod summaries;
 mod trust;
 
 pub use access::Role;
-pub(crate) use connections::Authenticated;
-pub use server::listen;
+pub use connections::Authenticated;
 pub(crate) use server::{
-    CONNECTION_TIME, GREETING_TIME, accept, converse, crypto_provider, read_identity, serve, tls_acceptor,
+    CONNECTION_TIME, GREETING_TIME, crypto_provider, read_identity, serve, tls_acceptor,
 };
+pub use server::{accept, converse, listen};
 pub use summaries::SUMMARY_HEARTBEAT;
 pub use trust::Trust;
 
 use crate::engine::Engine;
 use crate::forecast::{EarlierCopy, Heading, Intake, NotTaken, Submission};
 use crate::history::{History, Span, Unanswered, View};
-use crate::{Bundle, BusStatus};
+use crate::{Bundle, BusStatus, clock};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -36,7 +36,7 @@ use reading::Ration;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, UNIX_EPOCH};
 
 struct Api {
     intake: Arc<Intake>,
@@ -47,6 +47,9 @@ struct Api {
 }
 
 const JSON: &str = "application/json";
+
+/// A date has four digits for its year.
+const LATEST_DATE_US: i64 = 250_000_000_000_000_000;
 
 impl Api {
     fn ration_of(&self, role: Role) -> &Ration {
@@ -155,14 +158,17 @@ async fn history_csv(
     need_token(role, "the history")?;
     let Query(span) = span.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's history is switched off");
-    let text =
+    let now = api.ask(role, |engine| clock::agreed(clock::read().wall, &engine.bus_statuses(None))).await;
+    let (text, dropped_until_s) =
         api.history.as_ref().ok_or_else(absent)?.csv(view, span).await.map_err(|error| match error {
             Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
         })?;
-    // A client checks our clock by this. The server's own date is cached, and never goes back.
-    let date = [(header::DATE, httpdate::fmt_http_date(SystemTime::now()))];
-    Ok((date, api.answer(role, "text/csv", text.into())?).into_response())
+    // This tells a client how far the history goes. The server's own date is of another clock.
+    let now = UNIX_EPOCH + Duration::from_micros(now.as_micros().clamp(0, LATEST_DATE_US).cast_unsigned());
+    let date = [(header::DATE, httpdate::fmt_http_date(now))];
+    let dropped = dropped_until_s.map(|unix_s| [(crate::DROPPED_UNTIL_HEADER, (unix_s as i64).to_string())]);
+    Ok((date, dropped, api.answer(role, "text/csv", text.into())?).into_response())
 }
 
 async fn one_bus(

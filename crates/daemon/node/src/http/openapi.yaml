@@ -15,7 +15,7 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but edition, buses and jump_factor are required.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required. Only a node that gets all the rows of its trees can do without the edition.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -181,6 +181,9 @@ paths:
       responses:
         "200":
           description: A row for each step of time, device, and thing that set its power.
+          headers:
+            Date: { schema: { type: string }, description: By the clock that stamps the samples. }
+            Dropped-Until-Unix-S: { schema: { type: integer }, description: "The time of the oldest sample, if the node has dropped any." }
           content: { text/csv: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Problem", description: As for the history. }
   /v1/briefing:
@@ -200,6 +203,7 @@ paths:
                 type: object
                 properties:
                   session: { type: integer, description: The newest that any of them has heard of. }
+                  unix_s: { type: number, description: The time by which they judge forecasts. }
                   charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
                   flows: { type: object, additionalProperties: { $ref: "#/components/schemas/Flow" }, description: "By bus, in the session that was asked about." }
                   caveats:
@@ -211,6 +215,7 @@ paths:
                         assumed_devices: { type: integer }
                         exposed_limits: { type: integer }
                         exceeded_limits: { type: integer }
+                        provisional_buses: { type: integer }
                         is_unproved: { type: boolean }
                   groups:
                     type: array
@@ -218,6 +223,8 @@ paths:
                       type: object
                       properties:
                         tree: { type: [integer, "null"] }
+                        session: { type: [integer, "null"], description: The number of their newest session with that time of issue. }
+                        edition: { type: [integer, "null"], description: "A hash of its edition, until a newer session begins." }
                         outcome: { type: string, enum: [unknown, in_doubt, failed, committed, buffering, applied] }
                         cause: { type: [string, "null"] }
                         reason: { type: [string, "null"] }
@@ -301,7 +308,7 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
         trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 17592186044415 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
-        edition: { type: [string, integer], minLength: 1, maxLength: 128, minimum: 0, description: "Names the table that the rows were cut from: a digest, or any token that changes whenever a row does. A session commits only if every node of its tree has the same, or none has one." }
+        edition: { type: [string, integer], minLength: 1, maxLength: 128, minimum: 0, description: "Names the table that the rows were cut from: a digest, or any token that changes whenever a row does. A session commits only if every node of its tree has the same. A node that gets only part of a tree's rows requires it." }
         jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
         jump_ratio: { type: number, description: "Only from publish and provision: that greatest ratio, where the case's lines show that a smaller jump_factor is enough." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
@@ -317,6 +324,7 @@ components:
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
         jump_factor: { type: number, minimum: 1, description: Required as for a real forecast. That of the real one counts. }
         jump_ratio: { type: number, description: As for a real forecast. }
+        edition: { type: [string, integer], description: Ignored. That of the real forecast counts. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
         flow_limits: { type: array, items: { $ref: "#/components/schemas/FlowLimit" } }
     Taken:
@@ -338,7 +346,7 @@ components:
         target_kw: { type: number, description: An export is negative. }
         tolerance_kw: { type: number, minimum: 0.01, description: "By how much each may be missed. By default 0.5% of it, and at least 1 kW." }
     Flow:
-      description: The real power that arrives at a bus whose forecast has bounded it, by that bus's estimate when it voted.
+      description: The real power that arrives at a bus whose forecast has bounded it, by that bus's estimate when it heard of the commit. A bus that has restarted since shows none.
       type: object
       properties:
         p_kw: { type: number, description: An export is negative. }
@@ -507,6 +515,7 @@ components:
             Its part in the newest commit, with the fields of applied, while a silent device here or at an adjacent bus may still hold
             an older setpoint. That commit leaves all its devices out.
           type: object
+        awaiting: { type: object, description: "The same, while it has yet to apply that commit for any other reason." }
         beyond_limit: { type: [string, "null"], description: The voltage or current that its meter or a device measures beyond a limit. }
         proof_void: { type: [string, "null"], description: "Why the newest proof does not describe what its devices do." }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }

@@ -1,9 +1,9 @@
 //! The requests with which a fleet is operated: orders, briefings and draining.
 
 use super::{Api, JSON, Problem, Role, need_token, to_json};
-use crate::DrainState;
 use crate::briefing::Briefing;
 use crate::orders::Orders;
+use crate::{DrainState, clock};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
 use axum::extract::{Query, State};
@@ -62,8 +62,11 @@ async fn briefing(
         awaited.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let until = Instant::now() + Duration::from_secs(wait_s.min(LONGEST_WAIT_S));
     loop {
-        let briefing =
-            api.ask(role, move |engine| Briefing::of(&engine.bus_statuses(None), issued_unix_ms)).await;
+        let make = move |engine: &crate::engine::Engine| {
+            let buses = engine.bus_statuses(None);
+            Briefing::of(&buses, issued_unix_ms, clock::agreed(clock::read().wall, &buses))
+        };
+        let briefing = api.ask(role, make).await;
         if until <= Instant::now() || briefing.groups.iter().all(|group| group.outcome.is_final()) {
             return api.answer(role, JSON, to_json(&briefing));
         }

@@ -83,7 +83,7 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
 }
 
 /// Gives each client a task, and closes others if there are too many.
-pub(crate) async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream, IpAddr, Authenticated) -> F)
+pub async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream, IpAddr, Authenticated) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -109,7 +109,8 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router, auth
     }
 }
 
-pub(crate) async fn converse(
+/// Answers one client, until it is too slow with a request's head.
+pub async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
     authenticated: Authenticated,

@@ -84,6 +84,21 @@ fn a_site_that_is_lost_with_its_devices_costs_only_its_neighbours_until_those_ha
     }
 }
 
+#[test]
+fn a_bus_shows_its_part_in_a_commit_for_as_long_as_it_waits_to_apply_that() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.kill(2);
+    fleet.run_for(60);
+    fleet.run_session(3);
+    for _ in 0..45 {
+        for status in [0, 1, 3, 4].into_iter().flat_map(|machine| fleet.statuses(machine)) {
+            assert_eq!(status.newest_part().map(|part| part.session), Some(Session(3)), "bus {}", status.bus);
+        }
+        fleet.run_for(10);
+    }
+    assert!(has_gone_without_the_middle_device(&fleet, 3));
+}
+
 /// The middle site is cut off, and alone has its holdover. Every step of the fleet checks the second promise.
 #[test]
 fn a_successor_waits_out_the_longest_holdover_of_its_group() {

@@ -1,0 +1,235 @@
+use super::*;
+use std::path::Path;
+
+/// The start of an hour.
+const START_S: i64 = 1_799_409_600;
+
+/// Hosts in virtual time, and the service's folder.
+struct Scene {
+    hosts: Vec<Host>,
+    now_s: i64,
+    service_ahead_s: i64,
+    memory: tempfile::TempDir,
+}
+
+#[derive(Default)]
+struct Host {
+    name: &'static str,
+    /// The plant that it drives, which loses 1 kWh in each step.
+    device: Option<u64>,
+    rows: Vec<Row>,
+    ahead_s: i64,
+    is_silent: bool,
+    dropped_until_s: i64,
+}
+
+impl Hosts for Scene {
+    fn list(&self) -> Vec<(&str, BTreeSet<DeviceId>)> {
+        self.hosts.iter().map(|host| (host.name, host.device.map(DeviceId).into_iter().collect())).collect()
+    }
+
+    fn fetch(
+        &self,
+        places: &[usize],
+        span: &Range<i64>,
+        _: i64,
+        only: Option<DeviceId>,
+    ) -> Result<Vec<Result<Account>>> {
+        let account = |host: &Host| {
+            let is_wanted =
+                |row: &&Row| span.contains(&row.unix_s) && only.is_none_or(|only| only == row.device);
+            let rows = host.rows.iter().filter(is_wanted).cloned().collect();
+            (!host.is_silent)
+                .then_some(Account {
+                    rows,
+                    now_s: self.now_s + host.ahead_s,
+                    dropped_until_s: host.dropped_until_s,
+                })
+                .context("no answer")
+        };
+        Ok(places.iter().map(|&place| account(&self.hosts[place])).collect())
+    }
+
+    fn now_s(&self) -> i64 {
+        self.now_s + self.service_ahead_s
+    }
+}
+
+impl Scene {
+    fn new() -> Self {
+        let hosts =
+            [("a", 1), ("b", 2)].map(|(name, device)| Host { name, device: Some(device), ..Host::default() });
+        Self { hosts: hosts.into(), now_s: START_S, service_ahead_s: 0, memory: tempfile::tempdir().unwrap() }
+    }
+
+    /// Returns whether every host has answered.
+    fn archive(&self) -> bool {
+        let archive = Archive::open(self.memory.path()).unwrap();
+        archive.drop_old(self.now_s(), 1).unwrap();
+        archive.extend(self).is_ok()
+    }
+
+    fn pass(&mut self, steps: usize) {
+        for _ in 0..steps {
+            for Host { device, rows, ahead_s, .. } in &mut self.hosts {
+                let row =
+                    |device| format!("{},{device},1,solar,setpoint,900,1,8,4,4,1,1", self.now_s + *ahead_s);
+                let csv =
+                    format!("{}\n{}", feederwide_node::ACCOUNT_COLUMNS, device.map(row).unwrap_or_default());
+                rows.extend(rows_of(csv.as_bytes()).unwrap());
+            }
+            self.now_s += STEP_S;
+        }
+    }
+
+    fn run(&mut self, steps: usize) {
+        for _ in 0..steps {
+            self.pass(1);
+            self.archive();
+        }
+    }
+
+    fn lose_disks(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.rows.clear());
+    }
+
+    /// What plant 1 has lost in these hours, and what is named as missing.
+    fn ask_in(&self, memory: &Path, hours: Range<i64>) -> (f64, Vec<String>) {
+        let span = START_S + hours.start * HOUR_S..START_S + hours.end * HOUR_S;
+        let question = Question { span, step_s: STEP_S, devices: [DeviceId(1)].into() };
+        let totals = question.answer_from(self, memory, std::io::sink()).unwrap();
+        (totals.curtailed_kwh.values().sum(), totals.missing.into_keys().collect())
+    }
+
+    fn ask(&self, hours: Range<i64>) -> (f64, Vec<String>) {
+        self.ask_in(self.memory.path(), hours)
+    }
+
+    /// The same as fairness counts it.
+    fn counted_kwh(&self) -> f64 {
+        losses(self.memory.path()).unwrap().0[&(DeviceId(1), feederwide_grid::fairness::Rule::Evened)]
+            .curtailed_kwh
+    }
+}
+
+#[test]
+fn an_hour_is_closed_only_once_it_has_ended_for_its_host() {
+    for (service_ahead_s, host_ahead_s) in [(2 * HOUR_S, 0), (730 * DAY_S, 0), (0, -2 * STEP_S)] {
+        let mut scene = Scene::new();
+        (scene.service_ahead_s, scene.hosts[0].ahead_s) = (service_ahead_s, host_ahead_s);
+        scene.run(1);
+        scene.service_ahead_s = 0;
+        scene.run(6);
+        scene.lose_disks();
+        assert_eq!(scene.ask(0..1), (4.0, vec![]));
+    }
+}
+
+#[test]
+fn hours_that_were_closed_while_all_clocks_were_ahead_are_fetched_again() {
+    let mut scene = Scene::new();
+    scene.now_s += 2 * HOUR_S;
+    scene.archive();
+    scene.now_s = START_S;
+    scene.run(5);
+    scene.lose_disks();
+    assert_eq!(scene.ask(0..1), (4.0, vec![]));
+}
+
+#[test]
+fn an_hour_that_an_earlier_release_stored_too_soon_is_mended_and_counts_once() {
+    let mut scene = Scene::new();
+    scene.pass(1);
+    scene.now_s += HOUR_S;
+    scene.archive();
+    scene.now_s -= HOUR_S;
+    let file = rusqlite::Connection::open(scene.memory.path().join("archive.db")).unwrap();
+    file.execute_batch("DROP TABLE closed; DROP TABLE filled").unwrap();
+    scene.pass(4);
+    assert_eq!(scene.ask(0..1), (4.0, vec![]));
+    scene.run(2);
+    scene.lose_disks();
+    assert_eq!((scene.ask(0..1), scene.counted_kwh()), ((4.0, vec![]), 4.0));
+}
+
+#[test]
+fn old_hours_go_as_new_ones_come_and_not_as_a_clock_leaps() {
+    let mut scene = Scene::new();
+    scene.run(5);
+    scene.lose_disks();
+    scene.service_ahead_s = 730 * DAY_S;
+    scene.run(2);
+    scene.service_ahead_s = 0;
+    assert_eq!(scene.ask(0..1), (4.0, vec![]));
+    scene.pass(4 * 25);
+    scene.run(3);
+    scene.lose_disks();
+    assert_eq!([0..3, 3..27].map(|hours| scene.ask(hours).0), [0.0, 96.0]);
+}
+
+#[test]
+fn a_host_that_drives_the_device_no_more_is_asked_and_archived() {
+    for device_of_b in [1, 2] {
+        let mut scene = Scene::new();
+        scene.run(2);
+        (scene.hosts[0].device, scene.hosts[1].device) = (None, Some(device_of_b));
+        assert_eq!(scene.ask(0..1), (2.0, vec![]));
+        scene.hosts[1].device = None;
+        scene.run(3);
+        scene.hosts[0].is_silent = true;
+        assert_eq!(scene.ask(0..1), (2.0, vec![]));
+    }
+}
+
+#[test]
+fn a_host_with_a_new_name_counts_once() {
+    let mut scene = Scene::new();
+    scene.run(5);
+    scene.hosts[0].name = "c";
+    assert_eq!(scene.ask(0..1), (4.0, vec![]));
+    scene.run(1);
+    assert_eq!((scene.ask(0..2), scene.counted_kwh()), ((6.0, vec![]), 4.0));
+}
+
+#[test]
+fn without_any_one_source_the_answer_is_the_same_or_names_the_gap() {
+    let mut scene = Scene::new();
+    scene.run(6);
+    for (place, name) in ["a", "b"].into_iter().enumerate() {
+        scene.hosts[place].is_silent = true;
+        assert_eq!((scene.ask(0..1), scene.ask(0..2).1), ((4.0, vec![]), vec![name.to_owned()]));
+        (scene.hosts[place].is_silent, scene.hosts[place].ahead_s) = (false, HOUR_S);
+        assert_eq!(scene.ask(0..2).1, [name]);
+        scene.hosts[place].ahead_s = 0;
+    }
+    assert_eq!(scene.ask_in(&scene.memory.path().join("archive.db"), 0..1).1, ["the archive"]);
+    scene.pass(4);
+    scene.hosts[0].is_silent = true;
+    assert!(!scene.archive());
+}
+
+#[test]
+fn hours_that_a_host_dropped_before_they_were_archived_are_named() {
+    let mut scene = Scene::new();
+    scene.run(5);
+    scene.pass(4 * 30);
+    scene.hosts[0].rows.drain(..4 * 28);
+    scene.hosts[0].dropped_until_s = START_S + 28 * HOUR_S;
+    assert_eq!(scene.ask(27..29), (4.0, vec!["a".to_owned()]));
+    scene.run(2);
+    scene.lose_disks();
+    assert_eq!([scene.ask(27..29), scene.ask(28..29)], [(4.0, vec!["a".to_owned()]), (4.0, vec![])]);
+}
+
+#[test]
+fn an_hour_that_both_copies_archive_counts_once_towards_a_plant_s_loss() {
+    let folder = tempfile::tempdir().unwrap();
+    let (archive, header) = (Archive::open(folder.path()).unwrap(), feederwide_node::ACCOUNT_COLUMNS);
+    for (hour_s, curtailed_kwh) in [(0, 0), (HOUR_S, 1), (HOUR_S, 1)] {
+        let csv = format!("{header}\n{hour_s},7,1,solar,session,900,1,4,0,0,{curtailed_kwh},1");
+        archive.store("a", hour_s..hour_s + HOUR_S, &rows_of(csv.as_bytes()).unwrap()).unwrap();
+    }
+    let share =
+        losses(folder.path()).unwrap().0[&(DeviceId(7), feederwide_grid::fairness::Rule::Evened)].share();
+    assert!((0.5..0.501).contains(&share), "{share}");
+}
