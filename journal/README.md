@@ -54,6 +54,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The publisher's memory](publisher-memory.md): why a repeat is the same bytes, and a forecast names its table.
 - [Limits on import and export](flow-limits.md): a price on a flow, proved like any limit.
 - [Emergency orders](orders.md): a cap that needs no agreement.
+- [Keeping orders](keeping-orders.md): books that only grow, deposits, and a courier that checks what it finds.
 - [The service, and the history](service.md): two copies of the loop, packed forecasts, and what a complaint needs.
 - [Delivering bundles, and draining a host](delivery.md): why through a login, and why as a failed disk.
 - [Admission](admission.md): one set of rules for which forecast a bus takes.

@@ -1,6 +1,7 @@
 # Emergency orders
 
 An order is a cap that each host's supervisors enforce by themselves. It is kept with its scope in one record for each shard, and sessions see it as a published limit. A cap [needs no lease](#a-cap-without-a-lease).
+How orders travel and outlast faults has since been [designed anew](keeping-orders.md).
 
 ## The problem
 

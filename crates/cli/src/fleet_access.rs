@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use feederwide_client::Transport;
 use feederwide_provision::PublisherLogin;
+use feederwide_publish::orders::Book;
 use feederwide_publish::{Fleet, Memory, Route, clients_of};
 use std::env;
 use std::path::{Path, PathBuf};
@@ -69,6 +70,25 @@ impl FleetAccess {
             route.clients = clients_of(&fleet, &self.roster, &transport)?;
         }
         Ok((fleet, route))
+    }
+
+    /// The log of orders. One beside the roster is never passed over, nor is this user's own.
+    pub fn book(&self) -> Book {
+        let beside = self.roster.join(MEMORY_DIR);
+        let shared = Book::in_folder(&beside);
+        let own = own_folder_for(&self.roster).ok().filter(|_| self.memory.is_none() && shared.exists());
+        match own {
+            None => Book::in_folder(&self.memory_dir()),
+            Some(own) if shared.is_writable() && Book::in_folder(&own).exists() => shared.also_reading(&own),
+            Some(_) if shared.is_writable() => shared,
+            Some(own) => {
+                eprintln!(
+                    "warning: you may not add to the log of orders in {}, so its other users will not see your orders and liftings",
+                    beside.display()
+                );
+                Book::in_folder(&own).also_reading(&beside)
+            }
+        }
     }
 
     /// Where to remember what was published and ordered.

@@ -13,6 +13,7 @@ mod folders;
 mod hosts;
 mod numbers;
 mod scenario;
+mod standing_orders;
 
 use clap::Parser;
 use feederwide_grid::InputError;

@@ -5,6 +5,7 @@ use crate::fleet_access::MEMORY_DIR;
 use crate::folders;
 use crate::hosts::HostList;
 use crate::scenario::{PolicyFlags, read_case};
+use crate::standing_orders::check_renumbering;
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::{LinkLayout, Profile};
 use feederwide_controller::Method;
@@ -12,7 +13,8 @@ use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_grid::Names;
 use feederwide_node::{Bundle, Endpoint, ZonedHost, describe_zone_losses, mqtt};
 use feederwide_provision::{
-    Division, Host, Numbering, Past, REGISTER_FILE, Register, Settings, provision_broker,
+    Division, Host, Numbering, Past, REGISTER_FILE, ROSTER_FILE, Register, Renumbered, Settings,
+    provision_broker,
 };
 use feederwide_publish::orders::Book;
 use feederwide_testnode::EmulationConfig;
@@ -108,6 +110,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let past = past(args).map_err(bad_input)?;
     past.check_untimed_are_kept(&case).map_err(bad_input)?;
+    let serials = past.serials.clone();
     let division = division.after(past);
     // The case is valid, but a column that nothing uses may be in another encoding.
     let names = Names::read(&args.case).unwrap_or_default();
@@ -120,6 +123,10 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
         None => division,
     };
+    if !args.first_fleet && !args.bench {
+        let renumbered = Renumbered::since(replaced, &serials, &division, &names);
+        renumbered.and_then(|it| check_renumbering(&it, replaced, Vec::new())).map_err(bad_input)?;
+    }
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
     if buses == case.sites().len() && !is_here && !args.whole_network {
@@ -200,13 +207,23 @@ pub fn run(args: &Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-/// The new nodes set their stores aside, and with them their orders. Returns what to tell the user, if any stands.
-fn carry_orders_over(replaced: &Path, out: &Path) -> Result<Option<String>> {
+/// A new node keeps its host's orders, but may have buses that another host had. Returns what to tell the user.
+fn carry_orders_over(replaced: &Path, out: &Path) -> Result<Vec<String>> {
+    if !replaced.join(ROSTER_FILE).exists() {
+        return Ok(Vec::new());
+    }
     let book = Book::in_folder(&replaced.join(MEMORY_DIR));
-    book.copy_into(&out.join(MEMORY_DIR))?;
+    let is_followed = book.pass_on(&out.join(MEMORY_DIR))?;
     let advice = "The former fleet's orders are carried over. Run `order status` as the new nodes start, to deliver them.";
-    let copied = Book::in_folder(&out.join(MEMORY_DIR)).orders()?;
-    Ok(copied.iter().any(|order| !order.is_lifted).then(|| advice.to_owned()))
+    let warning = format!(
+        "warning: the new log of orders is only a copy. Until the new nodes run, give `order` the new {MEMORY_DIR} as its --memory."
+    );
+    let is_any_standing = book.orders()?.iter().any(|order| !order.is_lifted);
+    Ok(is_any_standing
+        .then(|| advice.to_owned())
+        .into_iter()
+        .chain((!is_followed).then_some(warning))
+        .collect())
 }
 
 fn past(args: &Args) -> Result<Past> {

@@ -15,6 +15,7 @@ mod interrupted;
 mod inverters;
 mod maintenance;
 mod operating;
+mod order_delivery;
 mod orders;
 mod outages;
 mod outcomes;

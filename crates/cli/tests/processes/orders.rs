@@ -9,7 +9,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 /// The lower of a device's setpoint and its limit.
-fn most_kw(seen: &Seen) -> f64 {
+pub fn most_kw(seen: &Seen) -> f64 {
     seen.p.into_iter().chain(seen.cap).fold(f64::INFINITY, f64::min)
 }
 

@@ -1,11 +1,12 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
+use crate::deposit::Pieces;
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
 use crate::remark::Remark;
 use crate::replication::Fragment;
-use crate::seat::Seat;
+use crate::seat::{Notes, Seat};
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, Group, Lease, RecordKey, Refill};
@@ -101,6 +102,7 @@ pub struct Failover {
     busy_until: Instant,
     stores: Vec<Action>,
     notes: Vec<(HostId, Vec<u8>)>,
+    pub(crate) deposit: Pieces,
 }
 
 impl Failover {
@@ -132,6 +134,7 @@ impl Failover {
             busy_until: now,
             stores: Vec::new(),
             notes: Vec::new(),
+            deposit: Pieces::new(),
         }
     }
 
@@ -342,13 +345,12 @@ impl Failover {
         self.peers.iter().any(|peer| peer.host == host)
     }
 
-    /// Copies come only from a holder. These `notes`, of up to 768 bytes each, go to a shard's other candidates while it
-    /// does not run here: in any order, and again to each that restarts or has been out of touch. They replace the last ones.
-    pub fn set_notes(&mut self, shard: HostId, notes: Vec<Vec<u8>>) {
-        let notes = Vec::from_iter(notes.into_iter().filter_map(|bytes| Fragment::note(shard, bytes)));
-        if let Some(seat) = self.seat_mut(shard).filter(|seat| seat.notes != notes) {
-            seat.notes = notes;
-            seat.noted.clear();
+    /// Copies come only from a holder. These `notes`, of up to 768 bytes each, go from any host to a shard's other candidates:
+    /// in any order, and again to each that restarts or has been out of touch. They replace the last ones, and only those
+    /// that differ are sent. If they `are_copied` too, a holder sends none.
+    pub fn set_notes(&mut self, shard: HostId, notes: Vec<Vec<u8>>, are_copied: bool) {
+        if let Some(seat) = self.seat_mut(shard) {
+            (seat.notes, seat.are_notes_copied) = (Notes::new(notes.into_iter().collect()), are_copied);
         }
     }
 
@@ -431,7 +433,8 @@ impl Failover {
         self.wall_clock.other_behind
     }
 
-    fn has_standbys(&self) -> bool {
+    /// Whether its groups have standbys.
+    pub fn has_standbys(&self) -> bool {
         self.seats.iter().any(|seat| seat.member.group().has_standbys())
     }
 
@@ -467,6 +470,7 @@ impl Failover {
             self.seats.iter_mut().filter_map(|seat| seat.send_copies(&mut self.peers, now)).min();
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
         self.seats.iter_mut().for_each(|seat| seat.send_notes(&mut self.peers, now));
+        self.peers.iter_mut().for_each(|peer| peer.send_deposits(&self.deposit, now));
         let is_quiet = self.is_quiet(now);
         if !is_quiet {
             self.peers.iter_mut().for_each(Peer::end_quiet);
@@ -516,6 +520,10 @@ impl Failover {
         let arrival = peer.receive(message, self.own.nonce, now);
         if arrival == Arrival::First {
             peer.outbox.clear();
+            peer.deposits.begin_anew();
+        }
+        if arrival != Arrival::Stale {
+            peer.take_acks(message, now);
         }
         for seat in &mut self.seats {
             // Until it took its new bundle, the peer dropped the records of any bus that the old one lacked.
@@ -536,8 +544,8 @@ impl Failover {
             }
         }
         let peer = &mut self.peers[place];
-        message.acks.iter().for_each(|&batch| peer.outbox.acknowledge(batch));
         for fragment in peer.open_copies(message, now) {
+            let Some(fragment) = peer.deposits.take(fragment) else { continue };
             let shard = fragment.shard;
             let is_standing_by = |seat: &&mut Seat| {
                 let are_candidates = seat.has_candidate(self.own.host) && seat.has_candidate(peer.host);

@@ -17,6 +17,7 @@
 //! | `seat` | one host's part in one group: its lease and its copies |
 //! | `handover`, `succession` | when and how a shard goes to a better host, and what that inherits |
 //! | `peer`, `wire`, `beat`, `remark` | the datagrams between two hosts, and whether the other host is alive |
+//! | `deposit` | what a host leaves with the other members, and has back before it gets a lease |
 //! | `quiet` | fewer of them between sessions |
 //! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
@@ -24,6 +25,7 @@
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
 
 mod beat;
+mod deposit;
 mod group;
 mod handover;
 mod host;

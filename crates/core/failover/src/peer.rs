@@ -1,6 +1,7 @@
 //! What a host knows of one other host that shares a group with it, and when to send to it.
 
 use crate::beat::Said;
+use crate::deposit::{Deposits, Pieces, Processes};
 use crate::lease::{Claim, Process};
 use crate::quiet;
 use crate::replication::{Fragment, Outbox, Secrecy};
@@ -50,6 +51,11 @@ const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
 pub(crate) struct Peer {
     pub host: HostId,
     pub outbox: Outbox,
+    pub deposits: Deposits,
+    /// Whether either host has a deposit. Hosts that share no shard agree on keys only then.
+    has_deposits: bool,
+    /// Its processes that have asked for a key, and so take fragments.
+    keyed: Processes,
     /// As of its newest message.
     pub state: HostState,
     pub wall: Option<Reading>,
@@ -112,6 +118,9 @@ impl Peer {
         Self {
             host,
             outbox: Outbox::default(),
+            deposits: Deposits::default(),
+            has_deposits: false,
+            keyed: Processes::default(),
             state: HostState::default(),
             wall: None,
             heard_other_copy_at: None,
@@ -185,10 +194,33 @@ impl Peer {
 
     /// Queues fragments that go to so many `hosts`.
     pub fn send_fragments(&mut self, fragments: &[Fragment], hosts: usize, now: Instant) {
-        self.fragment_copies = FRAGMENT_COPIES.div_ceil(hosts.max(1)) as u16;
         for fragment in fragments {
+            self.fragment_copies = FRAGMENT_COPIES.div_ceil(hosts.max(1)) as u16;
             self.outbox.push(fragment.clone());
             self.send_by(now);
+        }
+    }
+
+    fn is_keyed(&self) -> bool {
+        self.stamp.is_some_and(|stamp| self.keyed.has(stamp.nonce))
+    }
+
+    /// Queues what is due of its deposit, and of this host's `own`.
+    pub fn send_deposits(&mut self, own: &Pieces, now: Instant) {
+        self.has_deposits = !own.is_empty() || !self.deposits.kept.is_empty();
+        if self.is_keyed() && self.takes_copies(now) {
+            let fragments = self.deposits.next_fragments(own, &self.outbox);
+            self.send_fragments(&fragments, 1, now);
+        }
+    }
+
+    /// Takes those of a message that is not stale.
+    pub fn take_acks(&mut self, message: &Message, now: Instant) {
+        message.acks.iter().for_each(|&batch| self.outbox.acknowledge(batch));
+        if self.stamp == Some(message.stamp) && self.takes_copies(now) {
+            // A process that knows of deposits asks for a key as soon as it is asked for one.
+            let takes_none = message.reply.is_some() && !self.is_keyed();
+            self.deposits.note_return(message.stamp.nonce, &self.outbox, takes_none);
         }
     }
 
@@ -236,6 +268,9 @@ impl Peer {
                 self.secrecy.ask_again();
             }
             self.secrecy.hear(message);
+            if message.request.is_some() {
+                self.keyed.add(message.stamp.nonce);
+            }
         }
         match (fresh_echo.is_some(), is_newest) {
             (false, _) => Arrival::Stale,
@@ -348,13 +383,14 @@ impl Peer {
 
     fn compose(&mut self, stamp: Moment, news: LeaseNews) -> Message {
         let Envelope { speaks, version, .. } = self.envelope;
+        let needs_key = !news.state.revisions.is_empty() || self.has_deposits || self.is_keyed();
         let message = Message {
             speaks,
             version,
             stamp,
             echo: self.stamp,
             is_echo_proved: self.heard_at.is_some(),
-            request: if news.state.revisions.is_empty() { None } else { self.secrecy.request() },
+            request: if needs_key { self.secrecy.request() } else { None },
             reply: self.secrecy.reply,
             news,
             acks: std::mem::take(&mut self.acks),

@@ -10,6 +10,7 @@ use crate::wire::Message;
 use crate::{Group, Lease};
 use feederwide_model::{Epoch, HostId, Instant, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A claim that lasts this long has been renewed by a majority. A shorter one may never win, or end before a device is marked.
@@ -39,10 +40,13 @@ pub(crate) struct Seat {
     deferring: BTreeMap<HostId, (u32, Instant)>,
     /// When each other candidate last said that it could not gain the lease.
     pub unable_at: BTreeMap<HostId, Instant>,
-    /// What the other candidates are to be told while the shard does not run here, and those for whom that has been queued.
-    pub notes: Vec<Fragment>,
-    pub noted: BTreeSet<HostId>,
+    /// What the other candidates are to be told, and what has been queued for each.
+    pub notes: Notes,
+    pub noted: BTreeMap<HostId, Notes>,
+    pub are_notes_copied: bool,
 }
+
+pub(crate) type Notes = Arc<BTreeSet<Vec<u8>>>;
 
 /// The shard's controllers have been started here.
 #[derive(Clone, Debug)]
@@ -72,8 +76,9 @@ impl Seat {
             keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
-            notes: Vec::new(),
-            noted: BTreeSet::new(),
+            notes: Notes::default(),
+            noted: BTreeMap::new(),
+            are_notes_copied: false,
         }
     }
 
@@ -164,7 +169,8 @@ impl Seat {
                     self.rival_at = Some(now);
                 }
             }
-            if counts && self.member.on_claim(from, claim, message.stamp.at, now) {
+            let is_informed = claim.stage == Stage::Released || peer.deposits.is_returned_to(from.nonce);
+            if counts && is_informed && self.member.on_claim(from, claim, message.stamp.at, now) {
                 peer.hurry(now);
                 if let Stage::Chosen(epoch) = claim.stage {
                     self.inbox.forget_above(epoch);
@@ -209,6 +215,7 @@ impl Seat {
         let held = self.member.lease(now).map(|lease| lease.epoch);
         if self.running.take_if(|running| Some(running.epoch) != held).is_some() {
             peers.iter_mut().for_each(|peer| peer.outbox.forget(self.home()));
+            self.noted.clear();
         }
         let started = held.filter(|_| self.running.is_none());
         if let Some((epoch, claim)) = started.zip(self.member.claim(now)) {
@@ -266,6 +273,7 @@ impl Seat {
             }
             if stream.is_beginning() {
                 standbys.iter_mut().for_each(|peer| peer.outbox.forget(group.home));
+                self.noted.clear();
             }
             let (fragments, heard) =
                 (stream.take_fragments(now), standbys.iter().filter(|peer| peer.is_heard(now)).count());
@@ -276,13 +284,17 @@ impl Seat {
 
     /// A host gets them only once it has acknowledged all before, which bounds its queue.
     pub fn send_notes(&mut self, peers: &mut [Peer], now: Instant) {
-        if self.running.is_some() || self.notes.is_empty() {
+        if (self.running.is_some() && self.are_notes_copied) || self.notes.is_empty() {
             return self.noted.clear();
         }
         for peer in peers.iter_mut() {
-            let is_ready = peer.takes_copies(now) && peer.outbox.backlog(self.home()) == 0;
-            if self.has_candidate(peer.host) && is_ready && self.noted.insert(peer.host) {
-                peer.send_fragments(&self.notes, 1, now);
+            let is_told = self.noted.get(&peer.host).is_some_and(|told| Arc::ptr_eq(told, &self.notes));
+            let is_ready = || peer.takes_copies(now) && peer.outbox.backlog(self.home()) == 0;
+            if !is_told && self.has_candidate(peer.host) && is_ready() {
+                let told = self.noted.insert(peer.host, Arc::clone(&self.notes)).unwrap_or_default();
+                let new =
+                    self.notes.difference(&told).filter_map(|note| Fragment::note(self.home(), note.clone()));
+                peer.send_fragments(&Vec::from_iter(new), 1, now);
             }
         }
     }

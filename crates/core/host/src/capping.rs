@@ -81,6 +81,7 @@ impl<T: Tap> Host<T> {
             return;
         }
         if self.cappings.check_due <= now {
+            self.review_order_time(now);
             self.note_unheld(now);
             self.release_former_for_orders();
             self.begin_and_end_cappings(now, out);

@@ -5,7 +5,7 @@ use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, InnerLinks, LinkKeys, Method, WireVersions};
+use feederwide_controller::{Address, ClockId, InnerLinks, Key, LinkKeys, Method, WireVersions};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,8 @@ pub struct Config {
     pub former_links: Vec<FormerLink>,
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
     pub failover: feederwide_failover::Config,
+    /// A secret that no other host has, and that outlasts its disk. It seals what the host deposits with others.
+    pub own_key: Key,
 }
 
 /// What all of a host's buses have in common. [A controller's configuration](feederwide_controller::Config) says more.
@@ -103,8 +105,16 @@ impl<T: Tap> Host<T> {
     /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
-        let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
-            config;
+        let Config {
+            settings,
+            mut buses,
+            adjacent,
+            unsupplied,
+            former_sites,
+            former_links,
+            failover,
+            own_key,
+        } = config;
         let settings =
             Settings { speaks: self.settings.speaks, inner_links: self.settings.inner_links, ..settings };
         self.cappings.end_all_but(&BTreeSet::new(), out);
@@ -141,7 +151,7 @@ impl<T: Tap> Host<T> {
         self.unrecorded
             .extend(left.filter_map(|(number, bus)| Some((number, bus.inbox.held.into_unrecorded()?))));
 
-        self.settings = settings;
+        (self.settings, self.own_key) = (settings, own_key);
         self.forwards.clear();
         self.regroup(&failover.groups, &adjacent, &former_components, out);
         if failover.host != self.number {
@@ -158,7 +168,7 @@ impl<T: Tap> Host<T> {
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
         self.share_out_devices(&former_sites, now.instant, out);
-        self.share_out_orders(&former_sites, now.instant, out);
+        self.share_out_orders(now.instant, out);
         if has_other_buses {
             self.adopt_strays(now.instant, out);
         }

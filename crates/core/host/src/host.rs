@@ -14,7 +14,9 @@ use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
-use feederwide_controller::{Action, Address, Controller, FRAMING, Forecasts, Slot, addressee, version_of};
+use feederwide_controller::{
+    Action, Address, Controller, FRAMING, Forecasts, Key, Slot, addressee, version_of,
+};
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Supervisor};
@@ -29,6 +31,7 @@ pub struct Host<T = ()> {
     pub tap: T,
     pub(crate) number: HostId,
     pub(crate) settings: Settings,
+    pub(crate) own_key: Key,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
     /// Their numbers, apart from the rest so that a search stays in the cache.
@@ -104,7 +107,7 @@ impl<T: Tap> Host<T> {
         let other_hosts = Vec::from_iter(
             saved.iter_mut().filter_map(|(&bus, records)| Some((bus, records.remove(&Slot::Host)?))),
         );
-        let orders = Orders::open(&mut saved, now);
+        let orders = Orders::open(&mut saved);
         // A bus that has been switched out may have an older record of a device that has moved since.
         let numbers = BTreeSet::from_iter(config.buses.iter().map(|bus| bus.site.bus));
         let (own, former): (Vec<_>, Vec<_>) = saved.keys().partition(|bus| numbers.contains(bus));
@@ -115,6 +118,7 @@ impl<T: Tap> Host<T> {
             tap,
             number: config.failover.host,
             settings: config.settings,
+            own_key: config.own_key,
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
             unrecorded: BTreeMap::new(),
@@ -148,6 +152,7 @@ impl<T: Tap> Host<T> {
             actions: Vec::new(),
         };
         host.reload(config, now, out);
+        host.recall_deposits();
         other_hosts.iter().for_each(|(bus, record)| host.recall_other_hosts(*bus, record, now.instant));
         host
     }

@@ -66,5 +66,5 @@ pub use feederwide_controller::InnerLinks;
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use order_book::{Demand, Scope, StandingOrder};
-pub use orders::{OrderedDevice, TooManyOrders};
+pub use orders::{KeptOrder, OrderRefusal, OrderedDevice, saved_orders};
 pub use status::{BusStatus, Status};

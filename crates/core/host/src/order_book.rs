@@ -1,12 +1,16 @@
 //! An operator's orders as a host keeps them: with their scopes, so that they bear on a device whenever that is added.
 
 use feederwide_controller::tagged;
+use feederwide_controller::tagged::{Tagged, Value};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, UnixTime};
 use feederwide_supervisor::{Cap, Restraint};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// So many orders that have ended are remembered, so that a late copy does not bring one back.
-const ENDED_MAX: usize = 32;
+/// So many liftings are kept. That is one a day for twenty years, and bounds what a faulty host can add.
+const LIFTED_MAX: usize = 8192;
+
+/// A lifted order keeps a list of its scope only if that is no longer than this.
+const LISTED_IN_LIFTED_MAX: usize = 4;
 
 /// One order.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +32,25 @@ impl StandingOrder {
     pub const FOR_A_DEVICE_MAX: usize = 8;
     /// And so many for one shard.
     pub const FOR_A_SHARD_MAX: usize = 1024;
+
+    /// Whether both can be parts of one order.
+    pub(crate) fn asks_the_same_as(&self, other: &Self) -> bool {
+        let form = |Self { demand, scope, .. }: &Self| {
+            (*demand, scope.kinds_spared(), scope.is_subtree, scope.buses.is_some(), scope.devices.is_some())
+        };
+        form(self) == form(other)
+    }
+
+    /// What is kept of it for good. That is short, and still covers each device in which it may have left a cap.
+    fn lifted(mut self) -> Self {
+        if self.scope.is_empty() {
+            self.scope = Scope { devices: Some(BTreeSet::new()), ..Scope::default() };
+            self.demand = Demand::HandBack;
+        }
+        self.scope.buses.take_if(|buses| self.scope.is_subtree || buses.len() > LISTED_IN_LIFTED_MAX);
+        self.scope.devices.take_if(|devices| devices.len() > LISTED_IN_LIFTED_MAX);
+        Self { until: Self::LIFTED, ..self }
+    }
 }
 
 /// What an order asks of a device.
@@ -42,6 +65,12 @@ pub enum Demand {
 }
 
 impl Demand {
+    /// Whether its bounds enclose 0. Any other would be a setpoint.
+    fn is_valid(self) -> bool {
+        let (Self::Cap(cap) | Self::CapAtShare(cap)) = self else { return true };
+        [cap.export_mw, cap.import_mw].into_iter().flatten().all(|bound| (0.0..=1e6).contains(&bound))
+    }
+
     fn cap_of(self, device: &Device) -> Option<Cap> {
         match self {
             Self::HandBack => None,
@@ -71,6 +100,12 @@ impl Scope {
             && !self.spared_kinds.contains(&device.kind)
     }
 
+    /// Each once, and in one order.
+    fn kinds_spared(&self) -> Vec<DeviceKind> {
+        let kinds = [DeviceKind::Solar, DeviceKind::Battery, DeviceKind::Flex];
+        kinds.into_iter().filter(|kind| self.spared_kinds.contains(kind)).collect()
+    }
+
     fn is_empty(&self) -> bool {
         self.buses.as_ref().is_some_and(BTreeSet::is_empty)
             || self.devices.as_ref().is_some_and(BTreeSet::is_empty)
@@ -89,12 +124,16 @@ impl Scope {
 
 /// The orders of one shard, by their numbers. An order only ever gains devices or ends sooner, so copies can be merged in any order.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct OrderBook(BTreeMap<u64, StandingOrder>);
+pub(crate) struct OrderBook {
+    /// With those that have expired, since the clock that says so may be wrong.
+    standing: BTreeMap<u64, StandingOrder>,
+    lifted: BTreeMap<u64, StandingOrder>,
+    /// The standing orders that this host has only from another. No copy has this.
+    pub hearsay: BTreeSet<u64>,
+}
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    newtype OrderBook;
-
     struct StandingOrder { 0 demand, 1 scope, 2 until };
 
     enum Demand { 0 HandBack, 1 Cap(cap), 2 CapAtShare(shares) };
@@ -102,87 +141,175 @@ tagged! {
     struct Scope { 0 buses, 1 is_subtree, 2 devices, 3 spared_kinds };
 }
 
+/// One map of all its orders. Nothing is read that an operator could not have given, from a disk or from another host.
+impl Tagged for OrderBook {
+    fn write(&self) -> Value {
+        Vec::from_iter(self.entries().map(|(number, order)| (number, order.write()))).write()
+    }
+
+    fn read(value: Value) -> Option<Self> {
+        let mut all = BTreeMap::<u64, StandingOrder>::read(value)?;
+        all.retain(|_, order| order.demand.is_valid());
+        all.values_mut().for_each(|order| order.scope.spared_kinds = order.scope.kinds_spared());
+        let (lifted, standing) = all.into_iter().partition(|(_, order)| order.until <= StandingOrder::LIFTED);
+        Some(Self { standing, lifted, hearsay: BTreeSet::new() })
+    }
+}
+
 impl OrderBook {
-    /// Takes an order, or more devices or an earlier end for one that it has.
-    pub fn enter(&mut self, number: u64, order: &StandingOrder, time: UnixTime) {
-        let was_in_force = self.0.get(&number).is_some_and(|known| time < known.until);
-        if let Some(known) = self.0.get_mut(&number) {
-            known.until = known.until.min(order.until);
-            known.scope.join(&order.scope);
-        } else if !order.scope.is_empty() && (order.until <= time || self.has_room_for(number, time)) {
-            self.0.insert(number, order.clone());
+    /// What a new shard gets from the `books` of its host's others.
+    pub fn inherited_from<'a>(books: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut all = Self::default();
+        for book in books {
+            let own = book.entries().filter(|(number, _)| !book.hearsay.contains(number));
+            own.for_each(|(number, order)| _ = all.enter(number, order, StandingOrder::FOR_GOOD));
         }
-        let mut ended =
-            Vec::from_iter(self.0.iter().filter(|(_, one)| one.until <= time).map(|(&number, _)| number));
-        // One that has only just ended is the likeliest to come again.
-        ended.sort_by_key(|&other| (was_in_force && other == number, other));
-        for number in &ended[..ended.len().saturating_sub(ENDED_MAX)] {
-            self.0.remove(number);
+        all
+    }
+
+    /// Takes an order, or more devices or an earlier end for one that it has. Returns whether one more order stands.
+    fn enter(&mut self, number: u64, order: &StandingOrder, time: UnixTime) -> bool {
+        if order.until <= StandingOrder::LIFTED {
+            self.lift(number, order);
+        } else if let Some(known) = self.standing.get_mut(&number) {
+            if known.asks_the_same_as(order) {
+                known.until = known.until.min(order.until);
+                known.scope.join(&order.scope);
+            }
+        } else if !(self.is_lifted(number) || order.scope.is_empty() || self.is_full(time)) {
+            self.standing.insert(number, order.clone());
+            self.forget_longest_expired();
+            return self.standing.contains_key(&number);
+        }
+        false
+    }
+
+    fn lift(&mut self, number: u64, order: &StandingOrder) {
+        if self.is_lifted(number) {
+            return;
+        }
+        let known = self.standing.remove(&number);
+        if self.lifted.len() >= LIFTED_MAX {
+            // Two full books must not trade their oldest liftings for ever.
+            if known.is_none() && self.lifted.keys().next() > Some(&number) {
+                return;
+            }
+            self.lifted.pop_first();
+        }
+        self.hearsay.remove(&number);
+        self.lifted.insert(number, known.unwrap_or_else(|| order.clone()).lifted());
+    }
+
+    /// A late copy of such an order has expired too. As many are kept as can be in force, so a wrong clock costs none.
+    fn forget_longest_expired(&mut self) {
+        if self.standing.len() > 2 * StandingOrder::FOR_A_SHARD_MAX
+            && let Some((&number, _)) = self.standing.iter().min_by_key(|(_, order)| order.until)
+        {
+            self.standing.remove(&number);
+            self.hearsay.remove(&number);
         }
     }
 
-    pub fn has_room_for(&self, number: u64, time: UnixTime) -> bool {
-        let others = self.0.iter().filter(|&(&other, order)| other != number && time < order.until);
-        others.count() < StandingOrder::FOR_A_SHARD_MAX
+    pub fn take_from_operator(&mut self, number: u64, order: &StandingOrder, time: UnixTime) {
+        self.enter(number, order, time);
+        self.hearsay.remove(&number);
     }
 
-    /// Takes all that `other` knows.
-    pub fn merge(&mut self, other: &Self, time: UnixTime) {
-        for (&number, order) in &other.0 {
-            self.enter(number, order, time);
+    /// Takes all that `other` knows. If it `is_hearsay`, that may be another host's word alone.
+    pub fn merge(&mut self, other: &Self, time: UnixTime, is_hearsay: bool) {
+        for (number, order) in other.entries() {
+            if self.enter(number, order, time) && (is_hearsay || other.hearsay.contains(&number)) {
+                self.hearsay.insert(number);
+            }
         }
+    }
+
+    /// Whether an order in force asks anything that the book does not have under its number.
+    pub fn would_tighten(&self, number: u64, order: &StandingOrder, time: UnixTime) -> bool {
+        let has_it = self.standing.get(&number).is_some_and(|known| {
+            let mut joined = known.scope.clone();
+            joined.join(&order.scope);
+            known.asks_the_same_as(order) && joined == known.scope
+        });
+        time < order.until && !(has_it || order.scope.is_empty() || self.is_lifted(number))
+    }
+
+    pub fn is_full(&self, time: UnixTime) -> bool {
+        self.standing.values().filter(|order| time < order.until).count() >= StandingOrder::FOR_A_SHARD_MAX
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries().next().is_none()
+    }
+
+    pub fn is_lifted(&self, number: u64) -> bool {
+        self.lifted.contains_key(&number)
+    }
+
+    pub fn standing(&self) -> &BTreeMap<u64, StandingOrder> {
+        &self.standing
+    }
+
+    /// The liftings come first, since they make room.
+    pub fn entries(&self) -> impl Iterator<Item = (u64, &StandingOrder)> {
+        self.lifted.iter().chain(&self.standing).map(|(&number, order)| (number, order))
     }
 
     /// With no other buses and devices in its lists than these.
-    pub fn cut_to(mut self, buses: &[BusId], devices: &BTreeSet<DeviceId>) -> Self {
-        for Scope { buses: own_buses, devices: own_devices, .. } in
-            self.0.values_mut().map(|order| &mut order.scope)
-        {
-            if let Some(own) = own_buses {
-                own.retain(|bus| buses.binary_search(bus).is_ok());
-            }
-            if let Some(own) = own_devices {
-                own.retain(|device| devices.contains(device));
-            }
+    pub fn cut_to(mut self, buses: &BTreeSet<BusId>, devices: &BTreeSet<DeviceId>) -> Self {
+        for StandingOrder { scope, .. } in self.standing.values_mut().chain(self.lifted.values_mut()) {
+            scope.buses.iter_mut().for_each(|own| own.retain(|bus| buses.contains(bus)));
+            scope.devices.iter_mut().for_each(|own| own.retain(|device| devices.contains(device)));
         }
         self
     }
 
-    pub fn get(&self, number: u64) -> Option<&StandingOrder> {
-        self.0.get(&number)
-    }
-
     /// The scopes of the caps that `other` has never heard of.
     pub fn caps_not_in(&self, other: &Self) -> Vec<&Scope> {
-        let new = self
-            .0
-            .iter()
-            .filter(|(number, one)| one.demand != Demand::HandBack && !other.0.contains_key(number));
+        let is_new = |number| !other.is_lifted(number) && !other.standing.contains_key(&number);
+        let new = self.entries().filter(|&(number, one)| one.demand != Demand::HandBack && is_new(number));
         new.map(|(_, order)| &order.scope).collect()
     }
 
-    /// Books whose lists have at most `length` entries, and which merge to this one's order with this `number`.
-    pub fn pieces_of(&self, number: u64, length: usize) -> Vec<Self> {
-        fn split<T: Copy + Ord>(list: &Option<BTreeSet<T>>, length: usize) -> Vec<Option<BTreeSet<T>>> {
-            let Some(all) = list.as_ref().map(|all| Vec::from_iter(all.iter().copied())) else {
-                return vec![None];
-            };
-            all.chunks(length).map(|part| Some(part.iter().copied().collect())).collect()
+    /// Books that each fit one note, and that merge to this one. A new order changes only the last of them.
+    pub fn pieces(&self) -> Vec<Self> {
+        const LISTED_MAX: usize = 24;
+        // In numbers of nine bytes: what a note has room for, and the most that an order takes without its lists.
+        const ROOM: usize = 80;
+        const BARE_ORDER: usize = 8;
+        fn split<T: Copy + Ord>(list: &Option<BTreeSet<T>>) -> Vec<Option<BTreeSet<T>>> {
+            let all = Vec::from_iter(list.iter().flatten().copied());
+            if all.is_empty() {
+                return vec![list.clone()];
+            }
+            all.chunks(LISTED_MAX).map(|part| Some(part.iter().copied().collect())).collect()
         }
-        let Some(order) = self.get(number).filter(|order| !order.scope.is_empty()) else { return Vec::new() };
-        let (buses, devices) = (split(&order.scope.buses, length), split(&order.scope.devices, length));
-        let pairs = buses.iter().cycle().zip(devices.iter().cycle()).take(buses.len().max(devices.len()));
-        let piece = |(buses, devices): (&Option<_>, &Option<_>)| {
-            let (is_subtree, spared_kinds) = (order.scope.is_subtree, order.scope.spared_kinds.clone());
-            let scope = Scope { buses: buses.clone(), devices: devices.clone(), is_subtree, spared_kinds };
-            Self([(number, StandingOrder { scope, ..*order })].into())
-        };
-        pairs.map(piece).collect()
+        let (mut pieces, mut room) = (Vec::<Self>::new(), 0);
+        for (number, order) in self.entries() {
+            let (buses, devices) = (split(&order.scope.buses), split(&order.scope.devices));
+            for at in 0..buses.len().max(devices.len()) {
+                let (buses, devices) = (buses[at % buses.len()].clone(), devices[at % devices.len()].clone());
+                let size = BARE_ORDER + buses.iter().flatten().count() + devices.iter().flatten().count();
+                if room < size || at > 0 {
+                    pieces.push(Self::default());
+                    room = ROOM;
+                }
+                room -= size;
+                let (is_subtree, spared_kinds) = (order.scope.is_subtree, order.scope.spared_kinds.clone());
+                let piece = pieces.last_mut().expect("there is room in it");
+                let entries = if self.is_lifted(number) { &mut piece.lifted } else { &mut piece.standing };
+                entries.insert(
+                    number,
+                    StandingOrder { scope: Scope { buses, devices, is_subtree, spared_kinds }, ..*order },
+                );
+            }
+        }
+        pieces
     }
 
     /// Adds to each subtree all that it feeds, given the `children` of each bus.
     pub fn grow_subtrees(&mut self, children: &BTreeMap<BusId, Vec<BusId>>) {
-        let subtrees = self.0.values_mut().filter(|order| order.scope.is_subtree);
+        let subtrees = self.standing.values_mut().filter(|order| order.scope.is_subtree);
         for buses in subtrees.filter_map(|order| order.scope.buses.as_mut()) {
             let mut open = Vec::from_iter(buses.iter().copied());
             while let Some(bus) = open.pop() {
@@ -198,8 +325,10 @@ impl OrderBook {
         device: &'a Device,
         time: UnixTime,
     ) -> impl Iterator<Item = (u64, Demand)> + 'a {
-        let own =
-            self.0.iter().filter(move |(_, order)| time < order.until && order.scope.covers(bus, device));
+        let own = self
+            .standing
+            .iter()
+            .filter(move |(_, order)| time < order.until && order.scope.covers(bus, device));
         own.map(|(&number, order)| (number, order.demand))
     }
 
@@ -216,75 +345,11 @@ impl OrderBook {
     /// How high these orders or their ends may take an inverter's fallback cap, if any of them is or was for it.
     pub fn highest_fallback_mw(&self, bus: BusId, device: &Device, time: UnixTime) -> Option<f64> {
         let is_handed_back = self.in_force(bus, device, time).any(|(_, demand)| demand == Demand::HandBack);
-        let is_concerned =
-            device.kind == DeviceKind::Solar && self.0.values().any(|order| order.scope.covers(bus, device));
+        let is_concerned = device.kind == DeviceKind::Solar
+            && self.entries().any(|(_, order)| order.scope.covers(bus, device));
         is_concerned.then(|| device.fallback_mw.filter(|_| !is_handed_back).unwrap_or(device.s_max_mva))
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const INVERTER: Device = Device::new(DeviceId(7), DeviceKind::Solar, 2.0);
-
-    fn cap(mw: f64) -> Cap {
-        Cap { export_mw: Some(mw), import_mw: None }
-    }
-
-    #[test]
-    fn the_tightest_cap_holds_and_a_late_copy_brings_no_lifted_order_back() {
-        let at = UnixTime::from_secs_f64;
-        let order = |demand, until_s| StandingOrder { demand, scope: Scope::default(), until: at(until_s) };
-        let restraint = |book: &OrderBook, time_s| book.restraint(BusId(1), &INVERTER, at(time_s));
-        let mut book = OrderBook::default();
-        for (number, demand, until_s) in [
-            (1, Demand::Cap(cap(0.0)), 900.0),
-            (2, Demand::CapAtShare(cap(0.25)), 200.0),
-            (3, Demand::HandBack, 300.0),
-        ] {
-            book.enter(number, &order(demand, until_s), at(100.0));
-        }
-        let old = book.clone();
-        assert_eq!(restraint(&old, 100.0), Some(Restraint::CapOnly(cap(0.0))));
-        for number in (10..50).chain([1]) {
-            book.enter(number, &order(Demand::Cap(cap(0.0)), 0.0), at(100.0));
-        }
-        book.merge(&old, at(100.0));
-        let expected = [Some(Restraint::CapOnly(cap(0.5))), Some(Restraint::HandBack), None];
-        assert_eq!([100.0, 200.0, 300.0].map(|time_s| restraint(&book, time_s)), expected);
-        assert_eq!(book.0.len(), 2 + ENDED_MAX);
-    }
-
-    #[test]
-    fn an_order_s_pieces_merge_to_it() {
-        let (buses, devices) = ((0..70).map(BusId).collect(), (0..200).map(DeviceId).collect());
-        let scope = Scope { buses: Some(buses), devices: Some(devices), ..Scope::default() };
-        let order = StandingOrder { demand: Demand::Cap(cap(0.0)), scope, until: StandingOrder::FOR_GOOD };
-        let (book, mut merged) = (OrderBook([(1, order)].into()), OrderBook::default());
-        let pieces = book.pieces_of(1, 30);
-        pieces.iter().rev().for_each(|piece| merged.merge(piece, StandingOrder::LIFTED));
-        assert_eq!((pieces.len(), merged), (7, book));
-    }
-
-    #[test]
-    fn only_a_subtree_gains_the_buses_that_it_comes_to_feed() {
-        let lines = [(0, 1), (0, 4), (1, 2), (2, 3)];
-        let mut children = BTreeMap::<_, Vec<_>>::new();
-        lines
-            .iter()
-            .for_each(|&(parent, child)| children.entry(BusId(parent)).or_default().push(BusId(child)));
-        for (is_subtree, expected) in [(true, vec![1, 2, 3]), (false, vec![1])] {
-            let scope = Scope { buses: Some([BusId(1)].into()), is_subtree, ..Scope::default() };
-            let (mut book, time) = (OrderBook::default(), UnixTime::from_micros(1));
-            book.enter(
-                1,
-                &StandingOrder { demand: Demand::HandBack, scope, until: StandingOrder::FOR_GOOD },
-                time,
-            );
-            book.grow_subtrees(&children);
-            let ordered = (0..5).filter(|&bus| book.restraint(BusId(bus), &INVERTER, time).is_some());
-            assert_eq!(Vec::from_iter(ordered), expected);
-        }
-    }
-}
+mod tests;

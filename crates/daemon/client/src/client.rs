@@ -154,6 +154,12 @@ impl Client {
         Ok(serde_json::from_slice(&self.get("/v1/status", SHORT_ANSWER_BYTES_MAX).await?)?)
     }
 
+    /// The orders that it has.
+    pub async fn orders(&self) -> Result<OrderReport> {
+        let _seat = self.transport.seats.acquire().await?;
+        Ok(serde_json::from_slice(&self.get("/v1/orders", BUS_BYTES_MAX).await?)?)
+    }
+
     /// The node and its buses. If it refuses the token, they are as it shows them to anybody.
     pub async fn snapshot(self) -> Result<Snapshot> {
         let status_of = |error: &anyhow::Error| error.downcast_ref().and_then(reqwest::Error::status);

@@ -14,7 +14,8 @@ pub struct Snapshot {
 impl Snapshot {
     /// What on this node wants an operator's attention: the first cause, and whatever says that limits may be broken.
     pub fn problem(&self) -> Option<String> {
-        let dangers = [void_proof, beyond_limit].map(|danger| self.buses.iter().find_map(danger));
+        let dangers =
+            [broken_order, void_proof, beyond_limit].map(|danger| self.buses.iter().find_map(danger));
         let all = [self.first_cause()].into_iter().chain(dangers).flatten();
         all.reduce(|some, more| format!("{some}; {more}"))
     }
@@ -80,6 +81,13 @@ fn device_problem(bus: &BusStatus) -> Option<String> {
 fn lesser_device_problem(bus: &BusStatus) -> Option<String> {
     bus.devices.iter().find_map(|status| {
         let problem = status.delivery_problem.as_ref().or(status.fallback_problem.as_ref())?;
+        Some(format!("device {}: {problem}", status.device))
+    })
+}
+
+fn broken_order(bus: &BusStatus) -> Option<String> {
+    bus.devices.iter().find_map(|status| {
+        let problem = feederwide_node::orders::noncompliance(status.order?.compliance)?;
         Some(format!("device {}: {problem}", status.device))
     })
 }

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use feederwide_host::{Demand, OrderedDevice, Scope, StandingOrder};
-use feederwide_model::{BusId, DeviceId, DeviceKind, KW_PER_MW, UnixTime};
+use feederwide_model::{BusId, DeviceId, DeviceKind, Fingerprint, KW_PER_MW, Site, UnixTime};
 use feederwide_supervisor::Cap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use feederwide_supervisor::Compliance;
 
@@ -15,7 +15,7 @@ const TEXT_BYTES_MAX: usize = 200;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
-    /// Names it for good. A later order must have a higher one, such as the milliseconds since 1970.
+    /// Names it for good, so no other order may have it. The milliseconds since 1970 will do.
     pub number: u64,
     /// What it asks.
     pub action: Action,
@@ -66,6 +66,17 @@ pub enum Action {
 }
 
 impl Order {
+    /// The shortest lifting of the order with this number.
+    pub fn lifting(number: u64) -> Self {
+        Self {
+            number,
+            action: Action::HandBack,
+            devices: Some(BTreeSet::new()),
+            is_lifted: true,
+            ..Self::default()
+        }
+    }
+
     /// Refuses one that makes no sense.
     pub fn check(&self) -> Result<()> {
         let levels = usize::from(self.kw.is_some()) + usize::from(self.percent.is_some());
@@ -149,6 +160,9 @@ pub struct Orders {
 }
 
 impl Orders {
+    /// Every node reads a body of this size, which has room for all the orders that it can have.
+    pub const BYTES_MAX: usize = 4 << 20;
+
     /// Reads and checks a body.
     pub fn from_json(body: &[u8]) -> Result<Self> {
         let all: Self = serde_json::from_slice(body)?;
@@ -171,6 +185,61 @@ pub struct OrderReport {
     /// Each device that the node can drive, and that has orders in force.
     #[serde(default)]
     pub devices: Vec<DeviceCompliance>,
+    /// Each order that the node keeps and does not know to be lifted, even if it has no device for it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept: Vec<KeptOrder>,
+    /// Those of the request's standing orders that it knows to be lifted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lifted: Vec<u64>,
+    /// The fingerprints of the trees that it runs buses of, as far as it knows them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub trees: BTreeSet<Fingerprint>,
+    /// The [`layout_of`] its buses with supply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub layout: Option<String>,
+}
+
+impl OrderReport {
+    /// The numbers of the orders that are in force at the node. Release 0.3.0 tells only those of its devices.
+    pub fn in_force(&self) -> BTreeSet<u64> {
+        let kept = self.kept.iter().filter(|order| !order.is_expired).map(|order| order.number);
+        kept.chain(self.devices.iter().flat_map(|device| device.orders.iter().copied())).collect()
+    }
+}
+
+/// A digest of all that an order's scope and a total rest on at these sites: their parents, and their devices' kinds and ratings.
+pub fn layout_of<'a>(sites: impl IntoIterator<Item = &'a Site>) -> String {
+    let layouts = BTreeMap::from_iter(sites.into_iter().map(|site| {
+        let devices = site.devices.iter().map(|device| (device.id, (device.kind, device.s_max_mva as f32)));
+        (site.bus, (site.parent_port().map(|port| site.neighbours[port]), BTreeMap::from_iter(devices)))
+    }));
+    blake3::hash(&serde_json::to_vec(&layouts).expect("plain data always serialises")).to_hex()[..16]
+        .to_owned()
+}
+
+/// An order as a node keeps it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptOrder {
+    /// Its number.
+    pub number: u64,
+    /// Whether its time is over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_expired: bool,
+    /// If it is for a subtree, the buses that it covers and that the request has not listed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub subtree: BTreeSet<BusId>,
+    /// Likewise the devices that it names.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub devices: BTreeSet<DeviceId>,
+}
+
+/// What is wrong with a device that stands so under its orders, if anything.
+pub fn noncompliance(compliance: Compliance) -> Option<&'static str> {
+    match compliance {
+        Compliance::Complied | Compliance::Unmeasured => None,
+        Compliance::Exceeding => Some("it is measured beyond the cap of an order"),
+        _ => Some("it has not taken an order"),
+    }
 }
 
 /// How one device stands under its orders.

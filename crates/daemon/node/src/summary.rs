@@ -3,7 +3,7 @@
 //! A status is full of ages and counters, so no two are alike. A summary has none, and only the parts that change need be sent.
 
 use crate::devices::{Delivery, DeviceState};
-use crate::orders::Compliance;
+use crate::orders::noncompliance;
 use crate::{BusStatus, NodeStatus, Powers};
 use feederwide_controller::{Cause, MeterState, Phase};
 use feederwide_failover::Status as FailoverStatus;
@@ -249,11 +249,7 @@ fn of_device(status: &BusStatus, device: DeviceId) -> [Option<String>; 7] {
     let has_lapsed = real.is_some_and(|real| real.state == DeviceState::Lapsed);
     [
         real.and_then(|real| real.problem.clone()),
-        real.and_then(|real| real.order).and_then(|order| match order.compliance {
-            Compliance::Unmeasured | Compliance::Complied => None,
-            Compliance::Exceeding => Some("it is measured beyond the cap of an order".to_owned()),
-            _ => Some("it has not taken an order".to_owned()),
-        }),
+        real.and_then(|real| real.order).and_then(|order| noncompliance(order.compliance).map(str::to_owned)),
         has_lapsed.then(|| "its revert timer has run out".to_owned()),
         leaving_out.map(|applied| format!("session {} left it out, {cause}", applied.session)),
         leaving_out.filter(|applied| applied.assumed.contains(&device)).map(|_| {

@@ -192,7 +192,7 @@ impl Rig {
     /// Gives a host an operator's order, unless it is dead.
     pub fn order(&mut self, machine: usize, number: u64, order: &StandingOrder) {
         self.at(machine, |own, queue| {
-            own.call(queue, |host, now, out| host.on_order(now, number, order, out))
+            own.call(queue, |host, now, out| host.on_orders(now, &[(number, order.clone())], out))
         });
     }
 

@@ -127,6 +127,8 @@ acl_file {BROKER_INSTALL_DIR}/acl
 set_tcp_nodelay true
 # A fleet must not get the forecasts that were retained for the one before, since it cannot tell how their sessions ended.
 persistence_file feederwide-{fleet}.db
+# An order for a host that is away waits here, and should outlast a crash.
+autosave_interval 5
 # The receipts of a whole fleet wait here for the publisher.
 max_queued_messages 100000
 # No forecast is this long. A host could otherwise leave 256 MB here, which every publisher would have to read.

@@ -31,7 +31,7 @@ pub use broker::{
 pub use fleet::Fleet;
 pub use hosts::Host;
 pub use inquiry::Inquiry;
-pub use numbering::Numbering;
+pub use numbering::{Numbering, Renumbered, Serials};
 pub use occasion::Occasion;
 pub use partition::partition;
 pub use past::Past;

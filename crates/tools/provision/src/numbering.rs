@@ -3,11 +3,11 @@
 //! Units and saved serial numbers go by the numbers of devices, and meters and a client's loads by those of buses. A register
 //! vouches for each device that it names. For the others, the folder of bundles keeps the names that went with the numbers.
 
-use crate::{Register, Update};
+use crate::{Division, Register, Update};
 use anyhow::{Result, bail};
 use feederwide_grid::Names;
-use feederwide_model::{Device, DeviceId, Site};
-use feederwide_node::files;
+use feederwide_model::{BusId, Device, DeviceId, Site};
+use feederwide_node::{DevicesConfig, files};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -19,6 +19,37 @@ pub struct Numbering {
     path: PathBuf,
     /// Deleting the file is how an operator says that the units have been renumbered too.
     names: Option<Names>,
+}
+
+/// The numbers that have left their devices or buses, or have gone to others.
+#[derive(Default, PartialEq)]
+pub struct Renumbered {
+    /// By their names, and by their serial numbers in the register.
+    pub devices: BTreeSet<DeviceId>,
+    /// By their names.
+    pub buses: BTreeSet<BusId>,
+}
+
+impl Renumbered {
+    /// Between the bundles in `dir`, with their `former` serial numbers, and a new `division` with these `names`.
+    pub fn since(dir: &Path, former: &Serials, division: &Division, names: &Names) -> Result<Self> {
+        let [devices, buses] = names.renumbered(&Numbering::read(dir, &[], None)?.names.unwrap_or_default());
+        let present = Serials::from_iter(division.tables.values().flat_map(serials_in));
+        let left = BTreeMap::from_iter(former.difference(&present).cloned());
+        let moved = present.difference(former).filter_map(|(serial, is)| Some([*left.get(serial)?, *is]));
+        let devices = devices.into_iter().map(DeviceId).chain(moved.flatten()).collect();
+        Ok(Self { devices, buses: buses.into_iter().map(BusId).collect() })
+    }
+}
+
+/// Devices after their serial numbers, which two makers may both have given.
+pub type Serials = BTreeSet<(String, DeviceId)>;
+
+pub(crate) fn serials_in(table: &DevicesConfig) -> impl Iterator<Item = (String, DeviceId)> {
+    let units = if let DevicesConfig::Sunspec(table) = table { &table.units[..] } else { &[] };
+    units
+        .iter()
+        .filter_map(|unit| Some((unit.serial.clone().filter(|serial| !serial.is_empty())?, unit.device)))
 }
 
 impl Numbering {

@@ -1,11 +1,12 @@
 //! What only a fleet's bundles can tell of its past, and so is carried over when it is changed or provisioned anew.
 
+use crate::numbering::{Serials, serials_in};
 use crate::share::last_by_bus;
 use crate::untimed::{Legacy, is_untimed_in};
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::Case;
 use feederwide_model::{BusId, ControlMode, DeviceId, Site, UnixTime};
-use feederwide_node::{CONFIG_FILE, Part, SITES_FILE, Timers};
+use feederwide_node::{CONFIG_FILE, DevicesConfig, Part, SITES_FILE, Timers};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,12 +31,15 @@ pub struct Past {
     pub(crate) untimed: BTreeSet<DeviceId>,
     /// By the names of the hosts.
     pub(crate) legacies: BTreeMap<String, Legacy>,
+    /// Those in the register of a fleet that is being replaced.
+    pub serials: Serials,
 }
 
 /// What every version of a bundle says of those.
 #[derive(Deserialize)]
 struct AnyPart {
     sites: Vec<AnySite>,
+    registered: Option<DevicesConfig>,
     #[serde(default)]
     first_parents: BTreeMap<BusId, BusId>,
     #[serde(default)]
@@ -112,6 +116,7 @@ impl Past {
             let devices = part.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
             past.devices_on.insert(entry.file_name().to_string_lossy().into(), devices.collect());
             past.moved.extend(part.moved_in.keys());
+            past.serials.extend(part.registered.iter().flat_map(serials_in));
             let has_settings = entry.path().join(CONFIG_FILE).exists();
             let own = if has_settings { Timers::read(&entry.path())? } else { Timers::default() };
             let legacy = part.legacy();

@@ -176,6 +176,15 @@ impl<'a> Update<'a> {
         last_by_bus(self.old.values().flat_map(Share::sites)).into_values()
     }
 
+    /// The serial numbers in the register that the bundles were last written from.
+    pub fn former_serials(&self) -> crate::Serials {
+        self.old
+            .values()
+            .flat_map(|share| &share.part.registered)
+            .flat_map(crate::numbering::serials_in)
+            .collect()
+    }
+
     /// The devices that this takes out of the case.
     pub fn removed_devices(&self) -> Vec<&Device> {
         let case = self.division.case;

@@ -202,7 +202,7 @@ fn deliver_orders(service: &Service) -> Result<()> {
         if courier.owes(orders.clone()) {
             courier.run(
                 20 * TICK,
-                || book.orders().unwrap_or_else(|_| orders.clone()),
+                |_| book.orders().unwrap_or_else(|_| orders.clone()),
                 |standing| standing.unconfirmed().collect(),
             )?;
         }

@@ -6,16 +6,18 @@ mod untimed;
 use crate::exit::{Exit, bad_input};
 use crate::folders;
 use crate::scenario::unsupplied_note;
+use crate::standing_orders::{check_removal, check_renumbering};
 use anyhow::{Context, Result};
 use feederwide_client::{Client, ask_all};
-use feederwide_grid::{Change, DraftError, Fields};
+use feederwide_grid::{Change, DraftError, Fields, Names};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_provision::{
-    Grouping, Host, Inquiry, NewDevices, Numbering, REGISTER_FILE, Register, Request, Update, hosts_in,
+    Grouping, Host, Inquiry, NewDevices, Numbering, REGISTER_FILE, Register, Renumbered, Request, Update,
+    hosts_in,
 };
 use feederwided::access::Access;
 use report::{remarks_on_hosts, report, warnings_of_groups};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -38,7 +40,8 @@ pub struct Args {
     // and it is true. See journal/register.md.
     #[arg(long, value_name = "HOST", num_args = 1.., requires = "bundles")]
     vouch_for: Vec<String>,
-    /// These `untimed` devices hold no setpoint, or are off, so they may be removed although no host shows them handed back.
+    /// These devices have been seen to on site, so they may be removed although an order caps them, or although they are
+    /// `untimed` and no host shows them handed back.
     // Gains removing one that is silent or was never driven, so there is no gain to measure. Off since nothing would end
     // a setpoint that it still holds. Give it only when a refusal names it, and it is true. See journal/devices-without-timers.md.
     #[arg(long, value_name = "DEVICE", value_delimiter = ',', requires = "bundles")]
@@ -169,6 +172,7 @@ fn make(args: &Args) -> Result<Exit> {
             Vec::new()
         };
         numbering.refuse_renumbered(&names, &exchanged, register.is_some()).map_err(bad_input)?;
+        args.check_orders(dir, &planned, &names).map_err(bad_input)?;
         remarks.extend(numbering.warnings(&names, &exchanged));
         remarks.extend(register.iter().flat_map(Register::remarks));
         remarks.extend(remarks_on_hosts(&planned, &request.inquiry));
@@ -226,6 +230,19 @@ impl Args {
         let addresses = Vec::from_iter(hosts.map(|host| host.address));
         let clients = addresses.iter().cloned().zip(self.access.clients(Some(dir), &addresses)?);
         Ok(clients.filter(|(_, client)| client.has_token()).unzip())
+    }
+
+    /// Refuses an `update` of the bundles in `dir` that takes a device from under an order.
+    fn check_orders(&self, dir: &Path, update: &Update, names: &Names) -> Result<()> {
+        // A folder without tokens has only its log to go by.
+        let hosts = || self.trusted_hosts(dir).map(|(_, clients)| clients).unwrap_or_default();
+        let renumbered = Renumbered::since(dir, &update.former_serials(), update.division(), names)?;
+        if renumbered != Renumbered::default() {
+            check_renumbering(&renumbered, dir, hosts())?;
+        }
+        let mut removed = BTreeSet::from_iter(update.removed_devices().iter().map(|device| device.id));
+        removed.retain(|device| !self.released.contains(&device.0));
+        if removed.is_empty() { Ok(()) } else { check_removal(&removed, dir, hosts()) }
     }
 
     /// Asks them which bundles they run.

@@ -1,9 +1,8 @@
 //! Who has an order, and who has complied.
 
 use anyhow::{Context, Result};
-use feederwide_model::DeviceId;
 use feederwide_node::orders::{Action, Compliance, DeviceCompliance, Order};
-use feederwide_publish::orders::Standing;
+use feederwide_publish::orders::{Audit, Finding, Standing};
 use feederwide_publish::{Fleet, now_unix_s};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -11,7 +10,12 @@ use std::path::Path;
 /// Of the hosts or devices with one fault, this many are named.
 const NAMED_MAX: usize = 12;
 
-pub fn describe(order: &Order) -> String {
+/// A closed terminal must not stop an order.
+pub fn announce(order: &Order) {
+    let _ = say!("{}", describe(order));
+}
+
+fn describe(order: &Order) -> String {
     let Order { number, action, kw, percent, buses, devices, kind, until_unix_s, reason, .. } = order;
     if order.is_lifted {
         return format!("Order {number} is lifted.");
@@ -42,125 +46,89 @@ fn list(all: impl IntoIterator<Item = impl ToString>) -> String {
     names.join(", ")
 }
 
-/// The devices of these `silent` hosts that the `orders` are for, as the roster has them. Each comes with its host's place.
-fn unheard_devices(
-    fleet: &Fleet,
-    silent: &[usize],
-    orders: &[&Order],
-) -> BTreeMap<DeviceId, (usize, DeviceCompliance)> {
-    let homes = silent.iter().flat_map(|&host| fleet.own_buses(host).iter().map(move |&bus| (bus, host)));
-    let homes = BTreeMap::from_iter(homes);
-    let unheard = |(bus, device)| {
-        let home = *homes.get(&bus)?;
-        let own =
-            orders.iter().filter(|order| order.names(bus, device) && order.bears_on(fleet.kind_of(device)));
-        let orders = Some(Vec::from_iter(own.map(|order| order.number))).filter(|own| !own.is_empty())?;
-        let compliance = Compliance::NotDriven;
-        Some((
-            device,
-            (home, DeviceCompliance { device, bus, orders, compliance, p_kw: None, is_lasting: false }),
-        ))
-    };
-    fleet.placed_devices().filter_map(unheard).collect()
+/// `known` are the orders of the book.
+pub fn print(fleet: &Fleet, standing: &Standing, audit: &Audit, known: &[Order]) -> std::io::Result<()> {
+    let names = Vec::from_iter(fleet.names());
+    let answers =
+        Vec::from_iter(audit.hosts.iter().filter_map(|&host| Some((names[host], standing.report(host)?))));
+    say!("{} of {} hosts have answered.", answers.len(), audit.hosts.len())?;
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for &finding in &audit.findings {
+        let (words, whom) = explain(finding, &names);
+        found.entry(words).or_default().push(whom);
+    }
+    found.into_iter().try_for_each(|(words, all)| say!("  {}", words.replace('_', &list(all))))?;
+    let errors = answers.iter().filter_map(|&(name, report)| Some((name, report.error.as_ref()?)));
+    let errors = standing.broker_problem.iter().map(|problem| ("the broker", problem)).chain(errors);
+    errors.take(NAMED_MAX).try_for_each(|(who, error)| say!("  {who}: {error}"))?;
+    let shown = BTreeSet::from_iter(answers.iter().flat_map(|(_, report)| report.in_force()));
+    for number in shown.difference(&known.iter().map(|order| order.number).collect()) {
+        say!("Order {number} was given from elsewhere. The hosts' logs say what it is.")?;
+    }
+    print_devices(&Vec::from_iter(audit.devices.values().map(|(_, device)| device)))
 }
 
-pub struct Outcome<'a> {
-    hosts: usize,
-    silent: Vec<&'a str>,
-    /// With each host's name.
-    errors: Vec<(&'a str, &'a str)>,
-    /// Likewise.
-    devices: Vec<(&'a str, DeviceCompliance)>,
+/// Words with a gap, and what goes there.
+fn explain(finding: Finding, names: &[&str]) -> (&'static str, String) {
+    match finding {
+        Finding::Silent(host) => ("no answer from _", names[host].into()),
+        Finding::Unconfirmed(host) => ("not all is confirmed by _", names[host].into()),
+        Finding::OtherNetwork(host) => (
+            "the roster is of another network than the bundle of _, so devices may be missed. Install the newest of each",
+            names[host].into(),
+        ),
+        Finding::Outlived(host, number) => {
+            ("ended, but still in force: _", format!("order {number} at {}", names[host]))
+        }
+        Finding::Missed(device) => (
+            "no host has device _ under all its orders. Check its host's bundle and the clocks",
+            device.to_string(),
+        ),
+        Finding::Unheld(number) => (
+            "order _ holds for none of these hosts' devices. It may have been lifted from elsewhere",
+            number.to_string(),
+        ),
+        Finding::LiftedElsewhere(number) => (
+            "order _ may have been lifted from elsewhere, since a host has its lifting. Lift it here too, or give it anew",
+            number.to_string(),
+        ),
+    }
 }
 
-impl<'a> Outcome<'a> {
-    /// Of these `hosts`, and of each device that `is_meant`, or that is under one of the `orders` at a silent host.
-    pub fn new(
-        fleet: &'a Fleet,
-        standing: &'a Standing,
-        hosts: &BTreeSet<usize>,
-        orders: &[&Order],
-        is_meant: impl Fn(&DeviceCompliance) -> bool,
-    ) -> Self {
-        let names = Vec::from_iter(fleet.names());
-        let errors = hosts
-            .iter()
-            .filter_map(|&host| Some((names[host], standing.reports[host].as_ref()?.error.as_deref()?)));
-        let silent = Vec::from_iter(hosts.iter().copied().filter(|&host| standing.reports[host].is_none()));
-        let mut devices = unheard_devices(fleet, &silent, orders);
-        let heard = standing.devices().into_iter().filter(|(_, (_, device))| is_meant(device));
-        devices.extend(heard.map(|(id, (host, device))| (id, (host, device.clone()))));
-        Self {
-            hosts: hosts.len(),
-            silent: silent.iter().map(|&host| names[host]).collect(),
-            errors: standing
-                .broker_problem
-                .iter()
-                .map(|problem| ("the broker", &problem[..]))
-                .chain(errors)
-                .collect(),
-            devices: devices.into_values().map(|(host, device)| (names[host], device)).collect(),
+fn print_devices(devices: &[&DeviceCompliance]) -> std::io::Result<()> {
+    if devices.is_empty() {
+        return say!("They have no device under such an order.");
+    }
+    let with =
+        |wanted| Vec::from_iter(devices.iter().filter(|one| one.compliance == wanted).map(|one| one.device));
+    say!("{} of {} devices have complied.", with(Compliance::Complied).len(), devices.len())?;
+    for (compliance, words) in [
+        (Compliance::Unmeasured, "have taken the cap, and cannot measure"),
+        (Compliance::Exceeding, "have taken the cap, and are measured beyond it"),
+        (Compliance::Unreachable, "do not answer, or refuse it"),
+        (Compliance::Pending, "have yet to take it"),
+        (Compliance::NotDriven, "are driven under it by no host that has answered"),
+    ] {
+        let found = with(compliance);
+        if !found.is_empty() {
+            say!("  {} {words}: {}", found.len(), list(&found))?;
         }
     }
+    match devices.iter().filter(|one| one.compliance >= Compliance::Exceeding && !one.is_lasting).count() {
+        0 => Ok(()),
+        count => say!("{count} devices keep the cap only while a host reaches them."),
+    }
+}
 
-    pub fn is_empty(&self) -> bool {
-        self.devices.is_empty()
+pub fn write(fleet: &Fleet, audit: &Audit, path: &Path) -> Result<()> {
+    let names = Vec::from_iter(fleet.names());
+    let mut table = csv::Writer::from_path(path).with_context(|| path.display().to_string())?;
+    table.write_record(["device", "bus", "host", "orders", "compliance", "p_kw", "is_lasting"])?;
+    for (host, DeviceCompliance { device, bus, orders, compliance, p_kw, is_lasting }) in
+        audit.devices.values()
+    {
+        let orders = Vec::from_iter(orders.iter().map(u64::to_string)).join(" ");
+        table.serialize((device, bus, names[*host], orders, compliance, p_kw, is_lasting))?;
     }
-
-    /// Whether some device is under the order with this number.
-    pub fn has(&self, number: u64) -> bool {
-        self.devices.iter().any(|(_, device)| device.orders.contains(&number))
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.silent.is_empty()
-            && self.errors.is_empty()
-            && self.devices.iter().all(|(_, device)| device.compliance >= Compliance::Unmeasured)
-    }
-
-    pub fn print(&self, known: &[Order]) -> std::io::Result<()> {
-        say!("{} of {} hosts have answered.", self.hosts - self.silent.len(), self.hosts)?;
-        if !self.silent.is_empty() {
-            say!("  no answer from {}", list(&self.silent))?;
-        }
-        self.errors.iter().take(NAMED_MAX).try_for_each(|(host, error)| say!("  {host}: {error}"))?;
-        let devices = || self.devices.iter().map(|(_, device)| device);
-        let numbers = BTreeSet::from_iter(devices().flat_map(|device| &device.orders));
-        for number in numbers.into_iter().filter(|&&number| known.iter().all(|order| order.number != number))
-        {
-            say!("Order {number} was given from elsewhere. The hosts' logs say what it is.")?;
-        }
-        if self.is_empty() {
-            return say!("They have no device under such an order.");
-        }
-        let with =
-            |wanted| Vec::from_iter(devices().filter(|one| one.compliance == wanted).map(|one| one.device));
-        say!("{} of {} devices have complied.", with(Compliance::Complied).len(), self.devices.len())?;
-        for (compliance, words) in [
-            (Compliance::Unmeasured, "have taken the cap, and cannot measure"),
-            (Compliance::Exceeding, "have taken the cap, and are measured beyond it"),
-            (Compliance::Unreachable, "do not answer, or refuse it"),
-            (Compliance::Pending, "have yet to take it"),
-            (Compliance::NotDriven, "are driven by no host that has answered"),
-        ] {
-            let found = with(compliance);
-            if !found.is_empty() {
-                say!("  {} {words}: {}", found.len(), list(&found))?;
-            }
-        }
-        match devices().filter(|one| one.compliance >= Compliance::Exceeding && !one.is_lasting).count() {
-            0 => Ok(()),
-            count => say!("{count} devices keep the cap only while a host reaches them."),
-        }
-    }
-
-    pub fn write(&self, path: &Path) -> Result<()> {
-        let mut table = csv::Writer::from_path(path).with_context(|| path.display().to_string())?;
-        table.write_record(["device", "bus", "host", "orders", "compliance", "p_kw", "is_lasting"])?;
-        for (host, DeviceCompliance { device, bus, orders, compliance, p_kw, is_lasting }) in &self.devices {
-            let orders = Vec::from_iter(orders.iter().map(u64::to_string)).join(" ");
-            table.serialize((device, bus, host, orders, compliance, p_kw, is_lasting))?;
-        }
-        Ok(table.flush()?)
-    }
+    Ok(table.flush()?)
 }

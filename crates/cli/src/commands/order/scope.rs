@@ -42,17 +42,27 @@ enum Kind {
 }
 
 impl Scope {
-    /// Adds all this to an `order`, and checks it.
-    pub fn complete(&self, order: Order, fleet: &Fleet) -> Result<Order> {
+    /// Adds all this to an `order`, whose `kw` is shared among its devices if that `is_total`, and checks it.
+    ///
+    /// Also returns any case that it rests on, with its folder.
+    pub fn complete(
+        &self,
+        order: Order,
+        is_total: bool,
+        fleet: &Fleet,
+    ) -> Result<(Order, Option<(Case, &Path)>)> {
         let devices = BTreeSet::from_iter(self.device.iter().copied().map(DeviceId));
         let all = fleet.placed_devices().map(|(_, device)| device).collect();
         if let Some(device) = devices.difference(&all).next() {
             anyhow::bail!("the roster has no device {device} with supply");
         }
-        let case = self.case.as_deref().filter(|_| !(self.below.is_empty() && self.tree.is_empty()));
+        let is_subtree = !(self.below.is_empty() && self.tree.is_empty());
+        let folder = self.case.as_deref().filter(|_| is_subtree || is_total);
+        let read = folder.map(Case::read_without_sessions).transpose()?;
+        let case = read.as_ref().zip(folder);
         let order = Order {
-            buses: case.map(|folder| self.buses(folder)).transpose()?,
-            is_subtree: case.is_some(),
+            buses: case.filter(|_| is_subtree).map(|(case, folder)| self.buses(case, folder)).transpose()?,
+            is_subtree,
             devices: Some(devices).filter(|devices| !devices.is_empty()),
             kind: self.kind.map(|kind| match kind {
                 Kind::Solar => DeviceKind::Solar,
@@ -68,23 +78,12 @@ impl Scope {
             fleet.placed_devices().any(|(bus, device)| order.names(bus, device)),
             "there is no device there"
         );
-        Ok(order)
+        let order =
+            if let Some((case, _)) = case.filter(|_| is_total) { shared(order, case)? } else { order };
+        Ok((order, read.zip(folder)))
     }
 
-    /// Shares the `kw` of an `order` among its devices, by their ratings.
-    pub fn shared(&self, order: Order) -> Result<Order> {
-        let case = Case::read_without_sessions(self.case.as_deref().context("--total-kw needs --case")?)?;
-        let placed =
-            case.sites().iter().flat_map(|site| site.devices.iter().map(|device| (site.bus, device)));
-        let own = placed.filter(|(bus, device)| order.names(*bus, device.id) && order.bears_on(device.kind));
-        let rated_kw: f64 = own.map(|(_, device)| device.s_max_mva * KW_PER_MW).sum();
-        ensure!(rated_kw > 0.0, "there is no such device there");
-        let percent = order.kw.map(|total_kw| ((1e5 * total_kw / rated_kw).floor() / 1e3).min(100.0));
-        Ok(Order { kw: None, percent, ..order })
-    }
-
-    fn buses(&self, folder: &Path) -> Result<BTreeSet<BusId>> {
-        let case = Case::read_without_sessions(folder)?;
+    fn buses(&self, case: &Case, folder: &Path) -> Result<BTreeSet<BusId>> {
         let network = case.network();
         let index = |&bus: &u64| {
             network
@@ -116,4 +115,15 @@ impl Scope {
         }
         Ok(buses)
     }
+}
+
+/// Shares the `kw` of an `order` among its devices, by their ratings. Those that are switched out are under it too.
+fn shared(order: Order, case: &Case) -> Result<Order> {
+    let supplied = case.sites().iter().flat_map(|site| site.devices.iter().map(|&device| (site.bus, device)));
+    let all = supplied.chain(case.unsupplied_units().iter().copied());
+    let own = all.filter(|(bus, device)| order.names(*bus, device.id) && order.bears_on(device.kind));
+    let rated_kw: f64 = own.map(|(_, device)| device.s_max_mva * KW_PER_MW).sum();
+    ensure!(rated_kw > 0.0, "there is no such device there");
+    let percent = order.kw.map(|total_kw| ((1e5 * total_kw / rated_kw).floor() / 1e3).min(100.0));
+    Ok(Order { kw: None, percent, ..order })
 }

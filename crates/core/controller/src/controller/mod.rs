@@ -302,6 +302,12 @@ impl Controller {
         self.voting.agreement.session()
     }
 
+    /// The tree's time, if enough clocks went into it to outvote a wrong one.
+    pub fn time_of_majority(&self, now: Instant) -> Option<feederwide_model::UnixTime> {
+        let clocks = self.tree_wide.clock().read(now);
+        clocks.agreed.filter(|_| clocks.has_majority)
+    }
+
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()

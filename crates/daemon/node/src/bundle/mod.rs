@@ -289,6 +289,10 @@ impl Bundle {
             former_sites,
             former_links,
             failover,
+            own_key: feederwide_controller::Key(blake3::derive_key(
+                "feederwide 1 deposit",
+                self.token.as_bytes(),
+            )),
         })
     }
 

@@ -3,6 +3,7 @@
 mod devices;
 mod drain;
 mod event_log;
+mod former_orders;
 mod handle;
 mod load;
 mod orders;
@@ -62,6 +63,7 @@ impl Engine {
         let wire = Wire::bind(&bundle, extensions.scheduler)?;
         let data_dir = bundle.resolve(&bundle.config.data_dir);
         untimed::check_former_fleet(&bundle, &data_dir)?;
+        let former_orders = former_orders::rescue(&bundle, &data_dir)?;
         let (store, saved) = Store::open(&data_dir, bundle.store_owner())?;
         untimed::check_start(&bundle, &saved)?;
         let saved = saved.into_iter().map(|(bus, records)| {
@@ -99,6 +101,7 @@ impl Engine {
         // The host has them now, in far less room.
         engine.bundle.keys = Keys::default();
         engine.recall_drain();
+        engine.take_former_orders(former_orders, &data_dir);
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {

@@ -2,8 +2,9 @@
 
 use super::{Engine, Handle};
 use crate::clock;
-use crate::orders::{Order, OrderReport, Orders};
-use feederwide_host::{StandingOrder, TooManyOrders};
+use crate::orders::{KeptOrder, Order, OrderReport, Orders, layout_of};
+use feederwide_host::{OrderRefusal, StandingOrder};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// An order takes effect whether or not the disk works.
@@ -14,39 +15,69 @@ impl Handle {
     pub async fn take_orders(&self, Orders { request, mut orders }: Orders) -> OrderReport {
         // Those that end make room for the others.
         orders.sort_by_key(|order| !order.is_lifted);
-        let take = move |engine: &mut Engine| {
-            let refusals = Vec::from_iter(orders.iter().filter_map(|order| engine.take_order(order).err()));
-            engine.carry_out_all();
-            (refusals.into_iter().next(), engine.store.all_synced())
-        };
-        let (mut error, saved) = self.ask(take).await;
+        let take =
+            move |engine: &mut Engine| (engine.take_orders(&orders), engine.store.all_synced(), orders);
+        let (mut error, saved, orders) = self.ask(take).await;
         if tokio::time::timeout(SAVING_TIME, saved).await.is_err() {
             error.get_or_insert("the orders are in force, but the disk has not saved them yet".to_owned());
         }
-        let devices = self
-            .ask(|engine| engine.host.ordered_devices(clock::now()).into_iter().map(Into::into).collect());
-        OrderReport { request, error, devices: devices.await }
+        OrderReport { request, error, ..self.ask(move |engine| engine.report_on(&orders)).await }
     }
 }
 
 impl Engine {
-    fn take_order(&mut self, order: &Order) -> Result<(), String> {
-        let Order { number, action, kw, percent, until_unix_s, by, reason, .. } = order;
-        let taken = self.host.on_order(clock::read(), *number, &order.standing(), &mut self.outputs);
-        let devices = taken.map_err(|refusal| {
-            let (who, most) = match refusal {
-                TooManyOrders::ForDevice(device) => {
-                    (format!("device {device}"), StandingOrder::FOR_A_DEVICE_MAX)
+    /// Returns the first refusal, if there is any.
+    fn take_orders(&mut self, orders: &[Order]) -> Option<String> {
+        let standing = Vec::from_iter(orders.iter().map(|order| (order.number, order.standing())));
+        let outcomes = self.host.on_orders(clock::read(), &standing, &mut self.outputs);
+        self.carry_out_all();
+        let mut error = None;
+        for (order, outcome) in orders.iter().zip(outcomes) {
+            let Order { number, action, kw, percent, until_unix_s, by, reason, .. } = order;
+            match outcome {
+                Err(refusal) => {
+                    _ = error.get_or_insert_with(|| format!("order {number}: {}", explain(refusal)))
                 }
-                TooManyOrders::ForShard => ("this host".to_owned(), StandingOrder::FOR_A_SHARD_MAX),
-            };
-            format!("order {number}: {who} has {most} orders in force already, so lift one")
-        })?;
-        if devices > 0 && order.is_lifted {
-            tracing::warn!(order = number, devices, "an order is lifted");
-        } else if devices > 0 {
-            tracing::warn!(order = number, %action, kw, percent, until_unix_s, devices, by, reason, "took an order");
+                Ok(0) => {}
+                Ok(devices) if order.is_lifted => {
+                    tracing::warn!(order = number, devices, "an order is lifted")
+                }
+                Ok(devices) => {
+                    tracing::warn!(order = number, %action, kw, percent, until_unix_s, devices, by, reason, "took an order")
+                }
+            }
         }
-        Ok(())
+        error
     }
+
+    fn report_on(&self, orders: &[Order]) -> OrderReport {
+        let sent = BTreeMap::from_iter(
+            orders.iter().filter(|order| !order.is_lifted).map(|order| (order.number, order)),
+        );
+        let kept = self.host.kept_orders().into_iter().map(|(number, kept)| {
+            let feederwide_host::KeptOrder { is_expired, mut subtree, mut devices } = kept;
+            if let Some(sent) = sent.get(&number) {
+                sent.buses.iter().flatten().for_each(|bus| _ = subtree.remove(bus));
+                sent.devices.iter().flatten().for_each(|device| _ = devices.remove(device));
+            }
+            KeptOrder { number, is_expired, subtree, devices }
+        });
+        OrderReport {
+            devices: self.host.ordered_devices(clock::now()).into_iter().map(Into::into).collect(),
+            kept: kept.collect(),
+            lifted: sent.keys().copied().filter(|&number| self.host.knows_lifting_of(number)).collect(),
+            trees: self.host.bus_statuses(None, clock::now()).filter_map(|bus| bus.controller.tree).collect(),
+            layout: Some(layout_of(&self.bundle.part.sites)),
+            ..OrderReport::default()
+        }
+    }
+}
+
+fn explain(refusal: OrderRefusal) -> String {
+    let (who, most) = match refusal {
+        OrderRefusal::DeviceIsFull(device) => (format!("device {device}"), StandingOrder::FOR_A_DEVICE_MAX),
+        OrderRefusal::ShardIsFull => ("this host".to_owned(), StandingOrder::FOR_A_SHARD_MAX),
+        OrderRefusal::NumberIsTaken => return "another order has that number, so give it anew".to_owned(),
+    };
+    format!("{who} has {most} orders in force already, so lift one")
 }

@@ -40,7 +40,7 @@ pub fn check_former_fleet(bundle: &Bundle, store_dir: &Path) -> Result<(), Bundl
 }
 
 /// A bus that has been switched out may have an older record of a device that has moved since.
-fn newest_in(saved: &Saved) -> DeviceRecords {
+pub(super) fn newest_in(saved: &Saved) -> DeviceRecords {
     let of_buses = saved.iter().filter_map(|(&bus, records)| {
         let (_, record) = records.iter().find(|(slot, _)| *slot == Slot::Devices)?;
         Records::of_bus(bus).open::<DeviceRecords>(Slot::Devices, record)

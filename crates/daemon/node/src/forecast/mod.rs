@@ -40,6 +40,9 @@ pub struct BadForecast(anyhow::Error);
 
 /// The text of a forecast's `body`.
 pub(crate) fn unpacked(body: &[u8], bytes_max: usize) -> Result<std::borrow::Cow<'_, [u8]>, BadForecast> {
+    if body.len() > bytes_max {
+        return Err(BadForecast(anyhow::anyhow!("it has more than {bytes_max} bytes")));
+    }
     crate::packing::unpack(body, bytes_max).context("its gzip").map_err(BadForecast)
 }
 

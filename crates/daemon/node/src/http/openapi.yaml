@@ -85,7 +85,7 @@ paths:
           description: The orders are in force, and on disk.
           content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
         "409":
-          description: A device has too many orders, or the disk has not saved them. All else is in force.
+          description: A device has too many orders, another order has the same number, or the disk has not saved them. All else is in force.
           content: { application/json: { schema: { $ref: "#/components/schemas/OrderReport" } } }
         default: { $ref: "#/components/responses/Problem", description: "401 without the right token, 413 for too long a body, and 422 for a wrong one." }
     get:
@@ -265,7 +265,7 @@ components:
       required: [number, action]
       additionalProperties: false
       properties:
-        number: { type: integer, minimum: 0, description: "Names it for good. Give a later order a higher one, such as the milliseconds since 1970." }
+        number: { type: integer, minimum: 0, description: "Names it for good, so no other order may have it. The milliseconds since 1970 will do." }
         action: { type: string, enum: [cap_export, cap_import, hand_back] }
         kw: { type: number, minimum: 0, description: The cap for each device. A cap has either this or percent. }
         percent: { type: number, minimum: 0, maximum: 100, description: "Of each device's rating." }
@@ -297,6 +297,20 @@ components:
               compliance: { $ref: "#/components/schemas/Compliance" }
               p_kw: { type: number }
               is_lasting: { type: boolean, description: Whether the device would keep the order if no host reached it. }
+        kept:
+          type: array
+          description: Each order that the node keeps and does not know to be lifted, even if it has no device for it.
+          items:
+            type: object
+            required: [number]
+            properties:
+              number: { type: integer }
+              is_expired: { type: boolean }
+              subtree: { type: array, items: { type: integer }, description: "If it is for a subtree, the buses that it covers and that the request has not listed. Send them to the nodes that those feed." }
+              devices: { type: array, items: { type: integer }, description: The devices that it names and that the request has not listed. }
+        lifted: { type: array, items: { type: integer }, description: Those of the request's standing orders that the node knows to be lifted. }
+        trees: { type: array, items: { type: integer }, description: "The fingerprints of the trees that it runs buses of, as far as it knows them." }
+        layout: { type: string, description: "A digest of its buses' parents and devices, by which the order command checks its case." }
     Forecast:
       type: object
       additionalProperties: false

@@ -6,7 +6,7 @@ use crate::orders::Orders;
 use crate::{DrainState, clock};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, QueryRejection};
-use axum::extract::{Query, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -17,7 +17,10 @@ use std::time::{Duration, Instant};
 
 pub(super) fn routes() -> Router<Arc<Api>> {
     Router::new()
-        .route("/v1/orders", get(show_orders).post(take_orders))
+        .route(
+            "/v1/orders",
+            get(show_orders).post(take_orders).layer(DefaultBodyLimit::max(Orders::BYTES_MAX)),
+        )
         .route("/v1/briefing", get(briefing))
         .route("/v1/drain", post(drain).delete(undrain))
 }

@@ -59,7 +59,8 @@ pub enum Arrival {
 impl Subscription {
     /// Nothing happens before [`next`](Self::next) is called.
     pub fn new(broker: &Broker, host: &str, token: &str, bytes_max: usize) -> Self {
-        let (client, events) = broker.client(host, &password_of(token), QUEUED_REQUESTS_MAX, bytes_max);
+        let (client, events) =
+            broker.client(host, &password_of(token), QUEUED_REQUESTS_MAX, bytes_max.max(Orders::BYTES_MAX));
         Self { host: host.to_owned(), client, events, has_failed: false, bytes_max }
     }
 

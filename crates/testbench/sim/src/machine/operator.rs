@@ -69,7 +69,7 @@ impl Machine {
 
     fn offer_order(&mut self, queue: &mut EventQueue) -> Delivery {
         let order = self.operator.order.clone().expect("offers begin with an order");
-        self.call(queue, |host, now, out| host.on_order(now, NUMBER, &order, out));
+        self.call(queue, |host, now, out| host.on_orders(now, &[(NUMBER, *order)], out));
         let writes = self.process.as_ref().map(|process| process.synced + process.unsynced.len() as u64);
         writes.map_or(Delivery::Due, Delivery::Taken)
     }

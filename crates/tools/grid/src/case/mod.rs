@@ -113,6 +113,7 @@ pub struct Case {
     switches: Vec<Switch>,
     unsupplied: BTreeSet<BusId>,
     unsupplied_devices: BTreeMap<DeviceId, BusId>,
+    unsupplied_units: Vec<(BusId, feederwide_model::Device)>,
     unsupplied_parents: BTreeMap<BusId, BusId>,
     differs_in: Option<String>,
     columns_note: Option<String>,

@@ -52,6 +52,11 @@ impl Case {
         &self.unsupplied_devices
     }
 
+    /// The same with all that the case says of them.
+    pub fn unsupplied_units(&self) -> &[(BusId, feederwide_model::Device)] {
+        &self.unsupplied_units
+    }
+
     /// The parent that `buses.csv` gives each of those buses.
     pub fn unsupplied_parents(&self) -> &BTreeMap<BusId, BusId> {
         &self.unsupplied_parents
@@ -67,11 +72,13 @@ impl Case {
             switches,
             mut unsupplied,
             mut unsupplied_devices,
+            mut unsupplied_units,
             mut unsupplied_parents,
             ..
         } = self;
         for site in network.sites().iter().filter(|site| buses.contains(&site.bus)) {
             unsupplied_devices.extend(site.devices.iter().map(|device| (device.id, site.bus)));
+            unsupplied_units.extend(site.devices.iter().map(|&device| (site.bus, device)));
             unsupplied_parents.extend(site.parent_port().map(|port| (site.bus, site.neighbours[port])));
         }
         if !buses.is_empty() {
@@ -83,6 +90,7 @@ impl Case {
             switches,
             unsupplied,
             unsupplied_devices,
+            unsupplied_units,
             unsupplied_parents,
             ..Self::new(network, Vec::new())
         }

@@ -10,6 +10,7 @@ mod holdover;
 mod holdover_search;
 mod lost_inverters;
 mod moved_devices;
+mod order_books;
 mod orders;
 mod removed_devices;
 mod second_copies;

@@ -5,21 +5,21 @@ use feederwide_host::{Demand, Scope, StandingOrder};
 use feederwide_supervisor::{Cap, Compliance, DeviceState, Request};
 use rand::{Rng, SeedableRng};
 
-const FOR_GOOD: UnixTime = StandingOrder::FOR_GOOD;
-const LIFTED: UnixTime = StandingOrder::LIFTED;
+pub(super) const FOR_GOOD: UnixTime = StandingOrder::FOR_GOOD;
+pub(super) const LIFTED: UnixTime = StandingOrder::LIFTED;
 
 /// Caps the batteries of these buses both ways, at every machine that is in reach.
-fn cap(fleet: &mut Fleet, number: u64, buses: &[u64], kw: f64, until: UnixTime) {
+pub(super) fn cap(fleet: &mut Fleet, number: u64, buses: &[u64], kw: f64, until: UnixTime) {
     let cap = Cap { export_mw: Some(kw / 1e3), import_mw: Some(kw / 1e3) };
     give(fleet, number, &order(buses, Demand::Cap(cap), until));
 }
 
-fn order(buses: &[u64], demand: Demand, until: UnixTime) -> StandingOrder {
+pub(super) fn order(buses: &[u64], demand: Demand, until: UnixTime) -> StandingOrder {
     let scope = Scope { buses: Some(buses.iter().copied().map(BusId).collect()), ..Scope::default() };
     StandingOrder { demand, scope, until }
 }
 
-fn give(fleet: &mut Fleet, number: u64, order: &StandingOrder) {
+pub(super) fn give(fleet: &mut Fleet, number: u64, order: &StandingOrder) {
     for machine in 0..fleet.rig.spare_of(0) {
         if !fleet.machines[machine].is_paused {
             fleet.rig.order(machine, number, order);
@@ -33,12 +33,12 @@ fn held_kw(fleet: &mut Fleet, bus: u64) -> Option<f64> {
     contents.is_in_force.then_some(contents.values.p * 1e3)
 }
 
-fn is_within(fleet: &mut Fleet, bus: u64, kw: f64) -> bool {
+pub(super) fn is_within(fleet: &mut Fleet, bus: u64, kw: f64) -> bool {
     held_kw(fleet, bus).is_some_and(|held| held.abs() <= kw + 1e-6)
 }
 
 /// Lets time pass, and checks ten times a second that the cap holds.
-fn watch(fleet: &mut Fleet, seconds: u32, buses: &[u64], kw: f64, what: &str) {
+pub(super) fn watch(fleet: &mut Fleet, seconds: u32, buses: &[u64], kw: f64, what: &str) {
     for _ in 0..10 * seconds {
         (0..5).for_each(|_| fleet.step());
         for &bus in buses {
@@ -294,7 +294,7 @@ fn a_host_that_holds_over_does_not_wait_for_its_next_renewal_to_cap_a_device() {
 }
 
 /// Gives only this machine an order for the middle device.
-fn cap_at(fleet: &mut Fleet, machine: usize, number: u64, kw: f64) {
+pub(super) fn cap_at(fleet: &mut Fleet, machine: usize, number: u64, kw: f64) {
     let cap = Cap { export_mw: Some(kw / 1e3), import_mw: None };
     fleet.rig.order(machine, number, &order(&[2], Demand::Cap(cap), FOR_GOOD));
 }

@@ -47,7 +47,7 @@ fn but_not_if_it_had_only_found_them() {
 }
 
 /// The bundle of a machine once the buses of a chain from `first` on have been switched out.
-fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -> Config {
+pub(super) fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -> Config {
     let section = (first..fleet.homes.len() as u64).map(BusId).collect();
     fleet.changed_config(&[fleet.case.clone().without_supply_at(section)], machine, has_standbys)
 }

@@ -48,6 +48,11 @@ impl Names {
     pub fn renumbered_buses(&self, old: &Self) -> Vec<String> {
         renumbered("bus", &old.buses, &self.buses)
     }
+
+    /// The numbers themselves, of devices and of buses.
+    pub fn renumbered(&self, old: &Self) -> [Vec<u64>; 2] {
+        [passed_on(&old.devices, &self.devices), passed_on(&old.buses, &self.buses)]
+    }
 }
 
 fn names_in(sheet: &Sheet, column: &str) -> BTreeMap<u64, String> {
@@ -62,14 +67,18 @@ fn names_in(sheet: &Sheet, column: &str) -> BTreeMap<u64, String> {
 }
 
 /// A name that only replaces another, as when one is corrected, tells of no other number.
-fn renumbered(what: &str, old: &BTreeMap<u64, String>, new: &BTreeMap<u64, String>) -> Vec<String> {
+fn passed_on(old: &BTreeMap<u64, String>, new: &BTreeMap<u64, String>) -> Vec<u64> {
     let [before, after] =
         [old, new].map(|names| BTreeSet::from_iter(names.values().filter(|name| !name.is_empty())));
-    let describe = |(number, was): (&u64, &String)| {
-        let is = new.get(number).filter(|&is| is != was && (before.contains(is) || after.contains(was)))?;
-        Some(format!("{what} {number} was `{was}` and is now `{is}`"))
+    let is_passed_on = |&(number, was): &(&u64, &String)| {
+        new.get(number).is_some_and(|is| is != was && (before.contains(is) || after.contains(was)))
     };
-    old.iter().filter_map(describe).collect()
+    old.iter().filter(is_passed_on).map(|(&number, _)| number).collect()
+}
+
+fn renumbered(what: &str, old: &BTreeMap<u64, String>, new: &BTreeMap<u64, String>) -> Vec<String> {
+    let describe = |number| format!("{what} {number} was `{}` and is now `{}`", old[&number], new[&number]);
+    passed_on(old, new).into_iter().map(describe).collect()
 }
 
 #[cfg(test)]

@@ -1,0 +1,246 @@
+//! Orders reach just the devices that they are for, through changes of the fleet, and `order` fails unless they have.
+
+use crate::broker::Broker;
+use crate::host::{Host, start_all};
+use crate::inverters::{Inverters, write_case};
+use crate::orders::most_kw;
+use crate::support::{Bench, assert_says, wait_until};
+use serde_json::{Value, json};
+use std::fs;
+
+const SWITCHES: &str = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n";
+
+/// A chain in which bus `n` has inverter `n - 1`.
+fn chain_of(inverters: usize) -> Bench {
+    let bench = Bench::new(3);
+    write_case(&bench, std::iter::repeat_n("solar", inverters));
+    bench
+}
+
+/// Starts hosts that each have the buses up to one of these `ends`, and drive their inverters.
+fn start(bench: &Bench, ends: &[usize]) -> (Vec<Host>, Inverters) {
+    let ranges =
+        Vec::from_iter(ends.iter().scan(0, |next, &end| Some(std::mem::replace(next, end + 1)..=end)));
+    let buses =
+        Vec::from_iter(ranges.iter().map(|own| String::from_iter(own.clone().map(|bus| format!("{bus} ")))));
+    let hosts = bench.provision_buses(&buses, "--links lan");
+    let inverters = Inverters::start("inverters.py", "127.0.0.1", &vec!["704-capped"; ends[ends.len() - 1]]);
+    for (host, own) in hosts.iter().zip(ranges) {
+        let units = inverters.units("127.0.0.1", own.start().saturating_sub(1)..*own.end());
+        host.drive(&format!("write_delay_s = 2\n{units}"));
+    }
+    start_all(&hosts);
+    (hosts, inverters)
+}
+
+fn post(host: &Host, orders: Value) -> (u16, String) {
+    host.post_to("/v1/orders", "application/json", &json!({ "orders": orders }).to_string())
+}
+
+fn cap_of(number: usize, device: usize) -> Value {
+    json!({ "number": number, "action": "cap_export", "kw": 0, "devices": [device] })
+}
+
+fn ordered_devices(host: &Host) -> Vec<u64> {
+    wait_until("it answers", || host.status().is_object());
+    host.get("/v1/orders")["devices"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|one| one["device"].as_u64().unwrap())
+        .collect()
+}
+
+fn copy(bench: &Bench, from: &str, to: &str, files: &[&str]) {
+    fs::create_dir_all(bench.path(to)).unwrap();
+    files
+        .iter()
+        .for_each(|file| _ = fs::copy(bench.path(from).join(file), bench.path(to).join(file)).unwrap());
+}
+
+#[test]
+fn a_small_host_reads_many_orders_and_all_of_them_are_lifted() {
+    let bench = chain_of(8);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    let mut orders = Vec::from_iter((0..200).map(|number| cap_of(number + 1, number / 8)));
+    orders.iter_mut().for_each(|order| order["reason"] = "x".repeat(200).into());
+    assert_eq!(post(&host, orders.into()).0, 200);
+    bench.succeed("order lift bundles --all --wait-s 60");
+    assert!(ordered_devices(&host).is_empty() && host.get("/v1/orders")["kept"].is_null());
+}
+
+#[test]
+fn all_orders_are_lifted_at_a_host_that_answers_late() {
+    let bench = chain_of(2);
+    let hosts = bench.provision_buses(&["0 1", "2"].map(String::from), "--links lan");
+    start_all(&hosts);
+    (0..2).for_each(|at| assert_eq!(post(&hosts[at], json!([cap_of(at + 1, at)])).0, 200));
+    hosts[1].kill();
+    std::thread::scope(|scope| {
+        let mut lifting = bench.command("order lift bundles --all --wait-s 120");
+        scope.spawn(move || assert!(lifting.output().unwrap().status.success()));
+        wait_until("the first is lifted", || ordered_devices(&hosts[0]).is_empty());
+        hosts[1].start();
+    });
+    assert!(ordered_devices(&hosts[1]).is_empty());
+}
+
+#[test]
+fn a_host_refuses_another_order_under_a_number_that_it_has() {
+    let bench = chain_of(1);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    let cap = |kw| post(&host, json!([{ "number": 1, "action": "cap_export", "kw": kw }])).0;
+    assert_eq!([5, 5, 0].map(cap), [200, 200, 409]);
+}
+
+#[test]
+fn a_subtree_grows_over_any_number_of_hosts_and_a_stale_case_or_roster_is_named() {
+    let bench = chain_of(4);
+    bench.edit("case/buses.csv", |text| text.replace("\n2,1,", "\n2,0,"));
+    bench.write("case/switches.csv", &format!("{SWITCHES}1,2,3,true,0,0,\n2,1,3,false,0.004,0.004,\n"));
+    let (hosts, inverters) = start(&bench, &[1, 3, 4]);
+    bench.succeed("order cap bundles --kw 0 --below 1 --case case --wait-s 60");
+    copy(&bench, "case", "stale", &["buses.csv", "devices.csv", "switches.csv"]);
+    copy(&bench, "bundles", "stale", &["roster.json", "tokens.json"]);
+    bench.succeed("change case --bundles bundles --open 1 --close 2");
+    hosts.iter().for_each(Host::kill);
+    start_all(&hosts);
+    assert_says(&bench.succeed("order status bundles --wait-s 60"), "3 of 3 devices have complied");
+    assert_eq!(
+        Vec::from_iter(inverters.look().iter().map(|seen| most_kw(seen) == 0.0)),
+        [true, false, true, true]
+    );
+
+    wait_until("it knows its tree", || hosts[0].bus(1)["tree"].is_number());
+    assert_says(
+        &bench.exits("order status stale --memory bundles/.published --wait-s 5", 1),
+        "the roster is of another network",
+    );
+    assert_says(&bench.exits("order cap bundles --kw 0 --below 2 --case stale", 1), "The case in stale");
+}
+
+#[test]
+fn a_device_that_its_host_does_not_know_yet_fails_the_order() {
+    let bench = chain_of(1);
+    let _running = start(&bench, &[1]);
+    let row = "device=9,bus=1,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200";
+    bench.succeed(&format!("change case --bundles bundles --add-device {row}"));
+    assert_says(&bench.exits("order cap bundles --kw 0 --wait-s 8", 1), "no host has device 9");
+}
+
+#[test]
+fn a_section_that_is_switched_out_gets_its_named_cap_and_counts_in_a_total() {
+    let bench = chain_of(2);
+    bench.write("case/switches.csv", &format!("{SWITCHES}1,1,2,true,0,0,\n"));
+    let (hosts, _inverters) = start(&bench, &[2]);
+    hosts[0].kill();
+    bench.exits("order cap bundles --kw 700 --device 0,1 --wait-s 1", 1);
+    bench.succeed("change case --bundles bundles --open 1");
+    hosts[0].start();
+    assert_says(&bench.succeed("order status bundles --wait-s 60"), "2 of 2 devices have complied");
+    assert_says(
+        &bench.succeed("order cap bundles --total-kw 280 --case case --wait-s 60"),
+        "at 10% of its rating",
+    );
+}
+
+#[test]
+fn neither_another_desk_nor_a_crash_erases_the_order_that_waits_at_the_broker() {
+    let bench = chain_of(1);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let running = broker.start_with("persistence true");
+    bench.exits("order cap bundles --broker broker --kw 0 --wait-s 3", 1);
+    bench.exits("order status bundles --broker broker --memory elsewhere --wait-s 3", 1);
+    let settings = bench.read("mosquitto.conf");
+    let file = settings.lines().find_map(|line| line.strip_prefix("persistence_file ")).unwrap();
+    wait_until("the broker has saved it", || {
+        fs::read(bench.path(file)).is_ok_and(|saved| String::from_utf8_lossy(&saved).contains("cap_export"))
+    });
+    running.signal(rustix::process::Signal::KILL);
+    drop(running);
+    let _running = broker.start_with("persistence true");
+    hosts[0].start();
+    wait_until("it has the order", || ordered_devices(&hosts[0]) == [0]);
+}
+
+#[test]
+fn the_shared_log_is_used_although_the_memory_beside_it_cannot_be() {
+    let bench = chain_of(1);
+    bench.one_host();
+    bench.exits("order cap bundles --kw 0 --wait-s 1", 1);
+    fs::remove_file(bench.path("bundles/.published/memory.db")).unwrap();
+    fs::create_dir(bench.path("bundles/.published/memory.db")).unwrap();
+    bench
+        .command("order lift bundles --all --wait-s 1")
+        .env("XDG_STATE_HOME", bench.path("own"))
+        .output()
+        .unwrap();
+    assert_says(&bench.read("bundles/.published/orders.jsonl"), "is_lifted");
+}
+
+#[test]
+fn a_new_fleet_has_the_orders_that_the_former_took_until_it_stopped() {
+    let bench = chain_of(3);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    bench.succeed("provision case --hosts hosts --links lan --out new");
+    assert_eq!(post(&host, json!([cap_of(1, 0)])).0, 200);
+    host.kill();
+    bench.exits("order cap bundles --kw 0 --device 1 --wait-s 1", 1);
+    copy(
+        &bench,
+        &format!("new/{}", host.name()),
+        &format!("bundles/{}", host.name()),
+        &["sites.json", "keys.json"],
+    );
+    copy(&bench, "bundles", "new", &["tokens.json"]);
+    host.start();
+    assert_eq!(ordered_devices(&host), [0]);
+    host.restart();
+    wait_until("the log's order is delivered", || {
+        bench.output("order status new --wait-s 2");
+        ordered_devices(&host) == [0, 1]
+    });
+}
+
+#[test]
+fn a_device_under_an_order_is_neither_renumbered_nor_removed() {
+    let bench = chain_of(2);
+    let register = |[first, second]: [&str; 2]| {
+        format!("device,bus,serial,address,unit\n0,1,{first},127.0.0.1:502,1\n1,2,{second},127.0.0.1:502,2\n")
+    };
+    bench.write("register.csv", &register(["A", "B"]));
+    bench.provision(1, "--links lan --register register.csv");
+    bench.exits("order cap bundles --kw 0 --device 0 --wait-s 1", 1);
+    bench.refuses("change case --bundles bundles --remove-device 0", "an order caps device 0");
+    bench.write("bundles/register.csv", &register(["B", "A"]));
+    let provision = "provision case --hosts hosts --out new --register bundles/register.csv";
+    bench.refuses("change case --bundles bundles", "names device 0");
+    bench.refuses(provision, "names device 0");
+    bench.exits("order lift bundles --all --wait-s 1", 1);
+    bench.succeed(provision);
+}
+
+#[test]
+fn status_names_a_device_that_has_not_taken_an_order() {
+    let bench = chain_of(1);
+    let (hosts, inverters) = start(&bench, &[1]);
+    drop(inverters);
+    assert_eq!(post(&hosts[0], json!([cap_of(1, 0)])).0, 200);
+    assert_says(&hosts[0].shown(), "it has not taken an order");
+}
+
+#[test]
+fn a_lifting_reaches_a_host_whose_device_has_left_the_roster() {
+    let bench = chain_of(2);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    wait_until("it has the order", || {
+        bench.output("order hand-back bundles --device 1 --wait-s 3");
+        ordered_devices(&host) == [1]
+    });
+    host.kill();
+    bench.succeed("change case --bundles bundles --remove-device 1");
+    assert_says(&bench.exits("order lift bundles --all --wait-s 1", 1), "no answer from");
+    host.start();
+    bench.succeed("order status bundles --wait-s 60");
+    assert!(host.get("/v1/orders")["kept"].is_null());
+}

@@ -1,0 +1,182 @@
+//! No host loses an order or a lifting, and none takes a false one. Every check reads the devices' own registers.
+
+use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, is_within, order, watch};
+use super::switching::switched_out;
+use super::*;
+use feederwide_host::{Demand, Scope, StandingOrder};
+use feederwide_supervisor::Cap;
+use rand::{Rng, SeedableRng};
+
+fn five_hosts(has_standbys: bool) -> Fleet {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], has_standbys);
+    fleet.run_session(1);
+    fleet
+}
+
+#[test]
+fn after_a_power_cut_a_home_gets_the_order_that_only_its_standbys_have() {
+    let mut fleet = with_standbys();
+    fleet.kill(2);
+    fleet.run_for(30);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    (0..5).for_each(|machine| fleet.start(machine));
+    watch(&mut fleet, 90, &[2], 1.0, "after the power cut");
+    fleet.publish(2, fleet.wall());
+    watch(&mut fleet, 40, &[2], 1.0, "in the next session");
+}
+
+#[test]
+fn a_host_with_an_old_or_empty_disk_has_its_orders_back_before_it_frees_a_device() {
+    for case in 0..8 {
+        let [has_standbys, is_empty, do_all_restart] = [1, 2, 4].map(|bit| case & bit != 0);
+        let mut fleet = five_hosts(has_standbys);
+        let disk = if is_empty { Default::default() } else { fleet.rig.disk(2) };
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        fleet.kill(2);
+        fleet.rig.replace_disk(2, disk);
+        (0..5).filter(|&machine| do_all_restart || machine == 2).for_each(|machine| fleet.start(machine));
+        watch(&mut fleet, 80, &[2], 1.0, &format!("case {case}"));
+        fleet.publish(2, fleet.wall());
+        watch(&mut fleet, 40, &[2], 1.0, &format!("case {case}, in a session"));
+        assert_eq!(fleet.held(0..5), [Some(2)], "case {case}");
+    }
+}
+
+#[test]
+fn an_old_disk_brings_no_lifted_order_back_however_many_were_lifted_since() {
+    for has_standbys in [true, false] {
+        let mut fleet = five_hosts(has_standbys);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        let disk = fleet.rig.disk(2);
+        (1..200).for_each(|number| cap(&mut fleet, number, &[2], 1.0, LIFTED));
+        fleet.run_for(10);
+        fleet.kill(2);
+        fleet.rig.replace_disk(2, disk);
+        fleet.start(2);
+        fleet.run_for(120);
+        fleet.run_session(2);
+        assert!(!is_within(&mut fleet, 2, 1.0), "standbys: {has_standbys}");
+    }
+}
+
+#[test]
+fn a_replaced_host_keeps_the_cap_of_a_section_that_is_switched_out() {
+    for homes in [[0, 1, 2, 3, 3], [0, 1, 2, 3, 4]] {
+        let (mut fleet, home) = (Fleet::new(chains(&[5]), &homes, true), homes[4]);
+        fleet.run_session(1);
+        (0..=home).for_each(|machine| fleet.reload(machine, switched_out(&fleet, machine, 4, true)));
+        fleet.kill(home);
+        fleet.wipe(home);
+        fleet.run_for(40);
+        cap(&mut fleet, 1, &[4], 1.0, FOR_GOOD);
+        fleet.run_for(5);
+        fleet.start(home);
+        fleet.run_for(120);
+        // The home then runs the shard in any case.
+        (0..=home).for_each(|machine| fleet.start(machine));
+        fleet.run_for(60);
+        watch(&mut fleet, 60, &[4], 1.0, &format!("{homes:?}"));
+    }
+}
+
+#[test]
+fn a_standby_passes_on_what_it_has_from_its_disk_and_hand_backs_too() {
+    let mut fleet = with_standbys();
+    let standby = first_standby(&fleet, 2);
+    fleet.machines[standby].is_cut = true;
+    cap_at(&mut fleet, standby, 1, 1.0);
+    fleet.run_for(1);
+    fleet.start(standby);
+    fleet.machines[standby].is_cut = false;
+    fleet.run_for(10);
+    watch(&mut fleet, 40, &[2], 1.0, "told from a disk");
+    fleet.rig.order(standby, 1, &order(&[2], Demand::HandBack, LIFTED));
+    fleet.rig.order(standby, 2, &order(&[2], Demand::HandBack, FOR_GOOD));
+    fleet.run_for(5);
+    assert!(!is_within(&mut fleet, 2, f64::MAX), "it still has a setpoint");
+}
+
+#[test]
+fn an_order_from_another_host_does_not_leave_its_shard() {
+    let mut fleet = Fleet::new(chains(&[9]), &Vec::from_iter(0..9), true);
+    let demand = Demand::Cap(Cap { export_mw: Some(0.0), import_mw: None });
+    fleet.rig.order(0, 1, &StandingOrder { demand, scope: Scope::default(), until: FOR_GOOD });
+    for _ in 0..3 {
+        fleet.run_for(20);
+        (0..9).for_each(|machine| fleet.reload(machine, fleet.config(machine, true)));
+    }
+    fleet.run_for(20);
+    let mut within_reach = Vec::from_iter(fleet.machines[0].config.buses.iter().map(|bus| bus.site.bus.0));
+    within_reach.sort_unstable();
+    assert_eq!(Vec::from_iter((0..9).filter(|&bus| is_within(&mut fleet, bus, 0.0))), within_reach);
+}
+
+#[test]
+fn one_wrong_clock_neither_ends_an_order_nor_brings_one_back() {
+    for wall_lag_s in [-3600.0, 3600.0] {
+        let mut fleet = five_hosts(false);
+        fleet.machines[2].wall_lag_s = wall_lag_s;
+        fleet.start(2);
+        fleet.run_for(60);
+        let until = UnixTime::from_micros(fleet.wall().as_micros() + 60_000_000);
+        cap(&mut fleet, 1, &[2], 1.0, until);
+        fleet.run_for(2);
+        watch(&mut fleet, 50, &[2], 1.0, "before it expires");
+        fleet.run_for(30);
+        assert!(!is_within(&mut fleet, 2, 1.0), "it has not expired, at a lag of {wall_lag_s} s");
+    }
+}
+
+/// Each order or lifting reaches only one host that can run the device, and one disk at a time is replaced.
+#[test]
+fn drawn_orders_liftings_and_disks_leave_exactly_the_standing_orders() {
+    for seed in 0..std::env::var("ORDER_SEEDS").map_or(16, |seeds| seeds.parse().unwrap()) {
+        let (mut random, has_standbys) = (rand_pcg::Pcg64::seed_from_u64(seed), seed % 2 == 0);
+        let mut fleet = five_hosts(has_standbys);
+        let (mut standing, mut disks) = (Vec::new(), vec![Default::default(); 5]);
+        for number in 1..=16 {
+            let (number, bus, until) = match standing.len() {
+                count @ 1.. if random.random_bool(0.45) => {
+                    let (number, bus) = standing.swap_remove(random.random_range(0..count));
+                    (number, bus, LIFTED)
+                }
+                _ => (number, random.random_range(0..5_u64), FOR_GOOD),
+            };
+            standing.extend((until == FOR_GOOD).then_some((number, bus)));
+            let home = bus as usize;
+            let told = if has_standbys && random.random() { first_standby(&fleet, home) } else { home };
+            let demand = Demand::Cap(Cap { export_mw: Some(0.001), import_mw: Some(0.001) });
+            fleet.rig.order(told, number, &order(&[bus], demand, until));
+            fleet.run_for(3);
+            let machine = [home, told, random.random_range(0..5)][random.random_range(0..3)];
+            let older = std::mem::replace(&mut disks[machine], fleet.rig.disk(machine));
+            fleet.kill(machine);
+            fleet.rig.replace_disk(machine, older);
+            let do_all_restart = random.random_bool(0.3);
+            (0..5).filter(|&other| do_all_restart || other == machine).for_each(|other| fleet.start(other));
+            fleet.run_for(25);
+        }
+        fleet.run_for(120);
+        fleet.run_session(2);
+        for bus in 0..5 {
+            let is_ordered = standing.iter().any(|&(_, own)| own == bus);
+            assert_eq!(is_within(&mut fleet, bus, 1.0), is_ordered, "seed {seed}, bus {bus}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cap is lost")]
+fn known_issue_a_host_without_any_neighbour_loses_its_orders_with_its_disk() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0; 5], false);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    fleet.kill(0);
+    fleet.wipe(0);
+    fleet.start(0);
+    fleet.run_for(120);
+    assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
+}
