@@ -6,7 +6,7 @@ Found by following the manual on real processes.
 
 **Cause.** An order has only numbers, and `change` did not look at the orders.
 
-**Fix.** `change` and `provision` refuse while an order names a number that changes hands, by names or serial numbers. Both read the log beside the bundles, and `change` asks the hosts.
+**Fix.** `change` and `provision` refuse while an order names a number that changes hands, by names or serial numbers. Both read the log beside the bundles, and `change` also asks the hosts of a fleet that has a register.
 
 **Cost.** The order must be lifted and given anew.
 

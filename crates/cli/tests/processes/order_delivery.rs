@@ -244,3 +244,18 @@ fn a_lifting_reaches_a_host_whose_device_has_left_the_roster() {
     bench.succeed("order status bundles --wait-s 60");
     assert!(host.get("/v1/orders")["kept"].is_null());
 }
+
+#[test]
+fn a_switched_out_device_that_has_not_complied_is_counted() {
+    let bench = chain_of(2);
+    bench.write("case/switches.csv", &format!("{SWITCHES}1,1,2,true,0,0,\n"));
+    let (hosts, inverters) = start(&bench, &[2]);
+    assert_eq!(post(&hosts[0], json!([cap_of(1, 1)])).0, 200);
+    hosts[0].kill();
+    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "Connection refused");
+    drop(inverters);
+    bench.succeed("change case --bundles bundles --open 1");
+    hosts[0].start();
+    wait_until("it is counted", || hosts[0].status()["noncompliant_devices"] == 1);
+    wait_until("it is a problem", || hosts[0].shown().contains("have not complied with an order"));
+}

@@ -121,8 +121,12 @@ pub fn ask_all<T: Send + 'static, Answer: Future<Output = Result<T>> + Send + 's
     clients: impl IntoIterator<Item = Client>,
     question: impl Fn(Client) -> Answer,
 ) -> Result<Vec<Result<T>>> {
+    let mut clients = clients.into_iter().peekable();
+    if clients.peek().is_none() {
+        return Ok(Vec::new());
+    }
     let runtime = tokio::runtime::Runtime::new()?;
-    let asked = Vec::from_iter(clients.into_iter().map(|client| runtime.spawn(question(client))));
+    let asked = Vec::from_iter(clients.map(|client| runtime.spawn(question(client))));
     Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
 }
 

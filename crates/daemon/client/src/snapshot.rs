@@ -14,9 +14,8 @@ pub struct Snapshot {
 impl Snapshot {
     /// What on this node wants an operator's attention: the first cause, and whatever says that limits may be broken.
     pub fn problem(&self) -> Option<String> {
-        let dangers =
-            [broken_order, void_proof, beyond_limit].map(|danger| self.buses.iter().find_map(danger));
-        let all = [self.first_cause()].into_iter().chain(dangers).flatten();
+        let dangers = [void_proof, beyond_limit].map(|danger| self.buses.iter().find_map(danger));
+        let all = [self.first_cause(), self.order_problem()].into_iter().chain(dangers).flatten();
         all.reduce(|some, more| format!("{some}; {more}"))
     }
 
@@ -42,6 +41,13 @@ impl Snapshot {
     /// Whether the node has left out its lines, limits and powers, for want of a token.
     pub fn is_withheld(&self) -> bool {
         self.buses.iter().any(|bus| bus.is_withheld)
+    }
+
+    /// Of a device whose controller does not run here, there is only the count.
+    fn order_problem(&self) -> Option<String> {
+        let count = self.node.noncompliant_devices;
+        let counted = || (count > 0).then(|| format!("{count} devices have not complied with an order"));
+        self.buses.iter().find_map(broken_order).or_else(counted)
     }
 
     /// Without a token, there is only the count.

@@ -172,7 +172,7 @@ fn make(args: &Args) -> Result<Exit> {
             Vec::new()
         };
         numbering.refuse_renumbered(&names, &exchanged, register.is_some()).map_err(bad_input)?;
-        args.check_orders(dir, &planned, &names).map_err(bad_input)?;
+        args.check_orders(dir, &planned, &names, asks).map_err(bad_input)?;
         remarks.extend(numbering.warnings(&names, &exchanged));
         remarks.extend(register.iter().flat_map(Register::remarks));
         remarks.extend(remarks_on_hosts(&planned, &request.inquiry));
@@ -232,17 +232,16 @@ impl Args {
         Ok(clients.filter(|(_, client)| client.has_token()).unzip())
     }
 
-    /// Refuses an `update` of the bundles in `dir` that takes a device from under an order.
-    fn check_orders(&self, dir: &Path, update: &Update, names: &Names) -> Result<()> {
-        // A folder without tokens has only its log to go by.
-        let hosts = || self.trusted_hosts(dir).map(|(_, clients)| clients).unwrap_or_default();
+    /// Refuses an `update` of the bundles in `dir` that takes a device from under an order. Unless it `asks` the hosts, it goes by the log.
+    fn check_orders(&self, dir: &Path, update: &Update, names: &Names, asks: bool) -> Result<()> {
+        let hosts = || anyhow::Ok(if asks { self.trusted_hosts(dir)?.1 } else { Vec::new() });
         let renumbered = Renumbered::since(dir, &update.former_serials(), update.division(), names)?;
         if renumbered != Renumbered::default() {
-            check_renumbering(&renumbered, dir, hosts())?;
+            check_renumbering(&renumbered, dir, hosts()?)?;
         }
         let mut removed = BTreeSet::from_iter(update.removed_devices().iter().map(|device| device.id));
         removed.retain(|device| !self.released.contains(&device.0));
-        if removed.is_empty() { Ok(()) } else { check_removal(&removed, dir, hosts()) }
+        if removed.is_empty() { Ok(()) } else { check_removal(&removed, dir, hosts()?) }
     }
 
     /// Asks them which bundles they run.

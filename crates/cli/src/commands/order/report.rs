@@ -58,7 +58,7 @@ pub fn print(fleet: &Fleet, standing: &Standing, audit: &Audit, known: &[Order])
         found.entry(words).or_default().push(whom);
     }
     found.into_iter().try_for_each(|(words, all)| say!("  {}", words.replace('_', &list(all))))?;
-    let errors = answers.iter().filter_map(|&(name, report)| Some((name, report.error.as_ref()?)));
+    let errors = audit.hosts.iter().filter_map(|&host| Some((names[host], standing.problem(host)?)));
     let errors = standing.broker_problem.iter().map(|problem| ("the broker", problem)).chain(errors);
     errors.take(NAMED_MAX).try_for_each(|(who, error)| say!("  {who}: {error}"))?;
     let shown = BTreeSet::from_iter(answers.iter().flat_map(|(_, report)| report.in_force()));

@@ -136,6 +136,9 @@ impl<T: Tap> Host<T> {
     /// Each device that it can drive, and that has orders in force. One that is switched out counts only for a cap.
     pub fn ordered_devices(&self, now: Instant) -> Vec<OrderedDevice<'_>> {
         let mut all = Vec::new();
+        if self.orders.books.values().all(|book| book.standing().is_empty()) {
+            return all;
+        }
         let buses = self
             .buses
             .iter()

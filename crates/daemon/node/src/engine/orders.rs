@@ -2,7 +2,7 @@
 
 use super::{Engine, Handle};
 use crate::clock;
-use crate::orders::{KeptOrder, Order, OrderReport, Orders, layout_of};
+use crate::orders::{Compliance, KeptOrder, Order, OrderReport, Orders, layout_of};
 use feederwide_host::{OrderRefusal, StandingOrder};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -48,6 +48,14 @@ impl Engine {
             }
         }
         error
+    }
+
+    /// That of each device that it holds to an order, also without a lease or in a section that is switched out.
+    pub(super) fn compliances(&self) -> impl Iterator<Item = Compliance> {
+        self.host
+            .ordered_devices(clock::now())
+            .into_iter()
+            .filter_map(|one| Some(one.status?.order?.compliance))
     }
 
     fn report_on(&self, orders: &[Order]) -> OrderReport {

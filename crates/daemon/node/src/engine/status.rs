@@ -5,13 +5,8 @@ use crate::briefing::Caveats;
 use crate::{BusStatus, NodeStatus, STORE_VERSION, clock};
 use feederwide_controller::WIRE_VERSION;
 use feederwide_model::BusId;
-use feederwide_supervisor::{Compliance, OrderStatus};
+use feederwide_supervisor::Compliance;
 use std::collections::BTreeMap;
-
-/// How each device that is under an order stands.
-fn orders_of(buses: &[BusStatus]) -> impl Iterator<Item = OrderStatus> {
-    buses.iter().flat_map(|bus| &bus.devices).filter_map(|device| device.order)
-}
 
 impl Engine {
     /// The status of one bus, if its controller is running here, or of all that are.
@@ -64,10 +59,8 @@ impl Engine {
             left_out_devices: committed().map(|applied| applied.left_out.len()).sum(),
             exposed_limits: caveats.exposed_limits as usize,
             assumed_devices: caveats.assumed_devices as usize,
-            ordered_devices: orders_of(&buses).count(),
-            noncompliant_devices: orders_of(&buses)
-                .filter(|order| order.compliance < Compliance::Unmeasured)
-                .count(),
+            ordered_devices: self.compliances().count(),
+            noncompliant_devices: self.compliances().filter(|&it| it < Compliance::Unmeasured).count(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             beyond_limit_buses: buses.iter().filter(|bus| bus.beyond_limit.is_some()).count(),
             unproved_buses: committed().filter(|applied| applied.is_unproved).count(),

@@ -38,7 +38,7 @@ struct Asked {
 }
 
 enum News {
-    Answer(usize, Option<OrderReport>),
+    Answer(usize, Result<OrderReport>),
     Retained(usize, Orders),
     Broker(Option<String>),
 }
@@ -97,11 +97,13 @@ impl<'a> Courier<'a> {
             News::Answer(host, report) => {
                 let asked = &mut self.asked[host];
                 asked.is_under_way = false;
+                self.standing.hosts[host].failure =
+                    report.as_ref().err().map(|error| error.root_cause().to_string());
                 // One that could not be read has no request to repeat.
                 let is_current = |report: &OrderReport| {
                     report.request == asked.request || (report.request == 0 && report.error.is_some())
                 };
-                if let Some(report) = report.filter(|report| asked.request != 0 && is_current(report)) {
+                if let Some(report) = report.ok().filter(|report| asked.request != 0 && is_current(report)) {
                     self.standing.note_report(host, &asked.message, report);
                 }
             }
@@ -132,9 +134,7 @@ impl<'a> Courier<'a> {
         } else {
             asked.is_under_way = true;
             let (client, tell) = (self.route.clients[host].clone(), tell.clone());
-            tokio::spawn(
-                async move { tell.send(News::Answer(host, client.post_orders(body).await.ok())).ok() },
-            );
+            tokio::spawn(async move { tell.send(News::Answer(host, client.post_orders(body).await)).ok() });
         }
     }
 
@@ -184,5 +184,5 @@ fn read(message: &Publish, places: &HashMap<String, usize>) -> Option<News> {
     if message.topic == Topic::Orders.of(name).as_bytes() {
         return Some(News::Retained(host, Orders::from_json(&message.payload).ok()?));
     }
-    Some(News::Answer(host, serde_json::from_slice(&message.payload).ok()))
+    Some(News::Answer(host, serde_json::from_slice(&message.payload).map_err(Into::into)))
 }

@@ -35,6 +35,8 @@ pub(super) struct HostStanding {
     pub report: Option<OrderReport>,
     /// The message that it answers.
     confirmed: Message,
+    /// Why the last request got no answer, if that is known.
+    pub failure: Option<String>,
     /// What others have left for it at the broker, and what a new message must therefore not erase.
     pub retained: Message,
     /// The buses that it has found in each order's subtree.
@@ -64,7 +66,12 @@ impl<'a> Standing<'a> {
         self.hosts[host].report.as_ref()
     }
 
-    /// Those of all that have answered, after their places.
+    /// Why that host has not answered, or has not taken all that it was sent.
+    pub fn problem(&self, host: usize) -> Option<&String> {
+        self.report(host).map_or(&self.hosts[host].failure, |report| &report.error).as_ref()
+    }
+
+    /// The answers of all that have answered, after their places.
     pub fn reports(&self) -> impl Iterator<Item = (usize, &OrderReport)> {
         (0..self.hosts.len()).filter_map(|host| Some((host, self.report(host)?)))
     }

@@ -178,5 +178,6 @@ fn known_issue_a_host_without_any_neighbour_loses_its_orders_with_its_disk() {
     fleet.wipe(0);
     fleet.start(0);
     fleet.run_for(120);
+    fleet.run_session(1);
     assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
 }
