@@ -183,3 +183,15 @@ fn every_delivery_that_succeeds_in_a_random_series_of_commands_is_true() {
     }
     assert!(successes >= 5, "only {successes} deliveries have succeeded");
 }
+
+#[test]
+fn a_node_carries_on_while_a_reload_waits_for_its_files() {
+    let (_, host) = Bench::with_one_node(1);
+    host.wait_until_ready();
+    std::fs::remove_file(host.path("sites.json")).unwrap();
+    assert!(Command::new("mkfifo").arg(host.path("sites.json")).status().unwrap().success());
+    host.signal(Signal::HUP);
+    // This returns once the node is reading.
+    let _writer = std::fs::File::create(host.path("sites.json")).unwrap();
+    host.run_session(1);
+}

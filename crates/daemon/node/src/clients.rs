@@ -21,11 +21,7 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub fn read(bundle: &Bundle) -> Result<Self> {
-        let own = bundle.config.http.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
-        let csip = bundle.config.csip();
-        let own = own.chain(csip.iter().flat_map(|csip| [&csip.certificate, &csip.key]));
-        let paths = own.chain(bundle.config.broker.iter().map(|broker| &broker.certificate));
-        let files = paths.map(|path| std::fs::read(bundle.resolve(path)).ok()).collect();
+        let files = bundle.pem_files().iter().map(|path| std::fs::read(path).ok()).collect();
         Ok(Self { tls: http::tls_acceptor(bundle)?, broker: bundle.broker()?, files })
     }
 }

@@ -11,6 +11,7 @@ use rustix::process::{
 };
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::Arc;
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::JoinSet;
 
@@ -20,7 +21,7 @@ use tokio::task::JoinSet;
 /// An error is the operator's to mend if it is a [`BundleError`] or a [`StoreError::Version`](crate::StoreError::Version).
 /// Stopping needs no ceremony: whatever was confirmed is on disk, and the node must survive SIGKILL anyway.
 pub fn run(
-    load: impl Fn() -> Result<(Bundle, Extensions), BundleError>,
+    load: impl Fn() -> Result<(Bundle, Extensions), BundleError> + Send + Sync + 'static,
     data_dir: Option<&Path>,
     commit: &'static str,
 ) -> Result<()> {
@@ -28,19 +29,24 @@ pub fn run(
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.context("failed to start the runtime")?.block_on(serve(load, data_dir, commit))
+    let runtime = runtime.context("failed to start the runtime")?;
+    let outcome = runtime.block_on(serve(load, data_dir, commit));
+    // A task may be waiting for a disk that hangs.
+    runtime.shutdown_background();
+    outcome
 }
 
 /// Checks a bundle that has been read, without touching a port or the store. A start and a reload do just the same.
 pub fn validate(bundle: &Bundle, lineage: &Lineage) -> Result<()> {
-    admit(bundle, lineage).map(drop)
+    read_credentials(bundle)?;
+    Ok(lineage.check(bundle)?)
 }
 
-fn admit(bundle: &Bundle, lineage: &Lineage) -> Result<Credentials> {
+/// Reads and checks all that a bundle names outside itself.
+fn read_credentials(bundle: &Bundle) -> Result<Credentials> {
     let credentials = Credentials::read(bundle)?;
     crate::devices::Identity::read(bundle)?;
     Wire::check(bundle)?;
-    lineage.check(bundle)?;
     Ok(credentials)
 }
 
@@ -54,7 +60,7 @@ pub fn die_with_parent(parent: i32) -> Result<()> {
 }
 
 async fn serve(
-    load: impl Fn() -> Result<(Bundle, Extensions), BundleError>,
+    load: impl Fn() -> Result<(Bundle, Extensions), BundleError> + Send + Sync + 'static,
     data_dir: Option<&Path>,
     commit: &'static str,
 ) -> Result<()> {
@@ -63,11 +69,11 @@ async fn serve(
     let (mut interrupts, mut terminations) =
         (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
     let data_dir = data_dir.map(std::path::absolute).transpose().context("failed to find --data-dir")?;
-    let load = || {
+    let load = move || {
         let (mut bundle, extensions) = load()?;
         let digest = bundle.digest();
         bundle.config.data_dir = data_dir.clone().unwrap_or(bundle.config.data_dir);
-        Ok(Loaded { bundle, digest, extensions })
+        Ok(Loaded { credentials: read_credentials(&bundle)?, bundle, digest, extensions })
     };
     tokio::select! {
         outcome = serve_each_bundle(load, hangups, commit) => outcome,
@@ -77,18 +83,25 @@ async fn serve(
 }
 
 async fn serve_each_bundle(
-    load: impl Fn() -> Result<Loaded>,
+    load: impl Fn() -> Result<Loaded> + Send + Sync + 'static,
     mut hangups: unix::Signal,
     commit: &'static str,
 ) -> Result<()> {
     let mut node = Node::boot(load()?, commit)?;
+    let load = Arc::new(load);
     loop {
         node.open()?;
-        tokio::select! {
+        // The engine goes on while the files are read, since their disk may hang.
+        let next = async {
+            hangups.recv().await;
+            let load = Arc::clone(&load);
+            tokio::task::spawn_blocking(move || load()).await?
+        };
+        let loaded = tokio::select! {
             outcome = node.engine.run() => return outcome.context("failed to wait for input"),
-            _ = hangups.recv() => {}
-        }
-        match async { node.reload(load()?).await }.await {
+            loaded = next => loaded,
+        };
+        match async { node.reload(loaded?).await }.await {
             Ok(()) => tracing::info!("reloaded"),
             Err(error) => {
                 tracing::error!(error = %format_args!("{error:#}"), "cannot reload; carrying on as before")
@@ -102,6 +115,7 @@ struct Loaded {
     /// That of the bundle as its files have it, before the command line overrides anything.
     digest: String,
     extensions: Extensions,
+    credentials: Credentials,
 }
 
 struct Node {
@@ -115,9 +129,12 @@ struct Node {
 }
 
 impl Node {
-    fn boot(Loaded { bundle, digest, extensions }: Loaded, commit: &'static str) -> Result<Self> {
+    fn boot(
+        Loaded { bundle, digest, extensions, credentials }: Loaded,
+        commit: &'static str,
+    ) -> Result<Self> {
         let mut lineage = KeptLineage::new(Lineage::read(&bundle, &bundle.resolve(&bundle.config.data_dir)));
-        let credentials = admit(&bundle, &lineage.present)?;
+        lineage.present.check(&bundle)?;
         let (mut engine, handle) = lineage.take(bundle, |bundle| Engine::boot(bundle, extensions, commit))?;
         engine.bundle_digest = Some(digest);
         Ok(Self { engine, handle, lineage, credentials, listener: None, clients: JoinSet::new() })
@@ -136,8 +153,9 @@ impl Node {
     }
 
     /// Takes all of a bundle or none of it.
-    async fn reload(&mut self, Loaded { bundle, digest, extensions }: Loaded) -> Result<()> {
-        let (credentials, running) = (admit(&bundle, &self.lineage.present)?, self.engine.bundle());
+    async fn reload(&mut self, Loaded { bundle, digest, extensions, credentials }: Loaded) -> Result<()> {
+        self.lineage.present.check(&bundle)?;
+        let running = self.engine.bundle();
         let (address, held) = (bundle.config.http.listen, running.config.http.listen);
         let differs_only_in_keys = (&bundle.part, &bundle.config, &bundle.token, &credentials.files)
             == (&running.part, &running.config, &running.token, &self.credentials.files);

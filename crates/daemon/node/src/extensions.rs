@@ -38,7 +38,7 @@ pub struct Outgoing {
 }
 
 /// Decides when the copies of a datagram leave the node, and which never do.
-pub trait Scheduler {
+pub trait Scheduler: Send {
     /// Calls `send` with each time at which some copies are to leave, and with their number.
     fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16));
 
@@ -54,7 +54,7 @@ pub trait Scheduler {
 }
 
 /// Keeps a record of what the controllers report.
-pub trait Observer {
+pub trait Observer: Send {
     /// The node has its socket and its store, and can take a SIGHUP. Nothing has been reported yet.
     fn started(&mut self) -> io::Result<()>;
 

@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub group_seating: Option<Seating>,
     /// The other members of its groups. Likewise.
     pub group_hosts: Option<BTreeSet<HostId>>,
+    /// The longest timers that its devices may have been given. Likewise.
+    pub longest_timers: Option<crate::Timers>,
     /// The time since it started.
     pub uptime_s: f64,
     /// Whether every bus has found the centre of its tree and caught up with its neighbours, and no former copy of the

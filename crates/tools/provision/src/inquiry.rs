@@ -1,6 +1,8 @@
 //! What is known of the bundles that the hosts are running. Those on the workstation may be ahead of them, or from a backup.
 
 use feederwide_failover::Seating;
+use feederwide_model::HostId;
+use feederwide_node::{NodeStatus, Timers};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the hosts have answered, and what their operator says of those that have not.
@@ -10,11 +12,23 @@ pub struct Inquiry {
     pub running: BTreeMap<String, u64>,
     /// Likewise the version of its own group.
     pub seatings: BTreeMap<String, Seating>,
+    /// Likewise the longest timers that its devices may have.
+    pub timers: BTreeMap<String, Timers>,
+    /// The hosts that any of them is in a group with.
+    pub known_hosts: BTreeSet<HostId>,
     /// The names or addresses of hosts that run their newest bundles, or are off until they do. `all` stands for every one.
     pub vouched_for: BTreeSet<String>,
 }
 
 impl Inquiry {
+    /// Takes the answer of the host at this `address`.
+    pub fn note(&mut self, address: &str, status: NodeStatus) {
+        self.running.extend(status.bundle_revision.map(|revision| (address.to_owned(), revision)));
+        self.seatings.extend(status.group_seating.map(|seating| (address.to_owned(), seating)));
+        self.timers.extend(status.longest_timers.map(|timers| (address.to_owned(), timers)));
+        self.known_hosts.extend(status.group_hosts.into_iter().flatten());
+    }
+
     /// Whether a host will never again run a bundle from before this `revision`. Its own word counts first.
     pub(crate) fn has_taken(&self, name: &str, address: &str, revision: u64) -> bool {
         match self.running.get(address) {

@@ -61,6 +61,13 @@ impl Division<'_> {
             moves.shrunk_at.insert(bus, now);
             moves.raise_timers(bus, self.past.timers_of(device));
         }
+        // Nothing tells which devices these have been given since the backup, and may now lose.
+        for share in old.values().filter(|share| share.overtaken_by.is_some()) {
+            for bus in share.part.home_buses() {
+                moves.shrunk_at.insert(bus, now);
+                moves.raise_timers(bus, share.timers);
+            }
+        }
         let sites = old.values().flat_map(|share| &share.part.sites);
         let removed = sites.filter(|site| self.is_removed(site.bus)).map(|site| (site.bus, site));
         let removed = BTreeMap::from_iter(removed);
@@ -109,7 +116,8 @@ impl Division<'_> {
     fn note_lowered_timers(&self, moves: &mut Moves, old: &Shares, this: u64) {
         let Some(DevicesConfig::Sunspec(table)) = self.tables.values().next() else { return };
         let revision = if old.is_empty() { 0 } else { this };
-        for (bus, device) in self.case.sites().iter().flat_map(placed_devices) {
+        let switched_out = self.case.unsupplied_devices().iter().map(|(&device, &bus)| (bus, device));
+        for (bus, device) in self.case.sites().iter().flat_map(placed_devices).chain(switched_out) {
             let (before, now) = (self.past.timers_of(device), table.timers());
             if before.revert_s > now.revert_s || before.write_delay_s > now.write_delay_s {
                 moves.moved_in.insert(device, revision);

@@ -122,7 +122,7 @@ impl Past {
             let legacy = part.legacy();
             past.untimed.extend(if own == Timers::default() { &part.inherited_untimed } else { &legacy.had });
             past.legacies.insert(entry.file_name().to_string_lossy().into(), legacy);
-            for site in &part.sites {
+            for site in part.sites.iter().chain(part.former_sites.iter().map(|former| &former.site)) {
                 for timers in part.earlier_timers.get(&site.bus).into_iter().chain([&own]) {
                     past.note_timers(site.devices.iter().map(|device| device.id), *timers);
                 }

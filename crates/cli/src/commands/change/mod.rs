@@ -251,9 +251,7 @@ impl Args {
         let mut inquiry =
             Inquiry { vouched_for: self.vouch_for.iter().cloned().collect(), ..Inquiry::default() };
         for (address, status) in asked.into_iter().zip(answers) {
-            let Ok(status) = status else { continue };
-            inquiry.seatings.extend(status.group_seating.map(|seating| (address.clone(), seating)));
-            inquiry.running.extend(status.bundle_revision.map(|revision| (address, revision)));
+            status.into_iter().for_each(|status| inquiry.note(&address, status));
         }
         Ok(inquiry)
     }

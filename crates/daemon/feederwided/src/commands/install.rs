@@ -1,11 +1,11 @@
 //! `feederwided install`
 
-use super::{Load, SERVICE_BUNDLE, usual_data_dir};
+use super::{Load, SERVICE_BUNDLE, check_bundle, usual_data_dir};
 use crate::exit::{Exit, bad_input, blame_bundle};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Transport, ask_all};
 use feederwide_node::parcel::Parcel;
-use feederwide_node::{Bundle, Lineage, Part, StoreError, check_untimed_devices, read_store, validate};
+use feederwide_node::{Bundle, Part, StoreError, check_untimed_devices, read_store};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
@@ -38,7 +38,7 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
     let staged = parcel.stage(&args.bundle).map_err(blame_bundle)?;
     let bundle = staged.check(|dir| Ok(load(dir)?.0)).map_err(bad_input)?;
     let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
-    validate(&bundle, &Lineage::read(&bundle, &data_dir)).map_err(bad_input)?;
+    check_bundle(&bundle, &data_dir).map_err(bad_input)?;
     check_against_store(&bundle, &data_dir)?;
     staged.install()?;
     let status = Command::new("sh").args(["-c", &args.reload]).status()?;

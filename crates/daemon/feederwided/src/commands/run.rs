@@ -62,7 +62,8 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    let outcome = feederwide_node::run(|| load(&args.bundle), args.data_dir.as_deref(), crate::COMMIT);
+    let dir = args.bundle.clone();
+    let outcome = feederwide_node::run(move || load(&dir), args.data_dir.as_deref(), crate::COMMIT);
     writer.drain();
     let Err(error) = outcome else { return Ok(Exit::Success) };
     let is_other_version = matches!(error.downcast_ref(), Some(StoreError::Version(_)));

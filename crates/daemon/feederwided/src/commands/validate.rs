@@ -1,9 +1,9 @@
 //! `feederwided validate`
 
-use super::{Load, usual_data_dir};
+use super::{Load, check_bundle, usual_data_dir};
 use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
-use feederwide_node::{DevicesConfig, Lineage, StoreError, ZonedHost, describe_zone_losses, read_store};
+use feederwide_node::{DevicesConfig, StoreError, ZonedHost, describe_zone_losses, read_store};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
     for dir in &args.bundles {
         let (mut bundle, _) = load(dir).map_err(bad_input)?;
         let data_dir = args.data_dir.clone().unwrap_or_else(|| usual_data_dir(&bundle));
-        feederwide_node::validate(&bundle, &Lineage::read(&bundle, &data_dir)).map_err(bad_input)?;
+        check_bundle(&bundle, &data_dir).map_err(bad_input)?;
         for (name, error) in feederwide_node::unresolved_peers(&bundle) {
             writeln!(io::stdout(), "warning: {}: the peer {name} does not resolve: {error}", dir.display())?;
         }

@@ -194,9 +194,29 @@ impl Bundle {
         digest_of(&(&self.config, &self.part, &self.keys.links, &self.keys.hosts, &self.token))
     }
 
+    /// The longest of its own timers, and of those that it still allows for.
+    pub fn longest_timers(&self) -> Timers {
+        let mut longest = match &self.config.devices {
+            DevicesConfig::Sunspec(table) => table.timers(),
+            DevicesConfig::Advisory {} => Timers::default(),
+        };
+        self.part.earlier_timers.values().for_each(|&earlier| longest.raise(earlier));
+        longest
+    }
+
     /// Where a path in the settings points.
     pub fn resolve(&self, path: &Path) -> PathBuf {
         self.dir.join(path)
+    }
+
+    /// The PEM files that its settings name.
+    pub fn pem_files(&self) -> Vec<PathBuf> {
+        let own = self.config.http.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
+        let csip = self.config.csip();
+        let own = own.chain(csip.iter().flat_map(|csip| [&csip.certificate, &csip.key]));
+        own.chain(self.config.broker.iter().map(|it| &it.certificate))
+            .map(|path| self.resolve(path))
+            .collect()
     }
 
     /// Its node, as its store knows it.

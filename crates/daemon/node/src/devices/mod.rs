@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 /// A way to reach devices.
-pub trait Driver {
+pub trait Driver: Send {
     /// The revert timer to give them, and how long a write can be under way.
     fn timing(&self) -> DeviceTiming;
 

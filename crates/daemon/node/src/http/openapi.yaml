@@ -405,6 +405,10 @@ components:
           description: The version of its own shard's group. A later one has more refills, or as many and more vacant seats.
           properties: { refills: { type: integer }, vacant: { type: integer } }
         group_hosts: { type: [array, "null"], items: { type: integer }, description: The other members of its groups. }
+        longest_timers:
+          type: object
+          description: The longest timers that its devices may have been given.
+          properties: { revert_s: { type: integer }, write_delay_s: { type: integer } }
         uptime_s: { type: number }
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }

@@ -566,3 +566,42 @@ fn a_stray_copy_of_a_bundle_is_no_host() {
     Bundle { dir: fleet.path("bundles/h1.old"), ..fleet.bundle(1).unwrap() }.write().unwrap();
     assert_eq!(bundles_in(&fleet.path("bundles")).unwrap().len(), 6);
 }
+
+#[test]
+fn a_timer_that_is_shortened_is_remembered_for_a_section_without_supply() {
+    let fleet = Fleet::new(false);
+    fleet.write("case/sessions.csv", "session,energy_price,loss_price\n1,70,50\n");
+    let rows = "1,1,1,0,,0,0\n1,3,3,0,,0,0\n1,5,5,0,,0,0\n1,5,6,0,,0,0\n";
+    fleet.write("case/forecast.csv", &format!("session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n{rows}"));
+    let switch = |open: &[u64], close: &[u64]| {
+        let change = feederwide_grid::Change { open: open.into(), close: close.into(), ..Default::default() };
+        change.draft(&fleet.path("case")).unwrap().write(&fleet.path("case")).unwrap();
+        fleet.change();
+    };
+    switch(&[3], &[]);
+    let past = Past::read(&fleet.path("bundles")).unwrap().unwrap();
+    assert_eq!(past.timers_of(DeviceId(5)).revert_s, 40, "for a fleet that replaces this one");
+    fleet.edit(REGISTER_FILE, ",40", ",30");
+    fleet.change();
+    switch(&[], &[3]);
+    let part = &fleet.parts()[5];
+    assert!(part.moved_in.contains_key(&DeviceId(5)) && part.earlier_timers[&BusId(5)].revert_s == 40);
+}
+
+#[test]
+fn a_change_of_a_backup_allows_for_the_timers_and_devices_that_a_host_has_had_since() {
+    let (fleet, address) = (Fleet::new(false), || "h3:7400".to_owned());
+    let timers = [(address(), feederwide_node::Timers { revert_s: 120, write_delay_s: 10 })].into();
+    fleet.change_after(Inquiry { running: [(address(), 1)].into(), timers, ..Inquiry::default() }).unwrap();
+    let part = &fleet.parts()[3];
+    assert!(part.shrunk_at.contains_key(&BusId(3)) && part.moved_in.contains_key(&DeviceId(3)));
+    assert_eq!(part.earlier_timers[&BusId(3)].revert_s, 120);
+}
+
+#[test]
+fn a_backup_from_before_a_host_has_joined_is_not_changed() {
+    let fleet = Fleet::new(false);
+    fleet.write("case/buses.csv", &(fleet.read("case/buses.csv") + "6,5,0.01,0.01,1,0.9,1.1\n"));
+    let inquiry = Inquiry { known_hosts: [5, 6].map(HostId).into(), ..Inquiry::default() };
+    assert_refused(fleet.change_after(inquiry), "which may run bus 6");
+}
