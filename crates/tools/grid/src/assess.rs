@@ -131,8 +131,22 @@ impl fmt::Display for Assessment {
     }
 }
 
+/// How far one phase or one flow is beyond one limit. Negative if there is room.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LimitExcess {
+    /// The index of its bus in the tree.
+    pub at: usize,
+    /// Which limit.
+    pub kind: Limit,
+    /// In the units of [`Limit::excess`].
+    pub amount: f64,
+    /// The same in tolerances.
+    pub tolerances: f64,
+}
+
 /// A voltage or a current of a power flow, with its limit.
 struct Limited {
+    at: usize,
     bus: BusId,
     cost: LimitCost,
     magnitude: f64,
@@ -164,7 +178,7 @@ impl Problem<'_> {
                 device,
             };
         };
-        let limited = self.limited(&state);
+        let limited = self.limited(|at, kind| magnitudes(&state, at, kind));
         let [voltage_high, voltage_low, current] = Limit::ALL.map(|kind| {
             Excess::worst(
                 limited.iter().filter(|one| one.cost.kind == kind).map(|one| (one.excess(), one.bus)),
@@ -193,7 +207,7 @@ impl Problem<'_> {
     /// Each limit that these setpoints exceed by more than its tolerance, worst first. None if the voltage collapses.
     pub fn violations(&self, setpoints: &[Power]) -> Vec<Violation> {
         let Some(state) = self.power_flow(setpoints) else { return Vec::new() };
-        let limited = self.limited(&state);
+        let limited = self.limited(|at, kind| magnitudes(&state, at, kind));
         let of_phases = limited.chunk_by(|a, b| (a.bus, a.cost.kind) == (b.bus, b.cost.kind));
         let violation = |one: &Limited| Violation::new(one.bus, one.cost.kind, one.excess());
         let worst = of_phases.filter_map(|phases| phases.iter().map(violation).min());
@@ -205,19 +219,41 @@ impl Problem<'_> {
         violations
     }
 
+    /// One for each limit of each phase and for each bound on a flow, in an order that the setpoints do not change.
+    /// Nothing if the voltage collapses.
+    pub fn excesses(&self, setpoints: &[Power]) -> Option<Vec<LimitExcess>> {
+        let state = self.power_flow(setpoints)?;
+        Some(self.excesses_of(|at, kind| magnitudes(&state, at, kind), |at, _| self.arriving_mw(&state, at)))
+    }
+
+    /// The same, from the `magnitudes` and the `flow_mw` that each bus has against each kind of limit.
+    pub(crate) fn excesses_of(
+        &self,
+        magnitudes: impl Fn(usize, Limit) -> Vec<f64>,
+        flow_mw: impl Fn(usize, Limit) -> f64,
+    ) -> Vec<LimitExcess> {
+        let of_phase = |one: &Limited| {
+            let (kind, amount) = (one.cost.kind, one.excess());
+            LimitExcess { at: one.at, kind, amount, tolerances: amount / kind.tolerance() }
+        };
+        let mut all = Vec::from_iter(self.limited(magnitudes).iter().map(of_phase));
+        for (at, limit) in self.flow_limits() {
+            for bound in limit.bounds().filter(|bound| !bound.is_target) {
+                let (kind, amount) = (bound.kind, bound.excess_mw(flow_mw(at, bound.kind)));
+                all.push(LimitExcess { at, kind, amount, tolerances: amount / bound.tolerance_mw });
+            }
+        }
+        all
+    }
+
     /// Every limited magnitude, by bus and then by kind.
-    fn limited(&self, state: &PowerFlow) -> Vec<Limited> {
+    fn limited(&self, magnitudes: impl Fn(usize, Limit) -> Vec<f64>) -> Vec<Limited> {
         let mut all = Vec::new();
         for at in 0..self.sites().len() {
             let site = self.limited_site(at);
             for cost in Limit::ALL.into_iter().filter_map(|kind| site.limit_cost(kind)) {
-                let mut add = |magnitude| all.push(Limited { bus: site.bus, cost, magnitude });
-                match (state.phases.get(at), cost.kind) {
-                    (None, Limit::Current) => add(state.l[at].sqrt()),
-                    (None, _) => add(state.v[at].sqrt()),
-                    (Some(phases), Limit::Current) => phases.current.iter().for_each(|own| add(own.norm())),
-                    (Some(phases), _) => phases.limited.iter().copied().for_each(add),
-                }
+                let limited = |magnitude| Limited { at, bus: site.bus, cost, magnitude };
+                all.extend(magnitudes(at, cost.kind).into_iter().map(limited));
             }
         }
         all
@@ -232,6 +268,15 @@ impl Problem<'_> {
         self.energy_price() * (state.flow[0].p - state.extra_load_mw + self.solar_available_mw())
             + self.loss_price() * state.losses_mw
             + devices.sum::<f64>()
+    }
+}
+
+fn magnitudes(state: &PowerFlow, at: usize, kind: Limit) -> Vec<f64> {
+    match (state.phases.get(at), kind) {
+        (None, Limit::Current) => vec![state.l[at].sqrt()],
+        (None, _) => vec![state.v[at].sqrt()],
+        (Some(phases), Limit::Current) => phases.current.iter().map(|own| own.norm()).collect(),
+        (Some(phases), _) => phases.limited.clone(),
     }
 }
 

@@ -37,14 +37,14 @@ impl FlowExcess {
 impl Problem<'_> {
     /// Each bounded flow in `state`: its bus, its limit, and the real power that arrives.
     pub fn bounded_flows(&self, state: &PowerFlow) -> impl Iterator<Item = (BusId, FlowLimit, f64)> {
-        self.flow_limits().map(|(at, limit)| {
-            let site = &self.sites()[at];
-            let flow_mw = match state.phases.get(at) {
-                Some(phases) => phases.voltage.dotc(&phases.current).re,
-                None => state.flow[at].p - site.line.map_or(0.0, |line| line.r_pu * state.l[at]),
-            };
-            (site.bus, limit, flow_mw)
-        })
+        self.flow_limits().map(|(at, limit)| (self.sites()[at].bus, limit, self.arriving_mw(state, at)))
+    }
+
+    pub(crate) fn arriving_mw(&self, state: &PowerFlow, at: usize) -> f64 {
+        match state.phases.get(at) {
+            Some(phases) => phases.voltage.dotc(&phases.current).re,
+            None => state.flow[at].p - self.sites()[at].line.map_or(0.0, |line| line.r_pu * state.l[at]),
+        }
     }
 
     /// The worst of the bounds on import, of those on export, and of the targets.

@@ -35,7 +35,7 @@ pub mod shunts;
 pub mod statistics;
 pub mod transaction;
 
-pub use assess::{Assessment, Excess};
+pub use assess::{Assessment, Excess, LimitExcess};
 pub use case::{
     Case, Change, Conditions, Coordinates, Draft, DraftError, Fields, Names, SESSIONS_AN_HOUR, Storage,
     Switch, UnratedReactance,
@@ -44,7 +44,7 @@ pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use flow_limits::FlowExcess;
 pub use network::{BusSpec, Network, NetworkError, Tree};
-pub use phase_flow::{Extremes, LegExtremes, PhaseState};
+pub use phase_flow::{LegExtremes, PhaseState};
 pub use phase_spec::{PhaseSpec, WiringError};
 pub use problem::{Problem, ReducedProblem, Room};
 pub use table::{InputError, LARGEST_NUMBER};

@@ -4,10 +4,10 @@
 //! inverse of what it pays, which is the proportionally fair choice. That search is a heuristic. What makes the caps safe is the
 //! last step, which lowers them until [`Problem::enclose`] proves every session.
 
-use crate::{StudyError, Sunny, sunny_trees};
+use crate::{StudyError, Sunny, sunny_trees, usable_sun_mw};
 use feederwide_grid::progress::{JobCounter, Progress};
-use feederwide_grid::{Case, Extremes, Problem};
-use feederwide_model::{BusId, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Session, Site};
+use feederwide_grid::{Case, LimitExcess, Problem};
+use feederwide_model::{BusId, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Session};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -15,7 +15,7 @@ const ROUNDS: usize = 60;
 /// Every so many rounds, the session that is then the worst joins those that the search looks at.
 const ROUNDS_BETWEEN_SURVEYS: usize = 12;
 
-/// One value for each of [`Limit::ALL`], at each bus.
+/// At each bus, one value for each of [`Limit::ALL`]. Bounds on its flow count with its current, since the same devices bear on them.
 type ByLimit = Vec<[f64; 3]>;
 
 /// One inverter's cap.
@@ -50,22 +50,19 @@ pub fn safe_fallbacks(case: &Case, progress: Progress) -> Result<Fallbacks, Stud
         found.warnings.extend(beyond_help.first().map(|(session, bus)| {
             format!(
                 "in {} sessions of the tree of bus {}, loads and batteries alone may break a limit, such as at bus {bus} in \
-                 session {session}. No cap mends that, so those limits are left out",
+                 session {session}. No cap mends that, so the caps only keep the sun from making it worse",
                 beyond_help.len(),
                 tree.source
             )
         }));
-        let mut suns = vec![0.0; tree.devices.len()];
+        let [mut suns, mut usable] = [(); 2].map(|()| vec![0.0; tree.devices.len()]);
         for (_, problem) in &sessions {
-            for (sun, (_, device, range)) in suns.iter_mut().zip(problem.devices()) {
-                *sun = if device.kind == DeviceKind::Solar {
-                    range.p_ref.min(device.most_p()).max(*sun)
-                } else {
-                    0.0
-                };
+            for (index, (_, device, range)) in problem.devices().enumerate() {
+                suns[index] = range.p_ref.min(device.most_p()).max(suns[index]);
+                usable[index] = usable_sun_mw(device, range).max(usable[index]);
             }
         }
-        let caps = proved(&proofs, search(&proofs, &suns, &counter)?);
+        let caps = proved(&proofs, search(&proofs, &usable, &counter)?);
         for ((bus, device, _), (sun, cap)) in sessions[0].1.devices().zip(suns.into_iter().zip(caps)) {
             let (bus, [sun_kw, fallback_kw]) =
                 (sessions[0].1.sites()[bus].bus, [sun, cap].map(|mw| (mw * 1e6).round() / KW_PER_MW));
@@ -84,7 +81,7 @@ pub fn safe_fallbacks(case: &Case, progress: Progress) -> Result<Fallbacks, Stud
 struct Proof<'a> {
     session: Session,
     problem: Problem<'a>,
-    dark: ByLimit,
+    dark: Vec<LimitExcess>,
 }
 
 impl<'a> Proof<'a> {
@@ -98,19 +95,20 @@ impl<'a> Proof<'a> {
     }
 
     fn bus_beyond_help(&self) -> Option<(Session, BusId)> {
-        let at = self.dark.iter().position(|own| own.iter().any(|&excess| excess > 0.0))?;
+        let at = self.dark.iter().find(|own| own.tolerances > 0.0)?.at;
         Some((self.session, self.problem.sites()[at].bus))
     }
 
-    /// The share of each limit's room, with its tolerance, that these `caps` use. Nothing if no bound is found.
+    /// The greatest share of each limit's room, with its tolerance, that these `caps` use on any phase. One that is broken
+    /// without any sun has only the tolerance. Nothing if no bound is found.
     fn usage(&self, caps: &[f64]) -> Option<ByLimit> {
-        let used = |(now, dark): ([f64; 3], &[f64; 3])| {
-            std::array::from_fn(|kind| match dark[kind] {
-                dark if dark > 0.0 || dark.is_infinite() => 0.0,
-                dark => (now[kind] - dark) / (1.0 - dark),
-            })
-        };
-        Some(excesses(&self.problem, caps)?.into_iter().zip(&self.dark).map(used).collect())
+        let mut all = vec![[0.0; 3]; self.problem.sites().len()];
+        for (now, dark) in excesses(&self.problem, caps)?.iter().zip(&self.dark) {
+            let used = (now.tolerances - dark.tolerances) / (1.0 - dark.tolerances.min(0.0));
+            let worst = &mut all[now.at][(now.kind as usize).min(Limit::Current as usize)];
+            *worst = used.max(*worst);
+        }
+        Some(all)
     }
 
     fn worst_usage(&self, caps: &[f64]) -> f64 {
@@ -118,23 +116,12 @@ impl<'a> Proof<'a> {
     }
 }
 
-/// By how many tolerances each limit may be exceeded.
-fn excesses(problem: &Problem, caps: &[f64]) -> Option<ByLimit> {
+/// By how much each limit may be exceeded.
+fn excesses(problem: &Problem, caps: &[f64]) -> Option<Vec<LimitExcess>> {
     let ranges = problem.devices().zip(caps).map(|((_, device, range), &cap)| {
         InjectionRange::without_setpoint(device, range, (device.kind == DeviceKind::Solar).then_some(cap))
     });
-    let of_bus = |(site, Extremes { voltage_pu: [low, high], current_pu }): (&Site, Extremes)| {
-        Limit::ALL.map(|kind| {
-            let magnitude = match kind {
-                Limit::VoltageHigh => high,
-                Limit::VoltageLow => low,
-                _ => current_pu,
-            };
-            site.limit_cost(kind)
-                .map_or(f64::NEG_INFINITY, |cost| kind.excess(cost.limit.at, magnitude) / kind.tolerance())
-        })
-    };
-    Some(problem.sites().iter().zip(problem.enclose(&Vec::from_iter(ranges))?).map(of_bus).collect())
+    problem.enclose(&Vec::from_iter(ranges))
 }
 
 fn worst_session(proofs: &[Proof], caps: &[f64]) -> (usize, f64) {

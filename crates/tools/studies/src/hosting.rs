@@ -1,10 +1,10 @@
 //! By what factor every solar plant of a tree could grow, found by bisection over the case's sessions.
 
-use crate::{StudyError, Sunny, sunny_trees};
+use crate::{StudyError, Sunny, sunny_trees, usable_sun_mw};
 use feederwide_central::{optimum, violation};
 use feederwide_grid::progress::Progress;
-use feederwide_grid::{Case, Problem};
-use feederwide_model::{BusId, DeviceKind, KW_PER_MW, Power, Session, Violation};
+use feederwide_grid::{Case, LimitExcess, Problem};
+use feederwide_model::{BusId, Device, DeviceKind, KW_PER_MW, Power, Session, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -46,6 +46,12 @@ pub fn hosting_capacity(
     }
     let (trees, mut rows) = (sunny_trees(case)?, Vec::new());
     for (Sunny { tree, sessions }, control) in trees.iter().flat_map(|tree| [(tree, false), (tree, true)]) {
+        // A car that is planned for may be full, or may wait for a cheaper hour.
+        let is_car = |&index: &usize| case.storage(index).is_some_and(|own| own.due_hour.is_some());
+        let cars = tree.devices.clone().filter(is_car).map(|index| (index - tree.devices.start, 0.0));
+        let idle =
+            Vec::from_iter(sessions.iter().map(|(session, own)| (*session, own.with_fixed(cars.clone()))));
+        let sessions = &Vec::from_iter(idle.iter().map(|(session, own)| (*session, own.problem())));
         let (mut low, mut high) = (GREATEST_FACTOR.recip(), GREATEST_FACTOR);
         let (mut hosted, mut limit) = ((0.0, 0.0), format!("none, up to {GREATEST_FACTOR} times as much"));
         let mut factor = 1.0;
@@ -74,54 +80,74 @@ pub fn hosting_capacity(
     Ok(rows)
 }
 
-/// A limit that is broken without any sun counts only if the sun makes that worse.
 fn without_control(sessions: &[(Session, Problem)], factor: f64) -> Trial {
-    let broken = |&(session, problem): &(Session, Problem)| {
-        let [dark, grown] = [1e-9, factor].map(|factor| problem.with_more_solar(factor));
-        let [dark, grown] = [dark.problem(), grown.problem()];
-        let found = grown.violations(&grown.preferred_setpoints());
-        if found.is_empty() {
-            let collapses = |own: Problem| own.power_flow(&own.preferred_setpoints()).is_none();
-            return (collapses(grown) && !collapses(dark))
-                .then(|| format!("session {session}: the voltage collapses"));
-        }
-        let anyway = dark.violations(&dark.preferred_setpoints());
-        let is_old = |one: &Violation| {
-            let same = anyway.iter().find(|old| (old.bus, old.limit) == (one.bus, one.limit));
-            same.is_some_and(|old| one.tolerances() <= old.tolerances().saturating_add(1))
-        };
-        found.into_iter().find(|one| !is_old(one)).map(|violation| format!("session {session}: {violation}"))
+    let harmed = |&(session, problem): &(Session, Problem)| {
+        Some(format!("session {session}: {}", harm_without_control(problem, factor)?))
     };
-    sessions.par_iter().find_map_first(broken).map_or(Ok(0.0), Err)
+    sessions.par_iter().find_map_first(harmed).map_or(Ok(0.0), Err)
 }
 
-/// A session that has no solution without any sun does not count.
+/// A limit of a phase that is broken without any sun counts only if the sun makes that worse.
+fn harm_without_control(problem: Problem, factor: f64) -> Option<String> {
+    let excesses = |factor| {
+        let grown = problem.with_more_solar(factor);
+        grown.problem().excesses(&unsteered(&grown.problem()))
+    };
+    let Some(found) = excesses(factor) else { return Some("the voltage collapses".to_owned()) };
+    let anyway = excesses(1e-9).unwrap_or_default();
+    let is_harm = |(place, own): &(usize, LimitExcess)| {
+        own.tolerances > 1.0 + anyway.get(*place).map_or(0.0, |dark| dark.tolerances.max(0.0))
+    };
+    let harms = found.into_iter().enumerate().filter(is_harm).map(|(_, own)| own);
+    let worst = harms.max_by(|a, b| a.tolerances.total_cmp(&b.tolerances))?;
+    Some(Violation::new(problem.sites()[worst.at].bus, worst.kind, worst.amount).to_string())
+}
+
+/// What the devices prefer, with no inverter beyond its rating.
+fn unsteered(problem: &Problem) -> Vec<Power> {
+    let cut = |((_, device, _), at): ((_, &Device, _), Power)| {
+        let share = if at.p > device.most_p() { device.most_p() / at.p } else { 1.0 };
+        Power { p: share * at.p, q: share * at.q }
+    };
+    problem.devices().zip(problem.preferred_setpoints()).map(cut).collect()
+}
+
+/// A session that has no solution even without sun would fail, so it counts as one without control.
 fn with_control(sessions: &[(Session, Problem)], factor: f64) -> Result<Trial, StudyError> {
     let curtailed_mw = |&(session, problem): &(Session, Problem)| {
         let stalled = |why| StudyError::Stalled(session, why);
-        let grown = problem.with_more_solar(factor);
-        let grown = grown.problem();
-        if grown.assess(&grown.preferred_setpoints()).worst_excess <= 0.0 {
+        let blame = |own: &Problem| {
+            let found = violation(own).map_err(stalled)?;
+            Ok::<_, StudyError>(found.map_or("the voltage collapses".into(), |one| one.to_string()))
+        };
+        let [grown, dark] = [factor, 1e-3].map(|factor| problem.with_more_solar(factor));
+        let [grown, dark] = [grown.problem(), dark.problem()];
+        if grown.assess(&unsteered(&grown)).worst_excess <= 0.0 {
             return Ok(Ok(0.0));
         }
         let why = match optimum(&grown).map_err(stalled)? {
-            Some(found) if found.is_exact => {
-                return Ok(Ok(grown.solar_available_mw() - taken_mw(&grown, &found.setpoints)));
+            Some(found) if found.is_exact && grown.assess(&found.setpoints).worst_excess <= 1.0 => {
+                return Ok(Ok(usable_mw(&grown) - taken_mw(&grown, &found.setpoints)));
             }
             Some(_) => "the relaxation is inexact, so the session would fail. A higher loss_price may help"
                 .to_owned(),
-            None if optimum(&problem.with_more_solar(1e-3).problem()).map_err(stalled)?.is_none() => {
-                return Ok(Ok(0.0));
-            }
-            None => violation(&grown)
-                .map_err(stalled)?
-                .map_or("the voltage collapses".into(), |one| one.to_string()),
+            None if optimum(&dark).map_err(stalled)?.is_some() => blame(&grown)?,
+            None => match harm_without_control(problem, factor) {
+                Some(harm) => {
+                    format!("{harm}, and it steers nothing, since even without sun {}", blame(&dark)?)
+                }
+                None => return Ok(Ok(0.0)),
+            },
         };
         Ok(Err(format!("session {session}: {why}")))
     };
     let each: Vec<Trial> = sessions.par_iter().map(curtailed_mw).collect::<Result<_, StudyError>>()?;
-    let available_mw = factor * sessions.iter().map(|(_, problem)| problem.solar_available_mw()).sum::<f64>();
-    Ok(each.into_iter().sum::<Trial>().map(|curtailed_mw| curtailed_mw / available_mw))
+    let available_mw = factor * sessions.iter().map(|(_, problem)| usable_mw(problem)).sum::<f64>();
+    Ok(each.into_iter().sum::<Trial>().map(|curtailed_mw| curtailed_mw / available_mw.max(f64::MIN_POSITIVE)))
+}
+
+fn usable_mw(problem: &Problem) -> f64 {
+    problem.devices().map(|(_, device, range)| usable_sun_mw(device, range)).sum()
 }
 
 fn taken_mw(problem: &Problem, setpoints: &[Power]) -> f64 {

@@ -10,7 +10,7 @@ pub use hosting::{HostingRow, hosting_capacity};
 use feederwide_central::Stalled;
 use feederwide_grid::progress::Cancelled;
 use feederwide_grid::{Case, Problem, Tree};
-use feederwide_model::Session;
+use feederwide_model::{Device, DeviceKind, DeviceRange, Session};
 
 /// Why a study has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -43,4 +43,9 @@ fn sunny_trees(case: &Case) -> Result<Vec<Sunny<'_>>, StudyError> {
         return Err(StudyError::Unfit("no solar device has any sun in the case's sessions".into()));
     }
     Ok(trees)
+}
+
+/// What a solar plant gives if nothing but its own limits holds it back.
+fn usable_sun_mw(device: &Device, range: DeviceRange) -> f64 {
+    if device.kind == DeviceKind::Solar { range.p_ref.min(range.p_max).min(device.most_p()) } else { 0.0 }
 }

@@ -3,7 +3,7 @@
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_grid::{Case, Problem};
-use feederwide_model::{DeviceKind, InjectionRange, Power, Session};
+use feederwide_model::{DeviceKind, InjectionRange, Limit, Power, Session};
 use feederwide_studies::{hosting_capacity, safe_fallbacks};
 
 fn noon(seed: u64, is_unbalanced: bool) -> Case {
@@ -39,19 +39,11 @@ fn no_corner_of_the_ranges_leaves_their_enclosure() {
         });
         let ranges = Vec::from_iter(ranges);
         let bounds = problem.enclose(&ranges).unwrap();
-        for bus in [1, 20, 39] {
-            let voltages = |at: &[Power]| {
-                let flow = problem.power_flow(at).unwrap();
-                flow.phases.get(bus).map_or(vec![flow.v[bus].sqrt()], |own| own.limited.clone()).into_iter()
-            };
-            let low = -worst(&ranges, |at| -voltages(at).fold(2.0, f64::min));
-            let high = worst(&ranges, |at| voltages(at).fold(0.0, f64::max));
-            let current = worst(&ranges, |at| problem.power_flow(at).unwrap().l[bus].sqrt());
-            let ([least, most], greatest) = (bounds[bus].voltage_pu, bounds[bus].current_pu);
-            assert!(
-                least <= low + 1e-9 && high <= most + 1e-9 && current <= greatest + 1e-9,
-                "seed {seed}, bus {bus}"
-            );
+        let watched = bounds.iter().enumerate().filter(|(_, bound)| [1, 20, 39].contains(&bound.at));
+        assert!(watched.clone().filter(|(_, bound)| bound.kind == Limit::Current).count() >= 3);
+        for (place, bound) in watched {
+            let found = worst(&ranges, |at| problem.excesses(at).unwrap()[place].amount);
+            assert!(found <= bound.amount + 1e-9, "seed {seed}: {found} is beyond {bound:?}");
         }
     }
 }

@@ -6,8 +6,9 @@
 
 use super::polygon::Polygon;
 use super::{Bus, Square, Triple, settle};
-use crate::Problem;
-use feederwide_model::{Complex, Consumption, InjectionRange, Leg, MOST_PHASES, Power};
+use crate::{LimitExcess, Problem};
+use feederwide_model::{Complex, Consumption, InjectionRange, Leg, Limit, MOST_PHASES, Power};
+use std::f64::consts::TAU;
 
 const MOST_SWEEPS: usize = 60;
 /// Each sweep tries a set this much larger than the last one found.
@@ -15,16 +16,19 @@ const GROWTH: f64 = 1.01;
 const ONLY_LEG: Leg = Leg { from: 0, to: None, nominal: 1.0 };
 
 /// Those of each phase, and of their sum. Behind a delta winding the currents' sum stays 0, however much each moves.
-type Deviations = [Polygon; MOST_PHASES + 1];
-const NONE: Deviations = [Polygon::POINT; MOST_PHASES + 1];
+///
+/// The last is added to every phase, turned by the [`rotation`]. A three-phase device moves all its phases together, and
+/// that meets far less impedance than moving one alone.
+type Deviations = [Polygon; BALANCED + 1];
+const BALANCED: usize = MOST_PHASES + 1;
+const NONE: Deviations = [Polygon::POINT; BALANCED + 1];
 
-/// How far the limited magnitudes of one bus can go, over all its phases.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Extremes {
-    /// The least and the greatest voltage.
-    pub voltage_pu: [f64; 2],
-    /// The greatest current in its line.
-    pub current_pu: f64,
+/// How far the powers at one bus can be from the middle.
+struct Powers {
+    /// For each leg, from the devices that have no other.
+    of_legs: Vec<Polygon>,
+    /// For each other device: its legs, and the one deviation that they all have.
+    shared: Vec<(Vec<usize>, Polygon)>,
 }
 
 /// The magnitudes of one leg, for each of [`Limit::ALL`](feederwide_model::Limit::ALL).
@@ -41,18 +45,44 @@ pub struct LegExtremes {
 }
 
 impl Problem<'_> {
-    /// The extremes of each bus, if each device may do anything in its range. Nothing if no bound is found, as near collapse.
-    pub fn enclose(&self, ranges: &[InjectionRange]) -> Option<Vec<Extremes>> {
+    /// A bound on each of the [`excesses`](Self::excesses), if each device may do anything in its range. Nothing if none
+    /// is found, as near collapse.
+    pub fn enclose(&self, ranges: &[InjectionRange]) -> Option<Vec<LimitExcess>> {
         let (buses, voltages, currents) = self.deviations(ranges)?;
-        Some(buses.iter().zip(voltages.iter().zip(&currents)).map(extremes).collect())
+        let magnitudes = |at: usize, kind| {
+            let bus = &buses[at];
+            let voltage = |leg: &Leg| {
+                let ends = across(leg, &voltages[at]).lengths_about(leg.voltage(bus.voltage.as_slice()));
+                ends[usize::from(kind == Limit::VoltageHigh)] / leg.nominal
+            };
+            let current = |phase| of_phase(phase, &currents[at]).lengths_about(bus.current[phase])[1];
+            match kind {
+                Limit::Current => phases_of(bus).map(current).collect(),
+                _ => bus.limited.iter().map(voltage).collect(),
+            }
+        };
+        let flow_mw = |at: usize, kind: Limit| {
+            let bus = &buses[at];
+            let reach = |phase| {
+                let [voltage, current] = [&voltages[at], &currents[at]].map(|own| of_phase(phase, own));
+                let along = |own: Polygon, other: Complex| {
+                    other.norm() * (other.norm() - own.lengths_about(other)[0])
+                };
+                along(current, bus.voltage[phase])
+                    + along(voltage, bus.current[phase])
+                    + voltage.radius() * current.radius()
+            };
+            bus.voltage.dotc(&bus.current).re + kind.sign() * phases_of(bus).map(reach).sum::<f64>()
+        };
+        Some(self.excesses_of(magnitudes, flow_mw))
     }
 
-    /// The same for each leg of each bus, beside what it has at the ranges' expected points.
+    /// Bounds on the magnitudes of each leg of each bus, beside what it has at the ranges' expected points.
     pub fn enclose_legs(&self, ranges: &[InjectionRange]) -> Option<Vec<Vec<LegExtremes>>> {
         let (buses, voltages, currents) = self.deviations(ranges)?;
         let expected = self.settled(&Vec::from_iter(ranges.iter().map(|range| range.expected)))?;
         let of_leg = |at: usize, &leg: &Leg| {
-            let (voltage, current) = (across(&leg, &voltages[at]), currents[at][leg.from]);
+            let (voltage, current) = (across(&leg, &voltages[at]), of_phase(leg.from, &currents[at]));
             let [low, high] = voltage.lengths_about(leg.voltage(buses[at].voltage.as_slice()));
             let likely = leg.voltage(expected[at].voltage.as_slice()).norm() / leg.nominal;
             let width = 2.0 * voltage.radius() / leg.nominal;
@@ -123,10 +153,10 @@ impl Problem<'_> {
         std::iter::once((0, Complex::ZERO)).chain(lines).zip(nets).map(build).collect()
     }
 
-    /// For each leg of each bus, how far its power can be from the middle.
-    fn power_deviations(&self, buses: &[Bus], mut ranges: &[InjectionRange]) -> Vec<Vec<Polygon>> {
+    fn power_deviations(&self, buses: &[Bus], mut ranges: &[InjectionRange]) -> Vec<Powers> {
         let of_bus = |(at, bus): (usize, &Bus)| {
-            let (site, mut powers) = (&self.sites()[at], vec![Polygon::POINT; bus.legs.len()]);
+            let site = &self.sites()[at];
+            let mut powers = Powers { of_legs: vec![Polygon::POINT; bus.legs.len()], shared: Vec::new() };
             let of_device = match &site.wiring {
                 Some(wiring) => wiring.legs(&site.devices, self.phase_loads(at)).of_device,
                 None => vec![vec![0]; site.devices.len()],
@@ -134,11 +164,15 @@ impl Problem<'_> {
             for (range, legs) in
                 ranges.split_off(..site.devices.len()).unwrap_or_default().iter().zip(of_device)
             {
+                let mut each = Polygon::POINT;
                 for end in [[1.0, 0.5, 0.5], [0.5, 1.0, 0.5], [0.5, 0.5, 1.0]].map(|shares| range.at(shares))
                 {
                     let segment = Polygon::segment(Complex::from(end) - Complex::from(range.at([0.5; 3])));
-                    legs.iter()
-                        .for_each(|&leg| powers[leg].add((legs.len() as f64).recip().into(), &segment));
+                    each.add((legs.len() as f64).recip().into(), &segment);
+                }
+                match legs[..] {
+                    [only] => powers.of_legs[only].add(Complex::ONE, &each),
+                    _ => powers.shared.push((legs, each)),
                 }
             }
             powers
@@ -150,22 +184,36 @@ impl Problem<'_> {
 /// The deviations of the voltages and of the currents that follow from those of the `powers` and of the voltages `tried`.
 fn sweep(
     buses: &[Bus],
-    powers: &[Vec<Polygon>],
+    powers: &[Powers],
     tried: &[Deviations],
 ) -> Option<(Vec<Deviations>, Vec<Deviations>)> {
     let (mut voltages, mut currents) = (vec![NONE; buses.len()], vec![NONE; buses.len()]);
-    for (at, bus) in buses.iter().enumerate().skip(1).rev() {
-        let mut own = currents[at];
+    for (at, bus) in buses.iter().enumerate().rev() {
+        let (mut own, Powers { of_legs, shared }) = (currents[at], &powers[at]);
         add_product(&mut own, &bus.shunt, &tried[at]);
-        for ((leg, net), &power) in bus.legs.iter().zip(&powers[at]) {
-            let drawn =
-                leg_current(net, leg.voltage(bus.voltage.as_slice()), power, &across(leg, &tried[at]))?;
+        let mut shared_radii = vec![0.0; bus.legs.len()];
+        for (legs, power) in shared {
+            let mut weights = Triple::zeros();
+            for &place in legs {
+                let (leg, _) = &bus.legs[place];
+                let weight = leg.voltage(bus.voltage.as_slice()).inv().conj();
+                weights[leg.from] += weight;
+                leg.to.into_iter().for_each(|to| weights[to] -= weight);
+                shared_radii[place] += power.radius();
+            }
+            add_along(&mut own, weights, &power.conjugate());
+        }
+        for (((leg, net), &power), shared_radius) in bus.legs.iter().zip(of_legs).zip(shared_radii) {
+            let (centre, voltage) = (leg.voltage(bus.voltage.as_slice()), across(leg, &tried[at]));
+            let drawn = leg_current(net, centre, power, shared_radius, &voltage)?;
             [leg.from, leg.to.unwrap_or(MOST_PHASES)]
                 .into_iter()
                 .for_each(|phase| own[phase].add(Complex::ONE, &drawn));
         }
         currents[at] = own;
-        add_product(&mut currents[bus.parent], &bus.ratio.transpose(), &own);
+        if at > 0 {
+            add_product(&mut currents[bus.parent], &bus.ratio.transpose(), &own);
+        }
     }
     for (at, bus) in buses.iter().enumerate().skip(1) {
         let above = voltages[bus.parent];
@@ -176,7 +224,14 @@ fn sweep(
 }
 
 /// The deviation of `conj(s / u)` about the voltage `u`: its part that is linear in those of `s` and `u`, and a disc for the rest.
-fn leg_current(net: &Consumption, u: Complex, mut power: Polygon, voltage: &Polygon) -> Option<Polygon> {
+/// The linear part of the power that it shares with other legs is left out.
+fn leg_current(
+    net: &Consumption,
+    u: Complex,
+    mut power: Polygon,
+    shared_radius: f64,
+    voltage: &Polygon,
+) -> Option<Polygon> {
     let (length, ends) = (u.norm(), voltage.lengths_about(u));
     for term in net.varying() {
         let changes = ends.map(|end| term.at(end) - term.at(length));
@@ -186,13 +241,13 @@ fn leg_current(net: &Consumption, u: Complex, mut power: Polygon, voltage: &Poly
     let mut current = Polygon::POINT;
     current.add(u.inv(), &power);
     current.add(net.at(length) / (u * u), voltage);
-    current.add_disc(current.radius() * voltage.radius() / ends[0]);
+    current.add_disc((current.radius() + shared_radius / length) * voltage.radius() / ends[0]);
     (ends[0] > length / 2.0).then(|| current.conjugate())
 }
 
 fn add_product(sums: &mut Deviations, matrix: &Square, deviations: &Deviations) {
     let radii = deviations.map(|own| own.radius());
-    for (row, sum) in matrix.row_iter().map(Into::into).chain([matrix.row_sum()]).zip(sums) {
+    for (row, sum) in matrix.row_iter().map(Into::into).chain([matrix.row_sum()]).zip(&mut *sums) {
         // What the weights have in common may be put on the phases' sum instead.
         let weights = |common: Complex| [row[0] - common, row[1] - common, row[2] - common, common];
         let reach = |weights: &[Complex; 4]| {
@@ -200,26 +255,43 @@ fn add_product(sums: &mut Deviations, matrix: &Square, deviations: &Deviations) 
         };
         let choices = [Complex::ZERO, row[0], row[1], row[2]].map(weights);
         let tightest = choices.into_iter().min_by(|a, b| reach(a).total_cmp(&reach(b))).unwrap_or(choices[0]);
-        for at in (0..radii.len()).filter(|&at| radii[at] > 0.0) {
+        for at in (0..BALANCED).filter(|&at| radii[at] > 0.0) {
             sum.add(tightest[at], &deviations[at]);
         }
     }
+    if radii[BALANCED] > 0.0 {
+        add_along(sums, matrix * rotation(), &deviations[BALANCED]);
+    }
 }
 
-fn across(leg: &Leg, voltages: &Deviations) -> Polygon {
-    let mut sum = voltages[leg.from];
-    leg.to.into_iter().for_each(|to| sum.add(Complex::ONE, &voltages[to]));
+/// Three phasors of length 1 in the usual sequence.
+fn rotation() -> Triple {
+    Triple::from_fn(|phase, _| Complex::from_polar(1.0, -TAU * phase as f64 / 3.0))
+}
+
+/// Adds these `weights` times any one point of a `polygon`. If they are nearly balanced, only the rest is taken phase by phase.
+fn add_along(sums: &mut Deviations, weights: Triple, polygon: &Polygon) {
+    let nearest = rotation().dotc(&weights) / 3.0;
+    let is_balanced = (weights - rotation() * nearest).norm() < weights.norm() / 3.0;
+    let balanced = if is_balanced { nearest } else { Complex::ZERO };
+    let rest = weights - rotation() * balanced;
+    let weights = rest.iter().copied().chain([rest.sum(), balanced]);
+    sums.iter_mut().zip(weights).for_each(|(sum, weight)| sum.add(weight, polygon));
+}
+
+fn across(leg: &Leg, deviations: &Deviations) -> Polygon {
+    let mut sum = deviations[leg.from];
+    leg.to.into_iter().for_each(|to| sum.add(Complex::ONE, &deviations[to]));
+    if deviations[BALANCED].radius() > 0.0 {
+        sum.add(leg.voltage(rotation().as_slice()), &deviations[BALANCED]);
+    }
     sum
 }
 
-fn extremes((bus, (voltages, currents)): (&Bus, (&Deviations, &Deviations))) -> Extremes {
-    let lengths = |leg: &Leg| {
-        across(leg, voltages).lengths_about(leg.voltage(bus.voltage.as_slice())).map(|end| end / leg.nominal)
-    };
-    let widest = |a: [f64; 2], b: [f64; 2]| [a[0].min(b[0]), a[1].max(b[1])];
-    let greatest = currents.iter().zip(&bus.current).map(|(own, &centre)| own.lengths_about(centre)[1]);
-    Extremes {
-        voltage_pu: bus.limited.iter().map(lengths).fold([f64::MAX, 0.0], widest),
-        current_pu: greatest.fold(0.0, f64::max),
-    }
+fn of_phase(phase: usize, deviations: &Deviations) -> Polygon {
+    across(&Leg { from: phase, ..ONLY_LEG }, deviations)
+}
+
+fn phases_of(bus: &Bus) -> impl Iterator<Item = usize> {
+    (0..MOST_PHASES).filter(|&phase| bus.voltage[phase] != Complex::ZERO)
 }

@@ -7,7 +7,7 @@
 mod enclosure;
 mod polygon;
 
-pub use enclosure::{Extremes, LegExtremes};
+pub use enclosure::LegExtremes;
 
 use crate::{PowerFlow, Problem};
 use feederwide_model::{Complex, Consumption, Leg, MOST_PHASES, Phasors, Power, Site, Wiring};
