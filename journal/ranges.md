@@ -255,3 +255,18 @@ The plant has its own physics, and every simulated run checks at each change of 
 | a fallback curve | in the range beside a declared excess | 44% of the rating for every silent inverter |
 
 Only the choices that were taken were built. The files in [bugs](bugs) have what each cost.
+
+These are six sessions on 300 buses (`generate --depth 25 --start 11 --fallback-kw 1.5`), with `devices-lost-at-each-forecast.toml`. That is the worst case for held setpoints.
+
+| seeds 8151 and 8152 | money | curtailed, in kWh | seconds outside the limits | devices served under a mark, of 1,113 |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 18.62, 17.39 | 78, 80 | 206, 219 | 0, 0 |
+| physical ranges | 18.90, 17.65 | 80, 84 | 134, 172 | 362, 911 |
+
+All sessions were applied in time. The new marks are mostly on voltages beside a held setpoint, which no commit used to cover. Whether each is needed was not checked. The two rows also differ in their plants.
+
+### Still open
+
+- **A tree without any commit** takes a device that has been silent since the start to hold nothing. That is wrong for one timer's length, if every disk was just lost too. Such a tree looks like a new fleet, whose first session would otherwise keep room for whole ratings.
+- **The buses that wait for a silent device** are released for up to 50 s, while the commit counts on their setpoints. As buffers they would lose a whole period.
+- **A battery runs empty while sessions fail.** Any power but 0 empties it in some time, and a failed session may change nothing. Ramping it down first would only bring the same unproved state sooner.

@@ -253,7 +253,7 @@ def with_capacitor(mvar):
     pp.create_load(net, 2, 3, 1)
     pp.create_shunt(net, 2, -mvar)
     pp.create_sgen(net, 2, 0, sn_mva=6, controllable=True, max_p_mw=6, min_q_mvar=0, max_q_mvar=0)
-    noon = {("load", "p_mw"): 1.5, ("load", "q_mvar"): mvar - 0.2}
+    noon = {("load", "p_mw"): 1.5, ("load", "q_mvar"): mvar - 0.2, ("sgen", "p_mw"): 6.0}
     return net, {"profiles": {key: pd.DataFrame([mw, mw]) for key, mw in noon.items()}, "step_min": 60, "sessions": 1, "curves_and_margins": False}
 
 

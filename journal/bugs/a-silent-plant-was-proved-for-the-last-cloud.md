@@ -6,7 +6,7 @@ Found by judging commits on real processes by a separate power flow.
 
 **Cause.** The plan replaced `p_kw`, which is also the top of a silent plant's range.
 
-**Fix.** A planned row keeps its clear sky in `clear_sky_kw`. The range reaches that, and the plant is still expected at the plan.
+**Fix.** A planned row keeps its clear sky in `unattended_kw`. The range reaches that, and the plant is still expected at the plan.
 
 **Cost.** Room for a clear sky on a dull day, unless a cap counts. A node of 0.3.0 refuses the field, so the hosts are upgraded before the publisher.
 

@@ -11,6 +11,7 @@ def for_high_sun(rows: pd.DataFrame, readings: pd.DataFrame, unix_s: float) -> p
     """One session's `rows` for a clear sky, with each solar plant at its highest share of that in the 30 minutes up to `unix_s`.
 
     `readings` has the columns of a host's history, of which it needs `unix_s`, `device` and `p_kw`. See docs/operate/publishing.md.
+    A plant that is planned for less keeps its clear sky as `unattended_kw`.
     """
     is_device = rows.device.notna()
     clear = dict(zip(map(int, rows.device[is_device]), rows.loc[is_device, RANGE].to_numpy(float).tolist(), strict=True))
@@ -19,5 +20,6 @@ def for_high_sun(rows: pd.DataFrame, readings: pd.DataFrame, unix_s: float) -> p
     with _tables.as_files({"readings": readings.astype({"device": "Int64"})}) as folder:
         planned = clear | _native.high_sun(clear, folder / "readings.csv", unix_s)
     rows = rows.astype(dict.fromkeys(RANGE, float))
+    clear_kw = rows.p_kw.copy()
     rows.loc[is_device, RANGE] = list(planned.values())
-    return rows
+    return rows.assign(unattended_kw=clear_kw.where(rows.p_kw < clear_kw))

@@ -3,6 +3,8 @@
 use crate::host::{Host, run_session};
 use crate::publish::publish;
 use crate::support::{Bench, Running, assert_says, unix_s, wait_until};
+use feederwide_node::{Heading, Row, Submission};
+use feederwide_publish::{Fleet, SunSources, clients_of, plan_for_high_sun};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -265,4 +267,32 @@ fn a_plant_whose_host_has_fallen_silent_is_planned_from_the_readings_that_it_gav
     let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 2)), 1);
     assert_says(&said, "1 hosts gave no history");
     assert_says(&said, &format!("\n{} of them stay capped", rows.len()));
+}
+
+#[test]
+fn a_missing_history_changes_only_solar_plants_and_only_if_their_host_keeps_one() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    let fleet = Fleet::read(&bench.path("bundles")).unwrap();
+    let given =
+        Submission::from_csv(&Heading::default(), bench.read("case/forecast.csv").as_bytes()).unwrap();
+    let changed_rows = || {
+        let mut table = given.clone();
+        let clients = clients_of(
+            &fleet,
+            &bench.path("bundles"),
+            &feederwide_client::Transport::trusting(None).unwrap(),
+        )
+        .unwrap();
+        let sources = SunSources { files: &[], hosts: Some(&clients), earlier: Default::default() };
+        plan_for_high_sun(&fleet, &mut table, sources, unix_s()).unwrap();
+        Vec::from_iter(table.rows.into_iter().filter(|row| !given.rows.contains(row)))
+    };
+    let while_down = changed_rows();
+    let is_plant = |row: &Row| row.device.is_some_and(|device| fleet.solar.contains(&device));
+    assert!(!while_down.is_empty() && while_down.iter().all(is_plant), "{while_down:?}");
+
+    host.edit("node.toml", |text| text + "\n[history]\nkeep_s = 0\n");
+    host.start();
+    assert_eq!(changed_rows(), []);
 }

@@ -14,6 +14,8 @@ pub struct DeviceFacts {
     pub limits: Capability,
     /// The least and the most that it has been measured to inject while it would not obey, or else what it now injects without a setpoint.
     pub seen: Option<[Power; 2]>,
+    /// Whether a curve that is not the node's sets its reactive power while it has no setpoint.
+    pub has_foreign_curve: bool,
     /// The older setpoint that it may still hold, since it cannot be released.
     pub lingering: Option<Lingering>,
     /// Whether it may keep that for longer than its neighbours can wait.
@@ -46,6 +48,7 @@ impl From<DeviceCondition> for DeviceFacts {
             cap_mw: None,
             limits,
             seen: None,
+            has_foreign_curve: false,
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,

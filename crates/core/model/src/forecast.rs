@@ -67,8 +67,8 @@ pub struct Forecast {
     /// What is asked of the real power that arrives at the bus. A saved solver is given it again.
     #[serde(skip)]
     pub flow_limit: Option<crate::FlowLimit>,
-    /// For devices by their places, what they may do without a setpoint in place of `p_ref`. That is the clear sky of a plant
-    /// which is planned for less, or 0 for a battery which is full or empty. A solver has no use for it.
+    /// For devices by their places, what they may do without a setpoint in place of `p_ref`. That is more for a plant or a car
+    /// which is planned for less, and 0 for a battery which is full or empty. A solver has no use for it.
     #[serde(skip)]
     pub unattended_mw: BTreeMap<usize, f64>,
 }

@@ -38,6 +38,9 @@ pub struct Resolution {
     /// Whether, without a setpoint, it may follow another curve than the fallback that its site gives it.
     #[serde(default)]
     pub keeps_other_curve: bool,
+    /// Whether a curve that is not the node's sets its reactive power while it has no setpoint.
+    #[serde(default)]
+    pub has_foreign_curve: bool,
     /// What the device can really give, which may be less than its registers take and its case says.
     pub capability: Capability,
     /// The least power factor that it publishes.

@@ -136,13 +136,19 @@ impl Violation {
         // A quotient prints as the short decimal that it stands for.
         f64::from(self.tolerances.0) / self.limit.tolerance().recip()
     }
+
+    /// If that was declared, the excess that is proved not to be passed. The proof has its tolerance on top.
+    pub fn proved_excess(self) -> f64 {
+        (f64::from(self.tolerances.0) + 1.0) / self.limit.tolerance().recip()
+    }
 }
 
 /// The alternate form, `{:#}`, is for one that was declared, and so is an upper bound.
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (bus, excess) = (self.bus, self.excess());
-        let is = if f.alternate() { "may be up to" } else { "stays" };
+        let bus = self.bus;
+        let (is, excess) =
+            if f.alternate() { ("may be up to", self.proved_excess()) } else { ("stays", self.excess()) };
         match self.limit {
             Limit::VoltageHigh => write!(f, "the voltage at bus {bus} {is} {excess:.3} pu above its limit"),
             Limit::VoltageLow => write!(f, "the voltage at bus {bus} {is} {excess:.3} pu below its limit"),
@@ -158,5 +164,22 @@ impl fmt::Display for Violation {
                 )
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Line, Site};
+
+    #[test]
+    fn a_mark_shows_all_that_the_proof_allows() {
+        let line = Some(Line { r_pu: 0.1, x_pu: 0.1, i_max_pu: None });
+        let cost =
+            Site { line, v_max_pu: 1.05, ..Site::new(BusId(1)) }.limit_cost(Limit::VoltageHigh).unwrap();
+        let mark = Violation::new(BusId(1), Limit::VoltageHigh, 0.003);
+        let allowed_pu = cost.bound_for_ranges(Reach::Kept, Reach::Beyond(mark.tolerances()), 0.99);
+        assert!(allowed_pu < 1.05 + mark.proved_excess());
+        assert!(format!("{mark:#}").contains("up to 0.004 pu"));
     }
 }

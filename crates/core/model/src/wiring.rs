@@ -297,7 +297,20 @@ impl Wiring {
     /// Checks that `part` fits this bus, beside the `earlier` parts of the same session. The text of an error
     /// follows "bus 7 ".
     pub fn check_load(&self, part: &PhaseLoad, earlier: &[PhaseLoad]) -> Result<(), String> {
-        part.check(&self.phases, self.branch.is_none(), earlier)
+        part.check(&self.phases, self.branch.is_none(), earlier)?;
+        self.check_tap(part)
+    }
+
+    /// Refuses a `part` that moves a commanded regulator's phase, since the two taps would multiply.
+    pub fn check_tap(&self, part: &PhaseLoad) -> Result<(), String> {
+        let mut regulators = self.steppers.iter().filter(|one| one.kind == StepperKind::Regulator);
+        let doubled = regulators.find(|one| {
+            part.tap_pu.is_some_and(|tap_pu| tap_pu != 1.0)
+                && part.connection.legs().iter().any(|leg| one.connection.legs().contains(leg))
+        });
+        doubled.map_or(Ok(()), |one| {
+            Err(format!("has a tap_pu for phase {}, but its regulator {} is commanded, and is read by the node: leave that cell empty", part.connection, one.id))
+        })
     }
 
     /// Checks that this is a whole and finite circuit for `site`, as one from a file might not be.

@@ -157,6 +157,7 @@ impl Controls {
                 q,
                 lacks_curves: curved.is_none(),
                 keeps_other_curve,
+                has_foreign_curve: self.rivals.has_curve,
                 capability,
                 cone: self.cone,
                 half_circle: self.half_circle,

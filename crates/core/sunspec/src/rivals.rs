@@ -30,6 +30,8 @@ pub(crate) struct Rivals {
     pub switches: Snapshot,
     /// The first of the others, for the operator.
     pub conflict: Option<String>,
+    /// Whether any of those is a curve.
+    pub has_curve: bool,
 }
 
 /// A constant power factor that is switched on.
@@ -73,6 +75,7 @@ impl Rivals {
         let power_factors = PowerFactor::all(unit, models).await?;
         let is_other = |ratio| power_factors.iter().any(|found| found.differs_from(ratio));
         let is_foreign = |is_on: bool, switch| is_on && !own.drives(switch);
+        let volt_var = is_foreign(volt_var, Register::of("Ena", models.at(), Model705::ENA));
         let conflicts = [
             (is_local, "local control (LocRemCtl of model 715)"),
             (
@@ -85,10 +88,7 @@ impl Rivals {
             ),
             (older_vars && device.q_per_p.is_some(), "a constant reactive power (VArPct_Ena)"),
             (device.q_per_p.is_some_and(is_other), "a constant power factor that is not its case's"),
-            (
-                is_foreign(volt_var, Register::of("Ena", models.at(), Model705::ENA)),
-                "a volt-var curve (model 705)",
-            ),
+            (volt_var, "a volt-var curve (model 705)"),
             (older_volt_var, "a volt-var curve (model 126)"),
             (watt_var, "a watt-var curve (model 712)"),
             (watt_pf, "a watt-power-factor curve (model 131)"),
@@ -98,6 +98,7 @@ impl Rivals {
         let displaced =
             power_factors.iter().map(|found| found.switch).chain(older_vars.then_some(older_switch));
         Ok(Self {
+            has_curve: volt_var || older_volt_var || watt_var || watt_pf,
             switches: displaced
                 .filter(|_| device.q_per_p.is_none())
                 .map(|switch| (switch, DISABLED))

@@ -30,6 +30,8 @@ pub struct DeviceRecord {
     pub is_handed_back: bool,
     /// Whether it has been driven as one without a revert timer, and so may hold a setpoint until it is handed back.
     pub is_untimed: bool,
+    /// Whether it was last found with a curve that is not the node's.
+    pub has_foreign_curve: bool,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -60,7 +62,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 40 has_foreign_curve };
 
     struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
 

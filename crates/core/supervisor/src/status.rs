@@ -151,6 +151,7 @@ impl Reporter {
             cap_mw: cap_mw.map(|mw| self.lifted_cap_mw.map_or(mw, |lifted_mw| lifted_mw.max(mw))),
             limits,
             seen: seen.or(self.unordered.seen()),
+            has_foreign_curve: self.record.has_foreign_curve,
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,
             is_handed_back: self.is_handed_back,

@@ -235,3 +235,12 @@ fn the_excess_that_is_named_is_the_least_by_which_an_unbalanced_feeder_s_limits_
     }
     assert!(infeasible >= 4, "{infeasible}");
 }
+
+#[test]
+fn a_lower_limit_of_zero_may_have_a_margin_or_a_price() {
+    let case = generate(&Recipe { buses: 4, depth: 2, sessions: 1, ..Recipe::default() }).unwrap();
+    let case = case.with_each_bus(|spec| spec.v_min_pu *= f64::from(spec.v_min_pu == spec.v_max_pu));
+    for case in [case.clone().with_margins(0.008, 0.0), case.under(feederwide_model::Policy::BestEffort)] {
+        assert!(optimum(&case.problem(&case.network().trees()[0], Session(1))).unwrap().is_some());
+    }
+}

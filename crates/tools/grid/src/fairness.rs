@@ -112,15 +112,20 @@ impl Losses {
             ))
         };
         let plants = Vec::from_iter(case.network().devices().iter().enumerate().filter_map(plant));
-        let worst = Worst::of(case, plants.iter().map(|&(_, bus, lost)| (bus, lost)));
         let (price, price_of_losses) = (forecast.energy_price, forecast.energy_price + forecast.loss_price);
+        // What a plant asks for the first of its sun that it gives up, and for the last.
+        let own_prices = |index: usize| {
+            let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
+            [sun_mw(&device, range), 0.0]
+                .map(|p| price - device.cost_p + 2.0 * device.cost_pp * (range.p_ref - p))
+        };
+        let worst =
+            Worst::of(case, plants.iter().map(|&(index, bus, lost)| (bus, lost, own_prices(index)[0])));
         let offer = |(index, bus, lost): (usize, usize, f64)| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
-            let sun = sun_mw(&device, range);
             // No price is above the plant's own, since it might then pay to waste power, and no session could be proved.
-            let [own, last] =
-                [sun, 0.0].map(|p| price - device.cost_p + 2.0 * device.cost_pp * (range.p_ref - p));
-            let first = (own * worst.discount(case, bus, lost)).max(LEAST_PRICE_SHARE * price_of_losses);
+            let (sun, [own, last]) = (sun_mw(&device, range), own_prices(index));
+            let first = (own * worst.discount(case, bus, lost, own)).max(LEAST_PRICE_SHARE * price_of_losses);
             let cost_pp = (last - first) / (2.0 * sun);
             let cost_p = price - first + 2.0 * cost_pp * (range.p_ref - sun);
             (first < own && sun > LEAST_SHARE * device.s_max_mva && !forecast.costs.contains_key(&index))
@@ -130,28 +135,41 @@ impl Losses {
     }
 }
 
-/// By bus index: the resistance from the source, and the plant at or below the bus that has lost the most.
+/// By bus index: the resistance from the source, and the plants at or below the bus that have lost the most.
 struct Worst {
     resistance: Vec<f64>,
-    /// Its share, and its own resistance from the source.
-    below: Vec<(f64, f64)>,
+    /// One for each doubling of the resistance, so that a far plant does not hide those that others can give way for.
+    below: Vec<BTreeMap<i32, Rival>>,
+}
+
+/// The worse off, the greater.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+struct Rival {
+    lost: f64,
+    /// From the source.
+    resistance: f64,
+    price: f64,
 }
 
 impl Worst {
-    /// Of plants at these buses that have lost these shares.
-    fn of(case: &Case, plants: impl Iterator<Item = (usize, f64)>) -> Self {
-        let (mut resistance, mut below) = (Vec::<f64>::new(), vec![(0.0, 0.0); case.sites().len()]);
+    /// Of plants at these buses that have lost these shares, and ask these prices.
+    fn of(case: &Case, plants: impl Iterator<Item = (usize, f64, f64)>) -> Self {
+        let (mut resistance, mut below) =
+            (Vec::<f64>::new(), vec![BTreeMap::<_, Rival>::new(); case.sites().len()]);
         for (bus, site) in case.sites().iter().enumerate() {
             resistance.push(
                 case.parent(bus).zip(site.line).map_or(0.0, |(parent, line)| resistance[parent] + line.r_pu),
             );
         }
-        for (bus, lost) in plants {
+        for (bus, lost, price) in plants {
+            let (plant, doublings) =
+                (Rival { lost, resistance: resistance[bus], price }, resistance[bus].log2().floor());
             for at in way_up(case, bus) {
-                if below[at] >= (lost, resistance[bus]) {
+                let worst = below[at].entry(doublings as i32).or_default();
+                if *worst >= plant {
                     break;
                 }
-                below[at] = (lost, resistance[bus]);
+                *worst = plant;
             }
         }
         Self { resistance, below }
@@ -160,14 +178,27 @@ impl Worst {
     /// The share of its own price that a plant asks. One that has lost half as much as another underbids that one.
     ///
     /// So the worst plant of an area asks its own price. A lower one would only make it lose sun that reactive power can save.
-    fn discount(&self, case: &Case, bus: usize, lost: f64) -> f64 {
-        let against = |at: usize| {
-            let (most_lost, effect) = (self.below[at].0, self.resistance[at] / self.below[at].1);
+    fn discount(&self, case: &Case, bus: usize, lost: f64, price: f64) -> f64 {
+        let against = |at: usize, rival: &Rival| {
+            let effect = self.resistance[at] / rival.resistance;
             // Behind a rating, all have the same effect.
             let worth = if (LEAST_EFFECT..=1.0).contains(&effect) { effect } else { 1.0 };
-            (UNDERBID * worth).powf((2.0 * (1.0 - lost / most_lost)).min(1.0))
+            let tariff = if lost < rival.lost && rival.price < price {
+                (rival.price / price).clamp(0.0, 1.0)
+            } else {
+                1.0
+            };
+            tariff * (UNDERBID * worth).powf((2.0 * (1.0 - lost / rival.lost)).min(1.0))
         };
-        way_up(case, bus).map(against).fold(1.0, f64::min)
+        let rivals = |at: usize| {
+            [0.0, LEAST_EFFECT].into_iter().filter_map(move |least_effect| {
+                let near = self.below[at]
+                    .values()
+                    .filter(|one| self.resistance[at] >= least_effect * one.resistance);
+                Some((at, near.reduce(|worst, one| if one > worst { one } else { worst })?))
+            })
+        };
+        way_up(case, bus).flat_map(rivals).map(|(at, rival)| against(at, rival)).fold(1.0, f64::min)
     }
 }
 

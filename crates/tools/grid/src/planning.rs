@@ -314,7 +314,11 @@ impl Conditions {
 
 /// The range for this share of the `clear` sky. A plant with a limit on export must not go uncapped.
 fn planned_for(clear: DeviceRange, share: f64) -> DeviceRange {
-    if clear.p_max < clear.p_ref { capped_at(clear, share) } else { with_sun(clear, share * clear.p_ref) }
+    if clear.p_max < clear.p_ref {
+        return capped_at(clear, share);
+    }
+    let planned = with_sun(clear, share * clear.p_ref);
+    if clear.p_max > clear.p_ref { DeviceRange { p_max: clear.p_max, ..planned } } else { planned }
 }
 
 /// The same for a plant that must stay capped. It keeps a trace more sun than it may give, which is what gives it a cap.
@@ -478,5 +482,11 @@ mod tests {
         };
         assert_eq!(sun_kw(0.0), 32.0);
         assert_eq!(sun_kw(120.0), 4.0, "a forecast that is published again must not change");
+    }
+
+    #[test]
+    fn a_limit_above_the_clear_sky_stays_in_the_plan() {
+        let clear = DeviceRange { p_ref: 8.0, p_min: 0.0, p_max: 10.0 };
+        assert_eq!(planned_for(clear, 0.5), DeviceRange { p_ref: 4.0, ..clear });
     }
 }

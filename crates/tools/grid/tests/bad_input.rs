@@ -128,3 +128,41 @@ fn a_bus_has_a_provisional_forecast_if_it_has_all_its_rows_or_needs_none() {
     case.overwrite(folder.path()).unwrap();
     assert_eq!(Case::read(folder.path()).unwrap(), case);
 }
+
+#[test]
+fn a_broken_link_is_not_taken_for_an_absent_file() {
+    for file in ["limits.csv", "storage.csv", "steppers.csv", "switches.csv", "outlook.csv"] {
+        let folder = tempfile::tempdir().unwrap();
+        FILES.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+        std::os::unix::fs::symlink("nowhere", folder.path().join(file)).unwrap();
+        assert!(Case::read(folder.path()).is_err_and(|error| error.file.ends_with(file)), "{file}");
+    }
+}
+
+#[test]
+fn a_forecast_cannot_give_the_tap_of_a_commanded_regulator() {
+    let read = |tap_pu: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        let forecast = format!(
+            "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,connection,tap_pu\n1,1,,50,10,,,1,{tap_pu}"
+        );
+        for (name, text) in [
+            (
+                "buses",
+                "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,phases,angle_deg\n0,,,,,1,1,1,0\n1,0,0.4,0.2,,0.95,1.05,1,",
+            ),
+            ("devices", "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,connection"),
+            (
+                "steppers",
+                "device,bus,kind,connection,step,lowest,highest,position,wear\n9,1,regulator,1,0.00625,-16,16,0,1",
+            ),
+            ("sessions", "session,energy_price,loss_price\n1,60,50"),
+            ("forecast", &forecast),
+        ] {
+            fs::write(folder.path().join(format!("{name}.csv")), format!("{text}\n")).unwrap();
+        }
+        Case::read(folder.path()).map(drop).map_err(|error| error.to_string())
+    };
+    assert_eq!([read(""), read("1")], [Ok(()), Ok(())]);
+    assert!(read("1.05").unwrap_err().contains("tap_pu"));
+}

@@ -126,3 +126,11 @@ fn a_session_depends_on_its_hour_and_not_on_the_window() {
     assert_eq!(from(11.0).conditions(Session(13)), from(12.0).conditions(Session(1)));
     assert_ne!(from(11.0).conditions(Session(1)), from(12.0).conditions(Session(1)));
 }
+
+#[test]
+fn a_battery_with_losses_can_keep_its_setpoint_up_for_an_hour() {
+    let charge = feederwide_model::Charge { capacity_mwh: 1.0, soc: 0.52 };
+    let any = feederwide_model::DeviceRange { p_ref: 0.0, p_min: -1.0, p_max: 1.0 };
+    let range = feederwide_grid::Storage { charge, one_way: 0.9, due_hour: None }.narrow(any);
+    assert!((range.p_max / 0.9 - 0.5).abs() < 1e-12 && range.p_min == charge.narrow(any).p_min, "{range:?}");
+}

@@ -24,16 +24,16 @@ pub fn plan_table(
             pose(row, None, offer);
         }
     }
-    let Some(planner) = Planner::new(case) else { return };
-    let day = planner.day(case, hour, &forecast, experience);
+    let planner = Planner::new(case);
+    let plan = planner.as_ref().map(|planner| (planner, planner.day(case, hour, &forecast, experience)));
     for row in &mut table.rows {
         let Some(index) = row.device.and_then(|device| case.network().device_index(device)) else { continue };
         let Some((listed, soc)) = case.storage(index).zip(row.soc) else { continue };
         let capacity_mwh = row.capacity_kwh.map_or(listed.charge.capacity_mwh, |kwh| kwh / KW_PER_MW);
         let storage = Storage { charge: Charge { capacity_mwh, soc }, ..listed };
-        let offer = || planner.offer(case, &day, index, storage, storage.narrow(range(row)).p_ref);
-        let cost_p = row.cost_p.unwrap_or_else(offer);
-        pose(row, Some(storage), Offer { cost_p: Some(cost_p), cost_pp: None });
+        let p_ref = storage.narrow(range(row)).p_ref;
+        let offer = || plan.as_ref().map(|(planner, day)| planner.offer(case, day, index, storage, p_ref));
+        pose(row, Some(storage), Offer { cost_p: row.cost_p.or_else(offer), cost_pp: None });
     }
 }
 
@@ -42,10 +42,15 @@ pub fn pose(row: &mut Row, storage: Option<Storage>, offer: Offer) {
     (row.cost_p, row.cost_pp) = (offer.cost_p.or(row.cost_p), offer.cost_pp.or(row.cost_pp));
     let Some(storage) = storage else { return };
     if storage.due_hour.is_none() {
+        // A node knows of no losses.
+        let most_kw =
+            storage.narrow(DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: f64::MAX }).p_max * KW_PER_MW;
+        [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| Some(kw?.min(most_kw)));
         return row.set_charge(storage.charge);
     }
     let any = DeviceRange { p_ref: 0.0, p_min: f64::MIN, p_max: 0.0 };
     let within_need = |kw: f64| kw.max(storage.narrow(any).p_min * KW_PER_MW);
+    row.unattended_kw = row.unattended_kw.or(Some(row.p_kw).filter(|&kw| kw < within_need(kw)));
     (row.p_kw, row.capacity_kwh, row.soc) = (within_need(row.p_kw), None, None);
     [row.p_min_kw, row.p_max_kw] = [row.p_min_kw, row.p_max_kw].map(|kw| kw.map(within_need));
 }
@@ -81,4 +86,28 @@ fn conditions(case: &Case, table: &Submission) -> Conditions {
         }
     }
     conditions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn posed(p_kw: f64, soc: f64, one_way: f64, due_hour: Option<f64>) -> Row {
+        let mut row = Row { p_kw, p_min_kw: Some(-22.0), p_max_kw: Some(22.0), ..Row::default() };
+        let charge = Charge { capacity_mwh: 0.01, soc };
+        pose(&mut row, Some(Storage { charge, one_way, due_hour }), Offer::default());
+        row
+    }
+
+    #[test]
+    fn a_car_that_needs_little_more_may_still_draw_all_that_its_row_says() {
+        let row = posed(-22.0, 0.98, 1.0, Some(7.0));
+        assert_eq!(((10.0 * row.p_kw).round(), row.unattended_kw), (-24.0, Some(-22.0)));
+        assert_eq!(posed(-22.0, 0.5, 1.0, Some(7.0)).unattended_kw, None);
+    }
+
+    #[test]
+    fn a_battery_s_row_allows_for_its_losses() {
+        assert!((posed(0.0, 0.52, 0.9, None).p_max_kw.unwrap() - 4.5).abs() < 1e-9);
+    }
 }

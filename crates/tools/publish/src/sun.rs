@@ -43,7 +43,11 @@ pub fn plan_for_high_sun(
     now_unix_s: f64,
 ) -> Result<SunPlan> {
     let range = |row: &Row| Some(DeviceRange { p_ref: row.p_kw, p_min: row.p_min_kw?, p_max: row.p_max_kw? });
-    let clear = table.rows.iter().filter_map(|row| row.device.zip(range(row))).collect();
+    let clear = table
+        .rows
+        .iter()
+        .filter_map(|row| row.device.filter(|device| fleet.solar.contains(device)).zip(range(row)))
+        .collect();
     let mut sun = HighSun::new(clear, table.issued_unix_s.unwrap_or(now_unix_s), now_unix_s);
     sun.recall(sources.earlier);
     for path in sources.files {
@@ -62,8 +66,9 @@ pub fn plan_for_high_sun(
                 // No reading would ever raise their caps.
                 if error.is::<NoHistory>() {
                     own.iter().for_each(|device| _ = readable.remove(device));
+                } else {
+                    unseen.extend(own);
                 }
-                unseen.extend(own);
             }
         }
         sun.cap_unread(&readable);
@@ -73,7 +78,7 @@ pub fn plan_for_high_sun(
     let (ranges, [capped, unread]) = (sun.ranges(), sun.capped());
     for row in &mut table.rows {
         if let Some(range) = row.device.and_then(|device| ranges.get(&device)) {
-            row.clear_sky_kw = row.clear_sky_kw.or((range.p_ref < row.p_kw).then_some(row.p_kw));
+            row.unattended_kw = row.unattended_kw.or((range.p_ref < row.p_kw).then_some(row.p_kw));
             (row.p_kw, row.p_min_kw, row.p_max_kw) = (range.p_ref, Some(range.p_min), Some(range.p_max));
         }
     }

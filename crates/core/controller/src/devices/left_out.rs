@@ -14,8 +14,8 @@
 use super::{Devices, State};
 use crate::Lingering;
 use feederwide_model::{
-    ACCURACY_SHARE, Curve, Declaration, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Reach,
-    Site, tolerance,
+    ACCURACY_SHARE, Capability, ControlMode, Curve, Declaration, Device, DeviceKind, DeviceRange,
+    InjectionRange, Limit, Power, Reach, Site, tolerance,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ const EXCESS_ALLOWANCE: f64 = 1.5;
 pub struct LeftOut {
     /// Its place among its bus's devices.
     pub device: usize,
-    /// Its row of the forecast, with any clear sky as the preferred power.
+    /// Its row of the forecast, with the most that it may do by itself as the preferred power.
     pub forecast: DeviceRange,
     /// What it may do, with the point that the session is solved for.
     pub range: InjectionRange,
@@ -136,15 +136,22 @@ impl State {
         };
         let unmeasured = InjectionRange::without_setpoint(device, forecast, self.cap_mw);
         let seen = self.seen_beyond(device, forecast).into_iter().flat_map(corners);
-        let released = seen.fold(unmeasured, InjectionRange::including);
-        match self.held.map(|held| held.extremes(device, forecast)) {
-            Some(ends) if device.q_per_p.is_some() => released.holding(&ends),
-            Some(ends) if self.lingered == Some(Lingering::OrderedOrBridged) => {
-                released.holding(&corners(ends)).with_parts_apart()
-            }
-            Some(ends) => released.holding(&corners(ends)),
-            None => released,
+        let Capability { q_min, q_max, .. } = self.capability;
+        let able = [q_min, q_max].map(|q| Power { p: 0.0, q: q.clamp(-device.s_max_mva, device.s_max_mva) });
+        let curved = able.into_iter().filter(|_| self.has_foreign_curve);
+        let released = seen.chain(curved).fold(unmeasured, InjectionRange::including);
+        let Some(ends) = self.held.map(|held| held.extremes(device, forecast)) else { return released };
+        let mut range =
+            if device.q_per_p.is_some() { released.holding(&ends) } else { released.holding(&corners(ends)) };
+        if self.lingered == Some(Lingering::OrderedOrBridged) {
+            range = range.with_parts_apart();
         }
+        // Nobody knows how far a battery had shed as it fell silent. All else sheds towards 0.
+        if (device.kind, device.control) == (DeviceKind::Battery, ControlMode::Curve) {
+            let p = device.most_p() - range.to_held.p.max(0.0);
+            range = range.including(Power { p, q: range.q_per_p * p });
+        }
+        range
     }
 
     /// What it was measured to inject, unless its meter's error could explain that.
@@ -176,7 +183,7 @@ impl State {
 mod tests {
     use super::*;
     use crate::DeviceCondition;
-    use feederwide_model::{BusId, Capability, ControlMode, DeviceId, DeviceKind, Forecast, Resolution};
+    use feederwide_model::{BusId, DeviceId, DeviceKind, Forecast, Resolution};
 
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };
     const CHARGING: DeviceRange = DeviceRange { p_ref: -0.025, p_min: -0.04, p_max: 0.04 };
@@ -355,5 +362,15 @@ mod tests {
         };
         assert!(bus.devices.set_bounds(0, facts));
         assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
+    }
+
+    #[test]
+    fn an_installer_s_curve_may_ask_all_the_reactive_power_that_the_inverter_has() {
+        let mut bus = Bus::with_one(DeviceKind::Solar, SUN).lost(None);
+        let limits = Capability { q_min: -0.02, ..Capability::default() };
+        let facts =
+            crate::DeviceFacts { limits, has_foreign_curve: true, ..DeviceCondition::OutOfReach.into() };
+        bus.devices.set_bounds(0, facts);
+        assert_eq!(bus.left_out().range.q_mvar, [-0.02, 0.04]);
     }
 }

@@ -130,4 +130,20 @@ mod tests {
             [[false; 2], [true; 2]]
         );
     }
+
+    /// Every disk of the tree has just been lost, and the battery has been silent since.
+    #[test]
+    #[should_panic(expected = "it is taken to hold nothing")]
+    fn known_issue_a_tree_without_a_commit_keeps_no_room_for_a_setpoint_that_soon_ends() {
+        let site = Site {
+            devices: vec![Device::new(DeviceId(0), DeviceKind::Battery, 0.04)],
+            ..Site::new(BusId(1))
+        };
+        let mut devices = Devices::new(&site, false);
+        devices.set_bounds(
+            0,
+            DeviceFacts { lingering: Some(Lingering::Ordered), ..DeviceCondition::OutOfReach.into() },
+        );
+        assert!(devices.note_orders(None, false), "it is taken to hold nothing");
+    }
 }

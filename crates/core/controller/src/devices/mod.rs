@@ -93,6 +93,7 @@ struct State {
     capability: Capability,
     /// The least and the most that it was measured to inject while it would not obey.
     seen: Option<[Power; 2]>,
+    has_foreign_curve: bool,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     /// The most that has lingered while this session was open. News of a range that shrinks would not cross a deep tree in time.
@@ -180,7 +181,8 @@ impl Devices {
         (state.cap_mw, state.capability, state.seen) = (cap_mw, limits, seen);
         (state.lingering, state.outlasts_wait) = (lingering, outlasts_wait);
         state.lingered = state.lingered.max(lingering);
-        before != (cap_mw, state.former_cap_mw, limits, seen)
+        let had_foreign_curve = std::mem::replace(&mut state.has_foreign_curve, facts.has_foreign_curve);
+        before != (cap_mw, state.former_cap_mw, limits, seen) || had_foreign_curve != state.has_foreign_curve
     }
 
     pub fn begin_session(&mut self, unproved: u32) {

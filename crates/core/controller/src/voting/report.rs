@@ -142,7 +142,7 @@ impl Voting {
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
         let shown = |all: &[Violation]| {
-            all.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() }).collect()
+            all.iter().map(|one| Exceeded { limit: one.limit, excess: one.proved_excess() }).collect()
         };
         let left_out = |counts: &dyn Fn(&LeftOut) -> bool| {
             let counted = plan.left_out.iter().filter(|one| counts(one));

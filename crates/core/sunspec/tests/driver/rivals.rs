@@ -72,6 +72,7 @@ fn curves_and_local_control_are_left_on_and_reported() {
         rig.served().words[switch] = 1;
         assert!(unit.visit(hold()).conflict.unwrap().contains(&format!("model {id}")));
         assert_eq!(rig.served().words[switch], 1);
+        assert_eq!(unit.read().unwrap().resolution.has_foreign_curve, id != 715);
     }
 }
 

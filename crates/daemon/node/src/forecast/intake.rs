@@ -137,7 +137,7 @@ impl Intake {
         }
         let shares = BTreeMap::from_iter(records.iter().map(|(bus, record)| (*bus, &record.forecast)));
         if let Some(why) =
-            self.sites.iter().find_map(|site| submission.check_jumps(site, shares.get(&site.bus)?).err())
+            self.sites.iter().find_map(|site| submission.check_share(site, shares.get(&site.bus)?).err())
         {
             self.engine.ask(move |engine| engine.note_refused(&records)).await;
             return Err(BadForecast(why).into());

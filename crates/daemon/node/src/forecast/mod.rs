@@ -161,8 +161,13 @@ impl Submission {
         )))
     }
 
-    /// Refuses a bus's `share` if its loads could jump further than the limits of the session would allow for.
-    fn check_jumps(&self, site: &Site, share: &Forecast) -> Result<()> {
+    /// Refuses a bus's `share` if its loads could jump further than the limits of the session would allow for, or if it
+    /// has a tap that the node reads itself.
+    fn check_share(&self, site: &Site, share: &Forecast) -> Result<()> {
+        if let Some(wiring) = &site.wiring {
+            let checked = share.phase_loads.iter().try_for_each(|part| wiring.check_tap(part));
+            checked.map_err(|why| anyhow!("bus {} {why}", site.bus))?;
+        }
         site.check_jump_factor(self.jump_factor).map_err(anyhow::Error::msg)?;
         let own = site.peaks().map(|peaks| (peaks, &share.phase_loads[..]));
         let Some(ratio) = Peaks::sure_factor(own.into_iter()) else { return Ok(()) };

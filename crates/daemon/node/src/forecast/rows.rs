@@ -30,9 +30,9 @@ pub struct Row {
     /// The device's greatest injection.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub p_max_kw: Option<f64>,
-    /// For a solar plant whose `p_kw` is a plan for less, its sun under a clear sky. It is proved for that while it is silent.
+    /// Where `p_kw` is a plan for less, what the device may do by itself, such as under a clear sky. It is proved for that while it is silent.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub clear_sky_kw: Option<f64>,
+    pub unattended_kw: Option<f64>,
     /// The device's `cost_p` in this session, in place of its case's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cost_p: Option<f64>,
@@ -153,10 +153,11 @@ impl Row {
 
     /// As in [`Forecast::unattended_mw`].
     fn unattended_mw(&self) -> Result<Option<f64>> {
-        let clear_mw = self.clear_sky_kw.map(|kw| megawatts("clear_sky_kw", Some(kw))).transpose()?;
+        let own_mw = self.unattended_kw.map(|kw| megawatts("unattended_kw", Some(kw))).transpose()?;
         let p = self.p_kw / KW_PER_MW;
+        ensure!(own_mw.is_none_or(|mw| mw * p >= 0.0), "unattended_kw must have the sign of p_kw");
         let stopped_mw = self.charge()?.filter(|charge| charge.soon_stops(p)).map(|_| 0.0);
-        Ok(clear_mw.filter(|&mw| mw > p.abs()).or(stopped_mw))
+        Ok(own_mw.filter(|mw| mw.abs() > p.abs()).or(stopped_mw))
     }
 
     fn load(&self) -> Result<Power> {

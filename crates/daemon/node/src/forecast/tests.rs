@@ -225,7 +225,8 @@ fn a_row_has_the_number_that_an_editor_shows_even_after_a_cell_of_two_lines() {
 #[test]
 fn a_row_says_what_its_device_may_do_unattended() {
     let unattended = |cells: &str| {
-        let body = format!("bus,device,p_kw,p_min_kw,p_max_kw,clear_sky_kw,capacity_kwh,soc\n5,70,{cells}\n");
+        let body =
+            format!("bus,device,p_kw,p_min_kw,p_max_kw,unattended_kw,capacity_kwh,soc\n5,70,{cells}\n");
         from_csv(None, &body).unwrap()[0].1.unattended_mw.get(&0).copied()
     };
     let rows = ["2,0,2,8,,", "2,0,2,1,,", "-4,-8,8,,20,1", "-4,-8,8,,20,0.98", "4,-8,8,,20,1"];

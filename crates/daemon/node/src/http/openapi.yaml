@@ -379,7 +379,7 @@ components:
         q_kvar: { type: number }
         p_min_kw: { type: number }
         p_max_kw: { type: number }
-        clear_sky_kw: { type: number, description: "For a solar plant whose p_kw is a plan for less sun, what it has under a clear sky. While it is silent, the limits are proved for that." }
+        unattended_kw: { type: number, description: "Where p_kw is a plan for less, what the device may do by itself, such as a plant under a clear sky. It has the sign of p_kw. While it is silent, the limits are proved for that." }
         cost_p: { type: number, description: "The device's cost_p in this session, in place of its case's." }
         cost_pp: { type: number, minimum: 0, description: "Likewise its cost_pp." }
         capacity_kwh: { type: number, exclusiveMinimum: 0, description: "A battery's usable energy. With soc, it narrows the range." }

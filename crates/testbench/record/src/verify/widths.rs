@@ -8,7 +8,9 @@ use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
 use crate::AFTERMATH_S;
 use feederwide_model::tolerance::{DEADLINE, DEVICE_MW};
-use feederwide_model::{Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session, Setpoint};
+use feederwide_model::{
+    ControlMode, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session, Setpoint,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A cap is read back in the steps of its register, which may be this share of the rating.
@@ -118,7 +120,10 @@ impl Past {
         }
         let held = self.setpoints.iter().filter(|_| may_hold);
         let held = held.flat_map(|told| told.curve().0.map(|corner| Power { p: told.told_p(), q: corner.q }));
-        held.chain(released.corners()).collect()
+        let may_shed = may_hold && (device.kind, device.control) == (DeviceKind::Battery, ControlMode::Curve);
+        held.chain(may_shed.then(|| Power { p: device.most_p(), q: released.q_per_p * device.most_p() }))
+            .chain(released.corners())
+            .collect()
     }
 }
 

@@ -92,3 +92,22 @@ fn only_the_evened_rule_spares_a_plant_for_what_it_lost_days_ago() {
     });
     assert_eq!(gives_way_first, [[true, false], [false, true]]);
 }
+
+#[test]
+fn a_plant_on_a_long_spur_does_not_end_the_sharing_among_the_others() {
+    let case = street("proportional", "", "").unwrap().with_each_bus(|spec| {
+        let r_pu = [(4, 0.05), (5, 0.05), (6, 2.0)].into_iter().find(|&(bus, _)| bus == spec.bus.0);
+        spec.feed.iter_mut().zip(r_pu).for_each(|((_, line), (_, r_pu))| line.r_pu = r_pu);
+    });
+    let lost = lost(&case);
+    assert!(lost[4] > 5.0 && lost[2] > lost[4] / 3.0, "{lost:?}");
+}
+
+#[test]
+fn a_plant_with_a_higher_tariff_gives_way_too() {
+    let case = street("proportional", "", "").unwrap().with_each_bus(|spec| {
+        spec.devices.iter_mut().filter(|plant| plant.id.0 % 2 == 1).for_each(|plant| plant.cost_p = -120.0);
+    });
+    let lost = lost(&case);
+    assert!(lost[5] > 5.0 && lost[4] > lost[5] / 3.0, "{lost:?}");
+}

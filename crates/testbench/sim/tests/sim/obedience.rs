@@ -343,7 +343,7 @@ fn small_three_phase_inverters_without_reactive_power_can_be_curtailed() {
 }
 
 /// Every device publishes this limit on its consumption.
-fn taking_at_most(limit_mw: f64) -> Options {
+pub fn taking_at_most(limit_mw: f64) -> Options {
     let capability = Capability { p_min: -limit_mw, ..Capability::default() };
     let resolution = Resolution { capability, ..Resolution::default() };
     Options { devices: DeviceOptions { resolution, ..DeviceOptions::default() }, ..Options::default() }

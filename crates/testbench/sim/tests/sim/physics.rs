@@ -3,7 +3,7 @@
 use crate::obedience::{assert_limits_hold, losing, small_case};
 use crate::{changed, passed, problem_of, script, with_script};
 use feederwide_grid::Case;
-use feederwide_model::{Curve, DeviceId, FlowLimit, Limit, Power, Resolution, Setpoint};
+use feederwide_model::{ControlMode, Curve, DeviceId, FlowLimit, Jumps, Limit, Power, Resolution, Setpoint};
 use feederwide_record::Record;
 use feederwide_sim::{DeviceOptions, Options};
 
@@ -115,4 +115,35 @@ fn a_fallback_curve_is_in_the_range_where_a_voltage_may_pass_its_limit() {
     let row = record.assumed.iter().find(|row| (row.session.0, row.device) == (2, Some(inverter.id)));
     let range = row.unwrap().range.unwrap().of(&inverter);
     assert!(q < -0.05 && range.contains(Power { p: 0.06, q }), "{q} is outside {range:?}");
+}
+
+#[test]
+fn a_silent_battery_with_a_curve_may_have_been_shedding() {
+    let case = fork(["battery,30,0,50,100,50", PLANT], ["0,,-25,25", "20,,0,20"])
+        .with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.control = ControlMode::Curve));
+    let range = passed(&case, &losing(0, 2)).record.assumed[0].range.unwrap();
+    assert!(range.of(&case.network().devices()[0].1).contains(Power { p: 0.025, q: 0.0 }), "{range:?}");
+}
+
+/// OpenDSS's loads may draw a further current of 0.02 pu.
+#[test]
+fn a_bound_on_import_keeps_room_for_loads_that_jump() {
+    let jumps = Jumps { peaks: None, own_mva: 0.0, pushes_pu: [0.0; 2], headroom: 0.0, current_pu: 0.02 };
+    let case = fork([PLANT, HUNGRY_BATTERY], ["20,,0,20", "0,,-300,300"])
+        .with_each_bus(|spec| spec.jumps = Some(Box::new(jumps.clone())));
+    let bound = FlowLimit { import_max_mw: Some(0.15), ..FlowLimit::default() };
+    let case = changed(case, 1..=3, |conditions| conditions.flow_limits = [(0, bound)].into());
+    let net_mw = 0.05 - 0.02 - told(&passed(&case, &Options::default()).record, 1, 1).p;
+    assert!((0.12..0.131).contains(&net_mw), "{net_mw}");
+}
+
+/// Its line could not carry all that it prefers, so it is solved for that, although it has published a limit of 5 kW.
+#[test]
+#[should_panic(expected = "it is not expected at its limit")]
+fn known_issue_a_limited_load_that_could_overload_its_own_line_is_expected_at_the_end_of_its_range() {
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+                   0,2,battery,70,0,300,150,30\n1,2,flex,70,0,55,3000,100";
+    let case = small_case(None, devices, "2,,5,1,,\n2,0,0,,0,70\n2,1,-60,,-70,-10");
+    let range = crate::record_of(&case, &crate::obedience::taking_at_most(0.005)).assumed[0].range.unwrap();
+    assert_eq!(range.expected_mw, -0.005, "it is not expected at its limit");
 }

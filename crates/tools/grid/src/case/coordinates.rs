@@ -32,7 +32,7 @@ impl Case {
 
 pub(super) fn read(folder: &Path) -> Result<Coordinates, InputError> {
     let (path, mut coordinates) = (folder.join(COORDINATES.0), Coordinates::new());
-    if path.exists() {
+    if !super::is_absent(&path) {
         let mut table = Table::open(&path, COORDINATES.1)?;
         while let Some([bus, x, y]) = table.next_row()? {
             if coordinates.insert(BusId(bus.integer()?), [x.number()?, y.number()?]).is_some() {

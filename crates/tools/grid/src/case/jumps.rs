@@ -62,7 +62,8 @@ impl Case {
             let (jumps, peak, more) = (site.jumps.as_ref()?, by_peaks[at], further[at]);
             let is_pushed = more.push_pu > jumps.headroom * peak.push_pu + Jumps::NEGLIGIBLE_PU;
             let of_voltage = if is_pushed { more.push_pu / peak.push_pu } else { 0.0 };
-            let is_loaded = jumps.current_pu > 0.0 && more.flow_mva > 0.0;
+            let is_rated = site.line.is_some_and(|line| line.i_max_pu.is_some());
+            let is_loaded = is_rated && jumps.current_pu > 0.0 && more.flow_mva > 0.0;
             Some(of_voltage.max(if is_loaded { more.flow_mva / peak.flow_mva } else { 0.0 }))
         };
         Some(sure.min(1.0 + sites.filter_map(share).fold(0.0, f64::max)))

@@ -26,7 +26,7 @@ pub(super) const LIMITS: Layout<7> = (
 /// The row without a bus is for all of them, and a bus's own row overrides it cell by cell.
 pub(super) fn read(folder: &Path, specs: &mut [BusSpec]) -> Result<(), InputError> {
     let path = folder.join(LIMITS.0);
-    if !path.exists() {
+    if super::is_absent(&path) {
         return Ok(());
     }
     let (mut table, mut rows) = (Table::open_with_optional(&path, LIMITS.1, &LIMITS.1)?, BTreeMap::new());

@@ -267,3 +267,8 @@ impl Case {
         Problem::new(&self.network, tree, self.conditions(session))
     }
 }
+
+/// Whether an optional file is not there at all. A link that leads nowhere is there, so that reading it is an error.
+fn is_absent(path: &std::path::Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+}

@@ -18,9 +18,11 @@ impl Case {
         &self.outlook
     }
 
-    /// Reads a case with its outlook and without its sessions. Nothing if it has neither an outlook nor a rule of fairness.
+    /// Reads a case with its outlook and without its sessions. Nothing if it has no outlook, `storage.csv` or rule of fairness.
     pub fn read_for_planning(folder: &Path) -> Result<Option<Self>, InputError> {
-        if !folder.join(OUTLOOK).exists() && super::fairness::read(folder)?.is_empty() {
+        if [OUTLOOK, super::storage::STORAGE.0].iter().all(|name| super::is_absent(&folder.join(name)))
+            && super::fairness::read(folder)?.is_empty()
+        {
             return Ok(None);
         }
         let case = Self::read_without_sessions(folder)?;
@@ -28,7 +30,7 @@ impl Case {
     }
 
     pub(super) fn read_outlook(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {
-        if !path.exists() {
+        if super::is_absent(path) {
             return Ok(Vec::new());
         }
         let mut hours =

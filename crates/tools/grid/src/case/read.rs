@@ -129,7 +129,7 @@ impl Case {
     /// In a session that has any provisional rows, a bus is covered if it has some too, or has no real rows either.
     fn read_provisional(&self, path: &Path) -> Result<BTreeMap<Session, Provisional>, InputError> {
         let mut sessions = BTreeMap::new();
-        if !path.exists() {
+        if super::is_absent(path) {
             return Ok(sessions);
         }
         for (session, mut conditions) in self.sessions().zip(self.read_rows(path)?) {

@@ -24,7 +24,7 @@ fn unit(kind: StepperKind) -> f64 {
 /// `specs` are in the order of their buses.
 pub(super) fn read(folder: &Path, specs: &mut [BusSpec]) -> Result<(), InputError> {
     let path = folder.join(STEPPERS.0);
-    if !path.exists() {
+    if super::is_absent(&path) {
         return Ok(());
     }
     let mut table = Table::open_with_optional(&path, STEPPERS.1, &["travel_s"])?;

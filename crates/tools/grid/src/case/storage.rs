@@ -44,10 +44,12 @@ impl Storage {
         Self { charge: self.charge.ahead(), ..self }
     }
 
-    /// For a battery, [`Charge::narrow`]. A car draws no more in a session than it still needs.
+    /// For a battery, [`Charge::narrow`], less what discharging loses. A car draws no more in a session than it still needs.
     pub fn narrow(self, range: DeviceRange) -> DeviceRange {
         if self.due_hour.is_none() {
-            return self.charge.narrow(range);
+            let delivered = Charge { capacity_mwh: self.one_way * self.charge.capacity_mwh, ..self.charge };
+            let (range, most) = (self.charge.narrow(range), delivered.narrow(range).p_max.max(0.0));
+            return DeviceRange { p_min: range.p_min.min(most), p_max: range.p_max.min(most), ..range };
         }
         let least = (self.charge.soc - 1.0) * self.charge.capacity_mwh * SESSIONS_AN_HOUR;
         let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(|p| p.max(least));
@@ -85,7 +87,7 @@ impl Case {
 
     pub(super) fn read_storage(&self, folder: &Path) -> Result<BTreeMap<DeviceId, Listed>, InputError> {
         let (path, mut all) = (folder.join(STORAGE.0), BTreeMap::new());
-        if !path.exists() {
+        if super::is_absent(&path) {
             return Ok(all);
         }
         let mut table: Table<4> = open(&path, &STORAGE.1[..1], &STORAGE.1[1..])?;

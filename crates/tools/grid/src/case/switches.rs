@@ -127,7 +127,7 @@ pub(super) fn unsupplied(whole: &Network, switches: &[Switch]) -> BTreeSet<BusId
 
 pub(super) fn read_switches(path: &Path, network: &Network) -> Result<Vec<Switch>, InputError> {
     let (mut switches, mut rows, mut ids) = (Vec::new(), Vec::new(), BTreeSet::new());
-    if !path.exists() {
+    if super::is_absent(path) {
         return Ok(switches);
     }
     let bus = |cell: Cell| {

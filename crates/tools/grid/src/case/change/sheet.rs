@@ -21,7 +21,7 @@ impl Sheet {
     pub fn read(folder: &Path, name: &'static str) -> Result<Self, InputError> {
         let path = folder.join(name);
         let mut rows = Vec::new();
-        if path.exists() {
+        if !crate::case::is_absent(&path) {
             let file = File::open(&path).map_err(|error| InputError::in_file(&path, error))?;
             rows = Rows::new(&path, file).into_text()?;
         }
