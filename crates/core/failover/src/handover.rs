@@ -6,8 +6,8 @@
 //! 2. It stops the shard, which ends the changes, and keeps its claim until the rest has arrived too.
 
 use crate::peer::Peer;
+use crate::remark::Remark;
 use crate::seat::{Running, Seat};
-use crate::wire::Fitness;
 use feederwide_model::{HostId, Instant};
 use std::time::Duration;
 
@@ -25,6 +25,40 @@ pub(crate) enum Handover {
     Due(u32),
     /// The shard was stopped at this time.
     Leaving(Instant),
+}
+
+/// How well a candidate could run a shard. The greater is the better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Fitness {
+    pub condition: Condition,
+    pub revision: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    CannotSave,
+    Drained,
+    Well,
+}
+
+impl Condition {
+    pub fn new(can_save: bool, is_drained: bool) -> Self {
+        match (can_save, is_drained) {
+            (false, _) => Self::CannotSave,
+            (true, true) => Self::Drained,
+            (true, false) => Self::Well,
+        }
+    }
+}
+
+impl Peer {
+    pub fn fitness(&self, shard: HostId) -> Fitness {
+        let is_drained = self.remarks().any(|remark| remark == Remark::Drained);
+        Fitness {
+            condition: Condition::new(self.state.has_working_disk || is_drained, is_drained),
+            revision: self.state.revisions.get(&shard).copied().unwrap_or_default(),
+        }
+    }
 }
 
 impl Running {
@@ -57,8 +91,7 @@ impl Seat {
         };
         // Controllers with an old bundle or a full disk may never settle.
         let can_take = |peer: &Peer| {
-            (running.is_settled || peer.state.fitness(home) > own)
-                && running.has_delivered(home, awaited, peer)
+            (running.is_settled || peer.fitness(home) > own) && running.has_delivered(home, awaited, peer)
         };
         let next = match better().next() {
             None => Handover::NotDue,
@@ -73,13 +106,13 @@ impl Seat {
     /// Whether `peer` is a better host for the shard, and is up and hears a majority.
     fn is_better(&self, peer: &Peer, own: Fitness, now: Instant) -> bool {
         let Some(up_since) = peer.up_since(now) else { return false };
-        let theirs = peer.state.fitness(self.home());
+        let theirs = peer.fitness(self.home());
         let is_preferred = theirs.revision > own.revision || peer.host == self.home();
         let has_waited = now >= up_since.max(self.revised_at) + HANDOVER_AFTER;
         self.has_candidate(peer.host)
             && self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
             && theirs.revision >= own.revision
-            && theirs.has_working_disk
-            && (!own.has_working_disk || (is_preferred && has_waited))
+            && (theirs.condition > own.condition
+                || (theirs.condition == Condition::Well && is_preferred && has_waited))
     }
 }

@@ -1,6 +1,7 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
 use crate::deposit::Pieces;
+use crate::handover::{Condition, Fitness};
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
@@ -8,7 +9,7 @@ use crate::remark::Remark;
 use crate::replication::Fragment;
 use crate::seat::{Notes, Seat};
 use crate::wall_clock::WallClock;
-use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
+use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys, WireVersions};
 use feederwide_model::timings::HOLDOVER;
@@ -86,7 +87,8 @@ pub struct Failover {
     /// The wire versions that it speaks. Set them before it is first configured.
     pub speaks: WireVersions,
     rate_bit_s: Option<u64>,
-    pub(crate) has_working_disk: bool,
+    has_working_disk: bool,
+    is_drained: bool,
     device_timing_s: [u16; 2],
     holdover_s: Option<u16>,
     /// The longest revert timer that it has found running in a device. The others are told of it as if it were its own.
@@ -123,6 +125,7 @@ impl Failover {
             speaks: WireVersions::OWN,
             rate_bit_s: None,
             has_working_disk: true,
+            is_drained: false,
             device_timing_s: [0; 2],
             holdover_s: None,
             found_revert_s: 0,
@@ -448,6 +451,15 @@ impl Failover {
         self.has_working_disk = has_working_disk;
     }
 
+    /// Says whether this host is to run a shard only if no other that can save is in service.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.is_drained = is_drained;
+    }
+
+    pub(crate) fn condition(&self) -> Condition {
+        Condition::new(self.has_working_disk, self.is_drained)
+    }
+
     /// Gives the timings of this host's devices, which a successor must wait out.
     pub fn set_device_timing(&mut self, DeviceTiming { revert, write_delay, holdover }: DeviceTiming) {
         self.holdover_s =
@@ -565,16 +577,16 @@ impl Failover {
 
     /// Claims, renews or gives up one shard's lease.
     fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        let condition = self.condition();
         let seat = &mut self.seats[index];
-        let (home, own) =
-            (seat.home(), Fitness { has_working_disk: self.has_working_disk, revision: seat.revision });
+        let (home, own) = (seat.home(), Fitness { condition, revision: seat.revision });
         let handover_due = seat.hand_over(&self.peers, own, now);
         let peer = |host| self.peers.iter().find(|peer| peer.host == host);
         // Hosts that start together become ready together, but hear of it a little later.
         let is_starting = now < self.booted_at + STARTING;
         let is_up =
             |host| peer(host).is_some_and(|peer| peer.is_up(now) || (is_starting && peer.is_heard(now)));
-        let fitness = |host| peer(host).map_or(own, |peer| peer.state.fitness(home));
+        let fitness = |host| peer(host).map_or(own, |peer| peer.fitness(home));
         let least_epoch = Epoch(self.boot_epoch.0.saturating_add((now - self.booted_at).as_millis() as u64));
         let due = seat.member.poll(is_up, fitness, least_epoch, now);
         let has_started = seat.follow_lease(&mut self.peers, now);
@@ -597,7 +609,7 @@ impl Failover {
         let news = LeaseNews {
             state: HostState {
                 is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
-                has_working_disk: self.has_working_disk,
+                has_working_disk: self.condition() == Condition::Well,
                 device_timing_s: [self.device_timing_s[0].max(self.found_revert_s), self.device_timing_s[1]],
                 holdover_s: self.holdover_s,
                 revisions: run_by_both.clone().map(|seat| (seat.home(), seat.revision)).collect(),
@@ -628,6 +640,12 @@ impl Failover {
                     ))
                 })
                 .chain(shared().flat_map(|seat| seat.remarks_for(to, now)).flat_map(Remark::entries))
+                .chain(
+                    (self.condition() == Condition::Drained)
+                        .then(|| Remark::Drained.entries())
+                        .into_iter()
+                        .flatten(),
+                )
                 .collect(),
             silent_timings_s: (self.peers.iter().filter(|peer| !peer.is_heard(now)))
                 .map(|peer| (peer.host, peer.state.device_timing_s))

@@ -4,6 +4,7 @@ use crate::beat::Said;
 use crate::deposit::{Deposits, Pieces, Processes};
 use crate::lease::{Claim, Process};
 use crate::quiet;
+use crate::remark::Remark;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
 use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encode, is_beat};
@@ -158,6 +159,11 @@ impl Peer {
     /// Its claim to a shard, as of its newest message.
     pub fn claim_to(&self, shard: HostId) -> Option<Claim> {
         self.newest.as_ref()?.news.claims.iter().find(|(of, _)| *of == shard).map(|&(_, claim)| claim)
+    }
+
+    /// Those of its newest message.
+    pub fn remarks(&self) -> impl Iterator<Item = Remark> {
+        self.newest.iter().flat_map(|newest| Remark::all_in(&newest.news.outbid))
     }
 
     /// Whether messages have been getting through both ways.

@@ -6,11 +6,14 @@
 use feederwide_model::{Epoch, HostId, Session, SessionId};
 
 const LEGACY: HostId = HostId(u32::MAX);
+const DRAINED: HostId = HostId(u32::MAX - 1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Remark {
     /// The sender has just handed this shard over.
     Legacy(HostId, Legacy),
+    /// The sender tells of a failed disk only because it is drained.
+    Drained,
 }
 
 /// What a holder leaves to the next.
@@ -27,6 +30,7 @@ pub(crate) struct Legacy {
 impl Remark {
     pub fn entries(self) -> impl Iterator<Item = (HostId, Epoch)> {
         let (kind, words) = match self {
+            Self::Drained => (DRAINED, vec![0]),
             Self::Legacy(shard, Legacy { epoch, revision, session }) => (
                 LEGACY,
                 vec![shard.0.into(), epoch.0, revision, session.issued_ms(), session.number().0.into()],
@@ -37,10 +41,12 @@ impl Remark {
 
     pub fn all_in(entries: &[(HostId, Epoch)]) -> impl Iterator<Item = Self> {
         let host = |word: u64| HostId(word as u32);
-        words_of(LEGACY, entries).map(move |[shard, epoch, revision, issued_ms, number]| {
-            let session = (issued_ms, Session(number as u32)).into();
-            Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
-        })
+        words_of(LEGACY, entries)
+            .map(move |[shard, epoch, revision, issued_ms, number]| {
+                let session = (issued_ms, Session(number as u32)).into();
+                Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
+            })
+            .chain(words_of(DRAINED, entries).map(|[_]| Self::Drained))
     }
 }
 

@@ -1,6 +1,7 @@
 //! What an operator can see of one host's failover.
 
 use crate::Failover;
+use crate::handover::Condition;
 use crate::seat::Seat;
 use feederwide_model::{Epoch, HostId, Instant};
 use serde::{Deserialize, Serialize};
@@ -90,7 +91,7 @@ impl Failover {
         };
         let can_save = |host: &HostId| {
             let peer = self.peers.iter().find(|peer| peer.host == *host);
-            peer.map_or(self.has_working_disk, |peer| peer.state.has_working_disk)
+            peer.map_or(self.condition() == Condition::Well, |peer| peer.state.has_working_disk)
         };
         let spare_candidates = group.candidates().filter(is_up).filter(can_save).count().saturating_sub(1);
         let counted = group.members().filter(is_up).filter(|&host| seat.member.counts(host));

@@ -107,20 +107,6 @@ pub(crate) struct HostState {
     pub revisions: BTreeMap<HostId, u64>,
 }
 
-impl HostState {
-    pub fn fitness(&self, shard: HostId) -> Fitness {
-        let revision = self.revisions.get(&shard).copied().unwrap_or_default();
-        Fitness { has_working_disk: self.has_working_disk, revision }
-    }
-}
-
-/// How well a candidate could run a shard. The greater is the better.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Fitness {
-    pub has_working_disk: bool,
-    pub revision: u64,
-}
-
 /// What a datagram holds.
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "none is kept, and most are the large one")]

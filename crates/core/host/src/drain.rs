@@ -1,5 +1,5 @@
-//! Emptying a host for maintenance. To its groups it is like one whose disk has failed: it hands its shards to the best
-//! standbys that have all their records, and takes one only if no other host can.
+//! Emptying a host for maintenance. It hands its shards to the best standbys that have all their records, and takes one
+//! only if no other host can run it and save.
 
 use crate::shard::Guard;
 use crate::{Host, Tap};

@@ -87,7 +87,8 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        self.failover.set_has_working_disk(self.disk.works(now) && !self.is_drained());
+        self.failover.set_has_working_disk(self.disk.works(now));
+        self.failover.set_drained(self.is_drained());
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }

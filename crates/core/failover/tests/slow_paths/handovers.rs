@@ -22,3 +22,22 @@ fn a_holder_that_never_stops_copying_hands_over_with_its_last_record() {
         assert_eq!(fleet.records[&(holders[0], BusId(4))], last);
     }
 }
+
+#[test]
+fn a_drained_host_runs_a_shard_only_if_no_other_can_save_and_two_do_not_pass_it_to_and_fro() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    let mut holders_after = |change: fn(&mut Fleet)| {
+        change(&mut fleet);
+        fleet.run_for(Duration::from_secs(30));
+        let stops = fleet.stops;
+        fleet.run_for(Duration::from_secs(60));
+        assert_eq!(fleet.stops, stops, "the shards keep moving");
+        fleet.holders(0)
+    };
+    assert_eq!(holders_after(|fleet| fleet.host(2).set_has_working_disk(false)), [0]);
+    assert_eq!(holders_after(|fleet| fleet.host(0).set_drained(true)), [1]);
+    assert_eq!(holders_after(|fleet| fleet.host(1).set_drained(true)), [1]);
+    assert_eq!(holders_after(|fleet| fleet.host(1).set_has_working_disk(false)), [0]);
+    assert_eq!(holders_after(|fleet| fleet.host(2).set_has_working_disk(true)), [2]);
+}
