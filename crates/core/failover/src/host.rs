@@ -483,6 +483,7 @@ impl Failover {
         self.seats.iter_mut().for_each(|seat| seat.pool_copies(&mut self.peers, now));
         self.seats.iter_mut().for_each(|seat| seat.send_notes(&mut self.peers, now));
         self.peers.iter_mut().for_each(|peer| peer.send_deposits(&self.deposit, now));
+        self.seats.iter_mut().for_each(|seat| seat.relay_copies(&mut self.peers, now));
         let is_quiet = self.is_quiet(now);
         if !is_quiet {
             self.peers.iter_mut().for_each(Peer::end_quiet);
@@ -639,7 +640,11 @@ impl Failover {
                         seat.member.outbids(process?, self.peers[place].claim_to(seat.home())?)?,
                     ))
                 })
-                .chain(shared().flat_map(|seat| seat.remarks_for(to, now)).flat_map(Remark::entries))
+                .chain(
+                    shared()
+                        .flat_map(|seat| seat.remarks_for(to, &self.peers, now))
+                        .flat_map(Remark::entries),
+                )
                 .chain(
                     (self.condition() == Condition::Drained)
                         .then(|| Remark::Drained.entries())

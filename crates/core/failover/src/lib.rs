@@ -16,6 +16,7 @@
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `seat` | one host's part in one group: its lease and its copies |
 //! | `handover`, `succession` | when and how a shard goes to a better host, and what that inherits |
+//! | `cuts` | helping a standby that cannot reach the holder |
 //! | `peer`, `wire`, `beat`, `remark` | the datagrams between two hosts, and whether the other host is alive |
 //! | `deposit` | what a host leaves with the other members, and has back before it gets a lease |
 //! | `quiet` | fewer of them between sessions |
@@ -26,6 +27,7 @@
 
 mod beat;
 mod deposit;
+mod cuts;
 mod group;
 mod handover;
 mod host;

@@ -7,11 +7,14 @@ use feederwide_model::{Epoch, HostId, Session, SessionId};
 
 const LEGACY: HostId = HostId(u32::MAX);
 const DRAINED: HostId = HostId(u32::MAX - 1);
+const HOLDER: HostId = HostId(u32::MAX - 2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Remark {
     /// The sender has just handed this shard over.
     Legacy(HostId, Legacy),
+    /// The sender hears this holder of this shard, and the receiver seems not to.
+    Holder(HostId, HostId),
     /// The sender tells of a failed disk only because it is drained.
     Drained,
 }
@@ -30,6 +33,7 @@ pub(crate) struct Legacy {
 impl Remark {
     pub fn entries(self) -> impl Iterator<Item = (HostId, Epoch)> {
         let (kind, words) = match self {
+            Self::Holder(shard, holder) => (HOLDER, vec![shard.0.into(), holder.0.into()]),
             Self::Drained => (DRAINED, vec![0]),
             Self::Legacy(shard, Legacy { epoch, revision, session }) => (
                 LEGACY,
@@ -47,6 +51,9 @@ impl Remark {
                 Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
             })
             .chain(words_of(DRAINED, entries).map(|[_]| Self::Drained))
+            .chain(
+                words_of(HOLDER, entries).map(move |[shard, holder]| Self::Holder(host(shard), host(holder))),
+            )
     }
 }
 

@@ -1,5 +1,6 @@
 //! One host's seat in the group of one shard: its part in the lease, and the copies that it sends or keeps.
 
+use crate::cuts::CutOff;
 use crate::handover::Handover;
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
@@ -24,6 +25,7 @@ pub(crate) struct Seat {
     pub member: Member,
     pub running: Option<Running>,
     pub inbox: Inbox,
+    pub cut_off: BTreeMap<HostId, CutOff>,
     pub succession: Succession,
     pub revision: u64,
     pub revised_at: Instant,
@@ -66,6 +68,7 @@ impl Seat {
             member,
             running: None,
             inbox: Inbox::default(),
+            cut_off: BTreeMap::new(),
             succession: Succession::default(),
             revision,
             revised_at: now,
@@ -135,6 +138,9 @@ impl Seat {
         {
             self.unable_at.insert(from.host, now);
         }
+        if arrival == Arrival::First {
+            self.cut_off.remove(&from.host);
+        }
         if message.news.stuck.contains(&home) && arrival == Arrival::Newest {
             self.copy_all_to(from.host, RECENT, now);
         }
@@ -168,6 +174,11 @@ impl Seat {
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
                     self.rival_at = Some(now);
                 }
+            }
+            let has_holder = self.member.holder(now).is_some_and(|holder| holder != from.host)
+                && self.rival.is_some_and(|(_, since)| now >= since + RIVAL_LASTS);
+            if counts && claim.stage == Stage::Asking && has_holder && self.has_candidate(from.host) {
+                self.cut_off.entry(from.host).or_default().claimed_at = now;
             }
             let is_informed = claim.stage == Stage::Released || peer.deposits.is_returned_to(from.nonce);
             if counts && is_informed && self.member.on_claim(from, claim, message.stamp.at, now) {
@@ -203,10 +214,14 @@ impl Seat {
     }
 
     /// What to tell `host` of this shard.
-    pub fn remarks_for(&self, host: HostId, now: Instant) -> impl Iterator<Item = Remark> {
+    pub fn remarks_for(&self, host: HostId, peers: &[Peer], now: Instant) -> impl Iterator<Item = Remark> {
         let has_released = self.member.claim(now).is_some_and(|claim| claim.stage == Stage::Released);
         let legacy = self.succession.left.filter(|_| has_released && self.has_candidate(host));
-        legacy.map(|legacy| Remark::Legacy(self.home(), legacy)).into_iter()
+        let holder = self.cut_off.get(&host).and_then(|_| self.heard_holder(peers, now));
+        legacy
+            .map(|legacy| Remark::Legacy(self.home(), legacy))
+            .into_iter()
+            .chain(holder.map(|holder| Remark::Holder(self.home(), holder)))
     }
 
     /// Starts or stops the shard to match the lease, and tells the group of a claim that has moved on. Returns whether it
@@ -289,7 +304,7 @@ impl Seat {
         }
         for peer in peers.iter_mut() {
             let is_told = self.noted.get(&peer.host).is_some_and(|told| Arc::ptr_eq(told, &self.notes));
-            let is_ready = || peer.takes_copies(now) && peer.outbox.backlog(self.home()) == 0;
+            let is_ready = || peer.takes_copies(now) && !peer.outbox.has_notes(self.home());
             if !is_told && self.has_candidate(peer.host) && is_ready() {
                 let told = self.noted.insert(peer.host, Arc::clone(&self.notes)).unwrap_or_default();
                 let new =

@@ -2,6 +2,8 @@
 
 use crate::Failover;
 use crate::handover::Condition;
+use crate::peer::Peer;
+use crate::remark::Remark;
 use crate::seat::Seat;
 use feederwide_model::{Epoch, HostId, Instant};
 use serde::{Deserialize, Serialize};
@@ -82,6 +84,21 @@ impl Failover {
         }
     }
 
+    /// Whether this host, or another that it hears, knows of a shard's holder. No promise may rest on that.
+    pub fn is_said_to_run(&self, shard: HostId, now: Instant) -> bool {
+        self.seat(shard).and_then(|seat| self.holder_of(seat, now)).is_some()
+    }
+
+    fn holder_of(&self, seat: &Seat, now: Instant) -> Option<HostId> {
+        let heard = || self.peers.iter().filter(|peer| peer.is_heard(now));
+        let named = heard().flat_map(Peer::remarks).filter_map(|remark| match remark {
+            Remark::Holder(shard, holder) if shard == seat.home() => Some(holder),
+            _ => None,
+        });
+        let mut others = named.filter(|&host| host != self.own.host && seat.has_candidate(host));
+        seat.member.holder(now).or_else(|| others.find(|&host| heard().all(|peer| peer.host != host)))
+    }
+
     fn shard_status(&self, seat: &Seat, hosts_down: &[HostId], now: Instant) -> ShardStatus {
         let (group, is_up) = (seat.member.group(), |host: &HostId| !hosts_down.contains(host));
         let role = match group.rank_of(self.own.host) {
@@ -96,10 +113,11 @@ impl Failover {
         let spare_candidates = group.candidates().filter(is_up).filter(can_save).count().saturating_sub(1);
         let counted = group.members().filter(is_up).filter(|&host| seat.member.counts(host));
         let spare_members = counted.count().saturating_sub(seat.member.quorums().to_gain);
+
         ShardStatus {
             home: group.home,
             role,
-            holder: seat.member.holder(now),
+            holder: self.holder_of(seat, now),
             epoch: seat.member.lease(now).map(|lease| lease.epoch),
             failures_tolerated: (role != Role::Witness).then_some(spare_candidates.min(spare_members)),
             spare_members: (role != Role::Witness).then_some(spare_members),

@@ -65,7 +65,7 @@ impl<T: Tap> Host<T> {
         let (shard, Unreported { session, due }) = (&self.shards[bus.shard], bus.unreported?);
         let is_ours =
             shard.guard == Guard::Standbys && (shard.home == self.number || shard.holdover.is_some());
-        let is_due = due.is_some_and(|due| due <= now) && self.failover.holder(shard.home, now).is_none();
+        let is_due = due.is_some_and(|due| due <= now) && !self.failover.is_said_to_run(shard.home, now);
         (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session))
     }
 }

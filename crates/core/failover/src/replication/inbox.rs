@@ -3,7 +3,7 @@
 use super::image::{AT_ONCE, Image, has_flag};
 use super::log::Log;
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
-use feederwide_model::{Epoch, Instant};
+use feederwide_model::{Epoch, HostId, Instant};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -31,6 +31,14 @@ pub(crate) struct Inbox {
     waiting: BTreeMap<u32, (Instant, Fragment)>,
     /// Oldest first.
     recent: VecDeque<(Instant, Fragment)>,
+}
+
+/// How much of a stream has been relayed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bookmark {
+    stream: (Epoch, u32),
+    frames: usize,
+    next: u32,
 }
 
 impl Inbox {
@@ -91,6 +99,23 @@ impl Inbox {
     pub fn take_records(&mut self, epoch: Epoch) -> BTreeMap<RecordKey, Vec<u8>> {
         self.follow((epoch, 0));
         std::mem::take(&mut self.log).read().into_records().collect()
+    }
+
+    /// About so many of the fragments after a `bookmark`, as their holder has sent them. Moves that on.
+    pub fn fragments_after(&self, shard: HostId, bookmark: &mut Bookmark, count: usize) -> Vec<Fragment> {
+        if bookmark.stream != self.stream {
+            *bookmark = Bookmark { stream: self.stream, frames: 0, next: self.stream.1 };
+        }
+        let mut fragments = Vec::new();
+        while fragments.len() < count
+            && let Some(frame) = self.log.frame(bookmark.frames)
+        {
+            let parts = Fragment::cut(shard, self.stream, bookmark.next, frame);
+            (bookmark.frames, bookmark.next) =
+                (bookmark.frames + 1, bookmark.next.saturating_add(parts.len() as u32));
+            fragments.extend(parts);
+        }
+        fragments
     }
 
     pub fn forget_old(&mut self, now: Instant) {

@@ -28,6 +28,11 @@ impl Log {
         }
     }
 
+    /// One of the present stream.
+    pub fn frame(&self, index: usize) -> Option<&[u8]> {
+        self.frames.get(index).map(|frame| &frame[..])
+    }
+
     pub fn begin_stream(&mut self) {
         self.earlier.extend(Some(std::mem::take(&mut self.frames)).filter(|frames| !frames.is_empty()));
     }

@@ -27,7 +27,7 @@ mod stream;
 pub(crate) use difference::Run;
 pub use image::Copied;
 pub(crate) use image::Entry;
-pub(crate) use inbox::{Inbox, RECENT};
+pub(crate) use inbox::{Bookmark, Inbox, RECENT};
 pub(crate) use outbox::Outbox;
 pub(crate) use secrecy::Secrecy;
 pub(crate) use stream::Stream;
@@ -56,6 +56,22 @@ pub(crate) struct Fragment {
 impl Fragment {
     /// No lease has this epoch. Such a fragment is of no stream, and holds one whole [note](crate::Failover::set_notes).
     pub const OF_NOTE: Epoch = Epoch(0);
+
+    /// Those of a frame in the stream with this epoch and beginning, numbered from `first`.
+    fn cut(shard: HostId, (epoch, beginning): (Epoch, u32), first: u32, frame: &[u8]) -> Vec<Self> {
+        let count = frame.len().div_ceil(FRAGMENT_BYTES);
+        let parts = (first..=u32::MAX).zip(frame.chunks(FRAGMENT_BYTES).enumerate());
+        parts
+            .map(|(number, (at, part))| Self {
+                shard,
+                epoch,
+                beginning,
+                number,
+                ends_frame: at + 1 == count,
+                bytes: part.into(),
+            })
+            .collect()
+    }
 
     /// Nothing if it is too long.
     pub fn note(shard: HostId, bytes: Vec<u8>) -> Option<Self> {

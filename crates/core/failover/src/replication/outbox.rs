@@ -57,6 +57,10 @@ impl Outbox {
         self.fragments.values().filter(|fragment| fragment.shard == shard).count()
     }
 
+    pub fn has_notes(&self, shard: HostId) -> bool {
+        self.fragments.values().any(|fragment| (fragment.shard, fragment.epoch) == (shard, Fragment::OF_NOTE))
+    }
+
     /// Whether none of the first `fragments` of a shard's stream is left.
     pub fn has_delivered(&self, shard: HostId, fragments: u32) -> bool {
         self.fragments.values().all(|fragment| fragment.shard != shard || fragment.number >= fragments)

@@ -135,12 +135,9 @@ impl Stream {
         let (shard, epoch, mut fragments) = (self.shard, self.epoch, Vec::new());
         for (mut frame, flags) in frames {
             *frame.last_mut().expect("a frame ends with its flags") |= flags;
-            let mut parts = frame.chunks(FRAGMENT_BYTES).peekable();
-            while let Some(part) = parts.next() {
-                let (number, ends_frame) = (self.fragments, parts.peek().is_none());
-                fragments.push(Fragment { shard, epoch, beginning, number, ends_frame, bytes: part.into() });
-                self.fragments += 1;
-            }
+            let parts = Fragment::cut(shard, (epoch, beginning), self.fragments, &frame);
+            self.fragments += parts.len() as u32;
+            fragments.extend(parts);
         }
         if is_beginning {
             self.whole_after = self.fragments;

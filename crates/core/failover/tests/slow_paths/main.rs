@@ -1,5 +1,6 @@
 //! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
 
+mod cuts;
 mod handovers;
 
 use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill, sender_of};
