@@ -8,6 +8,7 @@ use crate::quiet;
 use crate::remark::Remark;
 use crate::replication::Fragment;
 use crate::seat::{Notes, Seat};
+use crate::timers::is_longer;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, Group, Lease, RecordKey, Refill};
@@ -89,12 +90,12 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     has_working_disk: bool,
     is_drained: bool,
-    device_timing_s: [u16; 2],
+    pub(crate) device_timing_s: [u16; 2],
     holdover_s: Option<u16>,
     /// The longest revert timer that it has found running in a device. The others are told of it as if it were its own.
     found_revert_s: u16,
     /// The timings of hosts that have been retired, and until when a device may still have them.
-    retired: BTreeMap<HostId, ([u16; 2], Instant)>,
+    pub(crate) retired: BTreeMap<HostId, ([u16; 2], Instant)>,
     wall_clock: WallClock,
     booted_at: Instant,
     /// The wall clock then, in milliseconds.
@@ -207,41 +208,6 @@ impl Failover {
     /// Since when every other host that can run a shard has been heard without a break, or `now` if one is silent.
     pub fn all_heard_since(&self, shard: HostId, now: Instant) -> Instant {
         self.other_candidates(shard).map(|peer| peer.up_since(now).unwrap_or(now)).max().unwrap_or_default()
-    }
-
-    /// The longest timings that the other hosts which can run a shard have last told of, or those lately retired.
-    pub fn others_device_timing(&self, shard: HostId) -> DeviceTiming {
-        let told =
-            self.other_candidates(shard).map(|peer| (peer.state.device_timing_s, peer.state.holdover_s));
-        told.chain(self.retired.values().map(|&(theirs, _)| (theirs, None)))
-            .map(|(timing_s, holdover_s)| device_timing(timing_s, holdover_s))
-            .fold(DeviceTiming::NONE, DeviceTiming::max)
-    }
-
-    /// Whether this host only advises, and stands by for a home that has last told of driving its devices.
-    pub fn lacks_driver_of(&self, shard: HostId) -> bool {
-        let drives = |peer: &Peer| peer.host == shard && peer.state.device_timing_s != [0; 2];
-        self.device_timing_s == [0; 2] && self.other_candidates(shard).any(drives)
-    }
-
-    /// Those hosts whose revert timer or write delay is longer than this host's, with both in seconds.
-    pub fn longer_device_timings(&self) -> impl Iterator<Item = (HostId, [u16; 2])> {
-        let told =
-            self.peers.iter().map(|peer| (peer.host, peer.state.device_timing_s)).filter(|&(host, _)| {
-                self.seats.iter().any(|seat| seat.has_candidate(host) && seat.has_candidate(self.own.host))
-            });
-        let retired = self.retired.iter().map(|(&host, &(theirs, _))| (host, theirs));
-        told.chain(retired).filter(move |&(_, theirs)| is_longer(theirs, self.device_timing_s))
-    }
-
-    /// Takes one of those from a former process, until that host is heard. If it has been retired, until its timer has run out.
-    pub fn recall_device_timing(&mut self, host: HostId, timing_s: [u16; 2], now: Instant) {
-        if let Some(Peer { state, .. }) = self.peers.iter_mut().find(|peer| peer.host == host) {
-            state.device_timing_s = [0, 1].map(|at| state.device_timing_s[at].max(timing_s[at]));
-        } else if self.has_standbys() {
-            let timing = device_timing(timing_s, None);
-            self.retired.insert(host, (timing_s, now + timing.write_delay + timing.longest_hold()));
-        }
     }
 
     /// This host's place among those that can run a shard.
@@ -551,10 +517,8 @@ impl Failover {
         if arrival == Arrival::Stale {
             return;
         }
-        for &(host, timing_s) in &message.news.silent_timings_s {
-            if self.peers.iter().any(|peer| peer.host == host && peer.process().is_none()) {
-                self.recall_device_timing(host, timing_s, now);
-            }
+        if !message.news.silent_timings_s.is_empty() {
+            self.adopt_hearsay(now);
         }
         let peer = &mut self.peers[place];
         for fragment in peer.open_copies(message, now) {
@@ -690,21 +654,8 @@ impl Failover {
         self.seats.iter_mut().find(|seat| seat.home() == shard)
     }
 
-    fn other_candidates(&self, shard: HostId) -> impl Iterator<Item = &Peer> {
+    pub(crate) fn other_candidates(&self, shard: HostId) -> impl Iterator<Item = &Peer> {
         let seat = self.seat(shard);
         self.peers.iter().filter(move |peer| seat.is_some_and(|seat| seat.has_candidate(peer.host)))
-    }
-}
-
-fn is_longer(timing_s: [u16; 2], other_s: [u16; 2]) -> bool {
-    timing_s.iter().zip(&other_s).any(|(one, other)| one > other)
-}
-
-fn device_timing(timing_s: [u16; 2], holdover_s: Option<u16>) -> DeviceTiming {
-    let [revert, write_delay] = timing_s.map(|s| Duration::from_secs(s.into()));
-    DeviceTiming {
-        revert,
-        write_delay,
-        holdover: holdover_s.map_or(HOLDOVER, |s| Duration::from_secs(s.into())),
     }
 }

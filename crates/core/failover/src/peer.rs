@@ -161,6 +161,12 @@ impl Peer {
         self.newest.as_ref()?.news.claims.iter().find(|(of, _)| *of == shard).map(|&(_, claim)| claim)
     }
 
+    /// The device timings that it has last told of for a `silent` host.
+    pub fn word_on(&self, silent: HostId) -> Option<[u16; 2]> {
+        let told = &self.heard_at.and(self.newest.as_ref())?.news.silent_timings_s;
+        told.iter().find(|(of, _)| *of == silent).map(|&(_, timing_s)| timing_s)
+    }
+
     /// Those of its newest message.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
         self.newest.iter().flat_map(|newest| Remark::all_in(&newest.news.outbid))

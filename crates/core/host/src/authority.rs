@@ -115,8 +115,8 @@ impl<T: Tap> Host<T> {
             renew_until: failover
                 .all_deferred_at(shard.home, now)
                 .unwrap_or(Instant::NEVER)
-                .min(ended + failover.others_device_timing(shard.home).longest_holdover()),
-            timing: failover.others_device_timing(shard.home),
+                .min(ended + failover.others_device_timing(shard.home, now).longest_holdover()),
+            timing: failover.others_device_timing(shard.home, now),
             rank: failover.rank(shard.home),
         });
         Authority::Holding(Tenure {

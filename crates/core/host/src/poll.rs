@@ -46,8 +46,8 @@ impl<T: Tap> Host<T> {
         controller.set_sole_until(has_second_copy.then(|| component.confirmed_at()));
         let lacks_lease = bus.supervising.is_some() && !component.has_lease(now.instant);
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
-        let lacks_driver =
-            self.failover.lacks_driver_of(shard.home) && bus.config.site.equipment().next().is_some();
+        let lacks_driver = self.failover.lacks_driver_of(shard.home, now.instant)
+            && bus.config.site.equipment().next().is_some();
         controller.set_hindrance(
             (lacks_driver.then_some(Hindrance::NoDriver))
                 .or(lacks_lease.then_some(Hindrance::NoLease))

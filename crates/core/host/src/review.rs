@@ -185,8 +185,12 @@ impl<T: Tap> Host<T> {
         let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
         bus.since.get_or_insert(now.instant);
         bus.supervise(&self.settings, epoch, &self.devices, now);
-        if self.failover.lacks_driver_of(bus.config.home) {
-            bus.wait_without_driver(self.failover.others_device_timing(bus.config.home), epoch, now.instant);
+        if self.failover.lacks_driver_of(bus.config.home, now.instant) {
+            bus.wait_without_driver(
+                self.failover.others_device_timing(bus.config.home, now.instant),
+                epoch,
+                now.instant,
+            );
         }
         self.schedule.mark(Task::Supervisor(place));
         let must_wait = match self.shards[bus.shard].guard {

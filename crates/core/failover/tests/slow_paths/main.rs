@@ -5,7 +5,7 @@ mod handovers;
 
 use feederwide_failover::{Action, Config, Copied, Failover, Forward, Group, Refill, sender_of};
 use feederwide_link::{Key, LinkKeys};
-use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -401,4 +401,21 @@ fn a_bundle_from_before_a_retirement_or_a_refill_is_older_also_for_a_witness() {
             }
         }
     }
+}
+
+/// The witness has heard long timers of a process of host 0 that nobody else has.
+#[test]
+fn one_witness_cannot_make_a_standby_wait_out_long_timers() {
+    let mut fleet = Fleet::new(7, Duration::from_millis(50), None);
+    let group = config(HostId(0), 7, 1).groups.remove(0);
+    let long = DeviceTiming { revert: Duration::from_secs(60_000), ..DeviceTiming::default() };
+    fleet.host(0).set_device_timing(long);
+    fleet.run_for(Duration::from_secs(30));
+    let others = Vec::from_iter(group.members().filter(|&host| host != group.witnesses[0]));
+    others.iter().for_each(|host| fleet.hosts[host.0 as usize] = None);
+    fleet.run_for(Duration::from_secs(1));
+    others[1..].iter().for_each(|host| fleet.restart(host.0, Epoch(1)));
+    fleet.run_for(Duration::from_secs(30));
+    let now = fleet.now;
+    assert_eq!(fleet.host(group.standbys[0].0).others_device_timing(HostId(0), now).revert, Duration::ZERO);
 }
