@@ -11,7 +11,7 @@ use crate::seat::{Notes, Seat};
 use crate::timers::is_longer;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
-use crate::{Copied, Group, Lease, RecordKey, Refill};
+use crate::{Copied, CopyRoom, Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys, WireVersions};
 use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
@@ -326,6 +326,11 @@ impl Failover {
     /// Those that have come since the last call, each with its shard.
     pub fn take_notes(&mut self) -> Vec<(HostId, Vec<u8>)> {
         std::mem::take(&mut self.notes)
+    }
+
+    /// Bounds what is kept of a shard's copies.
+    pub fn set_copy_room(&mut self, shard: HostId, room: CopyRoom) {
+        self.seat_mut(shard).into_iter().for_each(|seat| seat.inbox.room = room);
     }
 
     /// Copies a record of a shard that runs here. It leaves `by` then, and takes all earlier ones along.

@@ -47,6 +47,6 @@ mod wire;
 pub use group::{Group, Quorums, Refill, Seating};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
-pub use replication::{Copied, RecordKey};
+pub use replication::{Copied, CopyRoom, RecordKey};
 pub use status::{Role, ShardStatus, Status};
 pub use wire::{Forward, sender_of};

@@ -160,6 +160,7 @@ impl<T: Tap> Host<T> {
         }
         self.failover.speaks = settings.speaks;
         self.failover.configure(&failover, now.instant);
+        self.bound_copies();
         self.failover.set_device_timing(settings.devices.unwrap_or(DeviceTiming::NONE));
         // The buses' places have changed.
         let numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();

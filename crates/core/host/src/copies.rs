@@ -7,12 +7,18 @@
 use crate::bus::Bus;
 use crate::{Host, Output, Record, Tap};
 use feederwide_controller::{ERASED_RECORD, Records, Slot};
-use feederwide_failover::RecordKey;
+use feederwide_failover::{CopyRoom, RecordKey};
 use feederwide_model::{HostId, Instant, Site};
 use std::collections::BTreeMap;
 
 /// For the unknown buses of one shard.
 const STRAY_BYTES_MAX: usize = 16 << 20;
+
+/// What even the shortest takes in memory.
+const LEAST_STRAY_BYTES: usize = 128;
+
+/// A stream begins anew before a bus's part of it, as differences, takes the room of so many votes.
+const LOGGED_VOTES: usize = 128;
 
 /// The records of buses that this host does not know, by shard.
 #[derive(Default)]
@@ -35,7 +41,7 @@ impl Strays {
                 && (slot != Slot::Orders.number() || is_first())
                 && Some(bytes) <= Slot::numbered(slot).and_then(|slot| room_for(&config.site, slot));
         }
-        let room = self.0.entry(shard).or_default();
+        let (room, bytes) = (self.0.entry(shard).or_default(), bytes.max(LEAST_STRAY_BYTES));
         let more = bytes.saturating_sub(room.records.get(&key).map_or(0, |&(set_aside, _)| set_aside));
         let fits = room.bytes + more <= STRAY_BYTES_MAX;
         if fits {
@@ -59,6 +65,23 @@ fn room_for(site: &Site, slot: Slot) -> Option<usize> {
 }
 
 impl<T: Tap> Host<T> {
+    /// Gives each shard's copies room for its buses, and for unknown ones.
+    pub(crate) fn bound_copies(&mut self) {
+        for shard in &self.shards {
+            let rooms = |slot| {
+                shard
+                    .places
+                    .iter()
+                    .map(|&place| &self.buses[place].config.site)
+                    .filter_map(move |site| room_for(site, slot))
+            };
+            let at_once =
+                STRAY_BYTES_MAX + rooms(Slot::Devices).chain(rooms(Slot::Orders).take(1)).sum::<usize>();
+            let log = at_once + LOGGED_VOTES * rooms(Slot::Vote(1)).sum::<usize>();
+            self.failover.set_copy_room(shard.home, CopyRoom::new(at_once, log));
+        }
+    }
+
     /// Saves a copy, or keeps it until its bus is known.
     pub(crate) fn store_copy(
         &mut self,

@@ -2,7 +2,7 @@
 
 use super::image::{AT_ONCE, IMAGE_BYTES_MAX, RECORD_BYTES_MAX};
 use super::inbox::WORK_BYTES_MAX;
-use super::{Entry, FRAGMENT_BYTES, Fragment, Inbox, RECENT, Run};
+use super::{CopyRoom, Entry, FRAGMENT_BYTES, Fragment, Inbox, RECENT, Run};
 use crate::wire::encode;
 use feederwide_link::FRAMING;
 use feederwide_model::{Epoch, HostId, Instant};
@@ -84,6 +84,28 @@ fn streams_that_keep_beginning_anew_fill_no_more_memory_than_one() {
     }
     assert!(standby.inbox.take_records(Epoch(2)).values().map(Vec::len).sum::<usize>() <= IMAGE_BYTES_MAX);
     assert!(standby.told.iter().sum::<usize>() > IMAGE_BYTES_MAX);
+}
+
+#[test]
+fn a_frame_of_many_empty_blocks_is_refused_and_uses_up_the_second() {
+    const EMPTY_BLOCK: [u8; 5] = [0, 0, 0, 0xff, 0xff];
+    let padded = |blocks| [EMPTY_BLOCK.repeat(blocks), frame([entry(1, 0, 0, 7)])].concat();
+    let mut standby = Standby::default();
+    standby.take(&padded(10_000));
+    assert_eq!(standby.told, [0; 0]);
+    (0..500).for_each(|_| standby.take(&padded(200)));
+    assert!((1..100).contains(&standby.told.len()), "{} frames", standby.told.len());
+}
+
+#[test]
+fn a_small_shard_gets_little_room() {
+    let mut standby = Standby::default();
+    standby.inbox.room = CopyRoom::new(3 * RECORD_BYTES_MAX, 5 * RECORD_BYTES_MAX);
+    for bus in 0..10 {
+        standby.now = standby.now + Duration::from_secs(1);
+        standby.take(&frame([entry(bus, 0, 0, RECORD_BYTES_MAX)]));
+    }
+    assert_eq!((standby.told.len(), standby.inbox.take_records(Epoch(2)).len()), (3, 3));
 }
 
 proptest! {

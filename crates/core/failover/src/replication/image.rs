@@ -2,10 +2,11 @@
 
 use super::RecordKey;
 use super::difference::{self, Run};
+use super::inflating::inflate;
 use crate::wire::{decode, encode};
 use feederwide_link::FRAMING;
 use feederwide_model::BusId;
-use miniz_oxide::{deflate, inflate};
+use miniz_oxide::deflate;
 use std::collections::BTreeMap;
 
 /// A frame ends once its records have this many bytes, so that the first part of a long copy is of use by itself.
@@ -16,6 +17,9 @@ pub(super) const RECORD_BYTES_MAX: usize = 1 << 20;
 
 /// The holder may be compromised, so this bounds what a standby keeps for it.
 pub(super) const IMAGE_BYTES_MAX: usize = 64 << 20;
+
+/// Three bytes can be a whole run, so decoding one can take this many times as long as copying it.
+const DECODING_WEIGHT: usize = 3;
 
 /// The flags in a frame's last byte.
 const DEFLATED: u8 = 1;
@@ -108,26 +112,25 @@ impl Image {
     }
 
     /// Takes a frame, tells of each record in it, and takes the bytes that it handles off the `budget`: a few bytes of a
-    /// frame can stand for a million. Returns nothing if no honest holder could have sent it.
+    /// frame can stand for a million. Returns nothing if no honest holder could have sent it, as when the records fill the `room`.
     pub fn read_frame(
         &mut self,
         frame: &[u8],
+        room: usize,
         budget: &mut usize,
         mut tell: impl FnMut(RecordKey, &[u8]),
     ) -> Option<()> {
         (*budget > 0).then_some(())?;
-        let entries: Vec<Entry> = match frame.split_last()? {
-            (flags, plain) if flags & DEFLATED == 0 => decode(plain, FRAMING)?,
-            (_, deflated) => {
-                let inflated = inflate::decompress_to_vec_with_limit(deflated, 2 * RECORD_BYTES_MAX);
-                *budget =
-                    budget.saturating_sub(inflated.as_ref().unwrap_or_else(|error| &error.output).len());
-                decode(&inflated.ok()?, FRAMING)?
-            }
+        *budget = budget.saturating_sub(frame.len());
+        let plain = match frame.split_last().filter(|_| frame.len() <= 2 * RECORD_BYTES_MAX)? {
+            (flags, plain) if flags & DEFLATED == 0 => plain,
+            (_, deflated) => &inflate(deflated, 2 * RECORD_BYTES_MAX, budget)?,
         };
+        *budget = budget.saturating_sub(DECODING_WEIGHT * plain.len());
+        let entries: Vec<Entry> = decode(plain, FRAMING)?;
         let (mut bus, mut bytes) = (BusId(0), 0);
         for Entry { bus_step, slot, like, runs } in entries {
-            (bytes < FRAME_BYTES && self.bytes < IMAGE_BYTES_MAX && *budget > 0).then_some(())?;
+            (bytes < FRAME_BYTES && self.bytes < room && *budget > 0).then_some(())?;
             bus.0 = bus.0.wrapping_add_signed(bus_step);
             let base = self.base((bus, slot), like);
             let record = difference::apply(&base, &runs, RECORD_BYTES_MAX);

@@ -1,6 +1,6 @@
 //! A standby's end of a shard's stream of copies, which puts the fragments in order.
 
-use super::image::{AT_ONCE, Image, has_flag};
+use super::image::{AT_ONCE, IMAGE_BYTES_MAX, Image, has_flag};
 use super::log::Log;
 use super::{FRAGMENT_BYTES, Fragment, RecordKey};
 use feederwide_model::{Epoch, HostId, Instant};
@@ -16,8 +16,29 @@ const FRAGMENTS_MAX: usize = 8192;
 /// The most bytes of records that a standby handles for one holder in a second.
 pub(super) const WORK_BYTES_MAX: usize = 32 << 20;
 
+/// The bytes that a standby keeps for one shard, whose holder may be compromised.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyRoom {
+    at_once: usize,
+    log: usize,
+}
+
+impl CopyRoom {
+    /// So many for the records that are stored `at_once`, and so many for all frames. Neither gets more than 64 MB.
+    pub fn new(at_once: usize, log: usize) -> Self {
+        Self { at_once: at_once.min(IMAGE_BYTES_MAX), log: log.min(IMAGE_BYTES_MAX) }
+    }
+}
+
+impl Default for CopyRoom {
+    fn default() -> Self {
+        Self::new(usize::MAX, usize::MAX)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Inbox {
+    pub room: CopyRoom,
     /// The epoch and the beginning of the stream that it follows.
     stream: (Epoch, u32),
     log: Log,
@@ -69,18 +90,22 @@ impl Inbox {
                 let later = self.waiting.split_off(&next);
                 let parts = std::mem::replace(&mut self.waiting, later).into_values();
                 let frame = Vec::from_iter(parts.flat_map(|(_, part)| part.bytes));
-                if has_flag(&frame, AT_ONCE) {
-                    self.at_once.read_frame(&frame, &mut self.budget.1, &mut tell);
+                let is_false = has_flag(&frame, AT_ONCE)
+                    && self
+                        .at_once
+                        .read_frame(&frame, self.room.at_once, &mut self.budget.1, &mut tell)
+                        .is_none();
+                if !is_false {
+                    self.log.push(frame, self.room.log);
                 }
-                self.log.push(frame);
             }
         }
     }
 
     fn follow(&mut self, stream: (Epoch, u32)) {
-        let Self { mut log, budget, .. } = std::mem::take(self);
+        let Self { mut log, budget, room, .. } = std::mem::take(self);
         log.begin_stream();
-        *self = Self { stream, log, budget, next: stream.1, ..Self::default() };
+        *self = Self { stream, log, budget, room, next: stream.1, ..Self::default() };
     }
 
     /// Whether a fragment is missing that will not come, as when this host acknowledged it under an older bundle.
@@ -98,7 +123,7 @@ impl Inbox {
     /// Takes out all the records, for this host's own lease with this epoch.
     pub fn take_records(&mut self, epoch: Epoch) -> BTreeMap<RecordKey, Vec<u8>> {
         self.follow((epoch, 0));
-        std::mem::take(&mut self.log).read().into_records().collect()
+        std::mem::take(&mut self.log).read(self.room.log).into_records().collect()
     }
 
     /// About so many of the fragments after a `bookmark`, as their holder has sent them. Moves that on.

@@ -1,10 +1,10 @@
 //! The frames that a standby has had, as they came. It reads them only if it takes over, which few ever do.
 
-use super::image::{IMAGE_BYTES_MAX, Image, KEY_BYTES, SUPERSEDES, has_flag};
+use super::image::{Image, KEY_BYTES, SUPERSEDES, has_flag};
 use std::collections::VecDeque;
 
-/// The holder may be compromised, so this bounds the bytes that a takeover handles for it.
-const READING_BYTES_MAX: usize = 1 << 30;
+/// The holder may be compromised, so a takeover handles only this many times the bytes that the log has room for.
+const READING_FACTOR: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Log {
@@ -15,14 +15,14 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn push(&mut self, frame: Vec<u8>) {
+    pub fn push(&mut self, frame: Vec<u8>, room: usize) {
         let bytes = frame.len() + KEY_BYTES;
-        while (has_flag(&frame, SUPERSEDES) || self.bytes + bytes > IMAGE_BYTES_MAX)
+        while (has_flag(&frame, SUPERSEDES) || self.bytes + bytes > room)
             && let Some(oldest) = self.earlier.pop_front()
         {
             self.bytes -= oldest.iter().map(|frame| frame.len() + KEY_BYTES).sum::<usize>();
         }
-        if self.bytes < IMAGE_BYTES_MAX {
+        if self.bytes < room {
             self.bytes += bytes;
             self.frames.push(frame.into());
         }
@@ -38,14 +38,14 @@ impl Log {
     }
 
     /// Each bus's records, from the last stream that has any.
-    pub fn read(self) -> Image {
-        let (mut all, mut budget) = (Image::default(), READING_BYTES_MAX);
+    pub fn read(self, room: usize) -> Image {
+        let (mut all, mut budget) = (Image::default(), READING_FACTOR * room);
         for frames in self.earlier.into_iter().chain([self.frames]) {
             let mut image = Image::default();
             for frame in frames {
-                image.read_frame(&frame, &mut budget, |(bus, _), _| all.drop_bus(bus));
+                image.read_frame(&frame, room, &mut budget, |(bus, _), _| all.drop_bus(bus));
             }
-            if all.bytes() + image.bytes() > IMAGE_BYTES_MAX {
+            if all.bytes() + image.bytes() > room {
                 all = Image::default();
             }
             all.extend(image);
