@@ -176,6 +176,10 @@ impl<S: Clone, V> Votes<S, V> {
         self.latest().map_or(SessionId(0), |vote| vote.session)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Vote<S, V>> {
+        self.cast.iter()
+    }
+
     pub fn latest(&self) -> Option<&Vote<S, V>> {
         self.cast.last()
     }

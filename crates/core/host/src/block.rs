@@ -36,6 +36,7 @@ pub(crate) struct Block {
     /// The place of a bus that has something new to vote for.
     voter: Option<usize>,
     voted_at: Instant,
+    has_put_off_wave: bool,
 }
 
 impl Block {
@@ -50,6 +51,7 @@ impl Block {
             worked_at: Instant::default(),
             voter: None,
             voted_at: Instant::default(),
+            has_put_off_wave: false,
         }
     }
 
@@ -98,7 +100,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn poll_block(&mut self, index: usize, now: Instant) -> Option<Instant> {
         let block = &mut self.blocks[index];
         let shard = &self.shards[self.buses[block.order[0].0].shard];
-        if !shard.may_act(now) {
+        if !shard.may_act(now) || shard.starting.is_some() {
             return None;
         }
         let places = block.borders.iter().chain(&block.centre);
@@ -114,7 +116,11 @@ impl<T: Tap> Host<T> {
         if wave_due <= now {
             wave_due = self.wave_affordable_at(index);
         }
-        if sweep_due <= now {
+        // A sweep that takes longer than its interval is always due, so a wave waits for only one.
+        let block = &mut self.blocks[index];
+        let is_sweep = sweep_due <= now && !(wave_due <= now && block.has_put_off_wave);
+        block.has_put_off_wave = is_sweep && wave_due <= now;
+        if is_sweep {
             self.sweep(index, now);
         } else if wave_due <= now {
             self.begin_wave(index, now);

@@ -9,7 +9,7 @@ use crate::{BusConfig, Now, Record, Settings, Tap};
 use feederwide_controller::{Controller, Followed, Slot, commit_revision, last_applied};
 use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) struct Bus {
@@ -56,6 +56,8 @@ pub(crate) struct Running {
     pub epoch: Epoch,
     pub is_caught_up: bool,
     pub doubts: Doubts,
+    /// The slots that it has booted from, and that have yet to be copied.
+    pub uncopied: BTreeSet<Slot>,
 }
 
 /// One incarnation of a bus's supervisor.
@@ -209,6 +211,7 @@ impl Bus {
         }
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
         self.running = Some(Running {
+            uncopied: BTreeSet::new(),
             controller: Box::new(controller),
             epoch,
             is_caught_up: false,

@@ -33,11 +33,13 @@ pub(crate) fn is_stored_at_once(slot: Slot) -> bool {
 impl<T: Tap> Host<T> {
     /// Has a record copied to the shard's other candidates, if a takeover could need it. A decision, or a record of a bus on
     /// the shard's border, leaves with the next step, and so before any other host hears of it.
-    pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) {
+    ///
+    /// Returns how many records that takes, since a vote goes with those that it stands on.
+    pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) -> usize {
         let bus = &self.buses[place];
         let Some(running) = bus.running.as_ref().filter(|_| self.shards[bus.shard].guard == Guard::Standbys)
         else {
-            return;
+            return 0;
         };
         let (shard, site) = (bus.shard, &bus.config.site);
         let is_border = !site.neighbours.iter().all(|&other| self.is_in_shard(other, shard));
@@ -46,16 +48,16 @@ impl<T: Tap> Host<T> {
             slot.is_of_agreement() && (is_border || running.controller.is_centre() || !running.is_caught_up);
         let is_vote = matches!(slot, Slot::Vote(_));
         if (is_vote && !is_urgent) || (slot == Slot::Iterate && !self.copies_iterates()) {
-            return;
+            return 0;
         }
-        let Some(copy) = Records::of_bus(site.bus).for_standby(slot, record) else { return };
+        let Some(copy) = Records::of_bus(site.bus).for_standby(slot, record) else { return 0 };
         let stays = |vote: &CopiedVote| vote.inward.is_some_and(|inward| self.is_in_shard(inward, shard));
         if is_vote && copy.vote.as_ref().is_some_and(stays) {
-            return;
+            return 0;
         }
         let by = if is_urgent || is_stored_at_once(slot) { now } else { now + HOST_HEARTBEAT };
         self.review_due = self.review_due.min(by);
-        let mut copies = vec![(place, slot, copy)];
+        let (mut copies, mut count) = (vec![(place, slot, copy)], 0);
         while let Some((place, slot, copy)) = copies.pop() {
             if let Some(vote) = copy.vote.as_ref().filter(|_| is_vote) {
                 let used = vote.used.iter().filter(|&&(outer, _)| self.is_in_shard(outer, shard));
@@ -64,7 +66,9 @@ impl<T: Tap> Host<T> {
                 );
             }
             self.send_copy(place, slot, copy, by);
+            count += 1;
         }
+        count
     }
 
     /// Sweeps soon find an iterate again. Over slow links that could take the rest of the session.
@@ -76,10 +80,7 @@ impl<T: Tap> Host<T> {
     fn uncopied(&self, place: usize, session: SessionId, id: VoteId) -> Option<(usize, Slot, StandbyCopy)> {
         let bus = Some(&self.buses[place]).filter(|bus| !bus.records.copied.has(session, id))?;
         let records = Records::of_bus(bus.config.site.bus);
-        let read = |number| {
-            let slot = Slot::Vote(number);
-            Some((place, slot, records.for_standby(slot, bus.records.newest(slot)?)?))
-        };
+
         // Decoding a record takes as long as casting the vote, so the controller is asked first.
         if let Some(vote) =
             bus.running.as_ref().and_then(|running| running.controller.inner_vote(session, id))
@@ -88,15 +89,9 @@ impl<T: Tap> Host<T> {
             let bytes = records.without_checksum(slot, bus.records.newest(slot)?)?;
             return Some((place, slot, StandbyCopy { bytes, vote: Some(vote) }));
         }
-        // Numbers and slots rise together, unless the controller has restarted in the session.
-        let last = bus.records.last_vote();
-        let newest = read(last);
-        let behind = newest.as_ref().and_then(|(.., copy)| Some(copy.vote.as_ref()?.id.0.wrapping_sub(id.0)));
-        let guess = behind.and_then(|behind| last.checked_sub(behind.try_into().ok()?));
-        let mut votes = newest.into_iter().chain(guess.into_iter().chain(1..=u8::MAX).filter_map(read));
-        votes.find(|(.., copy)| {
-            copy.vote.as_ref().is_some_and(|vote| (vote.session, vote.id) == (session, id))
-        })
+        let known = bus.running.as_ref().and_then(|running| running.controller.slot_of_vote(session, id));
+        let slot = known.or_else(|| bus.records.slot_of_vote(&records, session, id))?;
+        Some((place, slot, records.for_standby(slot, bus.records.newest(slot)?)?))
     }
 
     fn send_copy(&mut self, place: usize, slot: Slot, StandbyCopy { bytes, vote }: StandbyCopy, by: Instant) {

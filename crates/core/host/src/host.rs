@@ -271,6 +271,11 @@ impl<T: Tap> Host<T> {
         let voter = self.next_voter().map(|place| self.schedule.take(Task::Controller(place)));
         let Some(task) = voter.or_else(|| self.schedule.next()) else { return false };
         let timer = match task {
+            Task::Start(index) => {
+                self.go_on_starting(index, now);
+                None
+            }
+            Task::Controller(place) if self.is_starting(place) => None,
             Task::Controller(place) => {
                 let timer = self.poll_controller(place, now, out);
                 self.note_polled(place, now.instant);

@@ -12,6 +12,7 @@
 //! | `clocks` | noticing for those buses that a clock has been set |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs |
+//! | `starting` | booting its controllers, a few in each step |
 //! | `authority` | what its lease lets it do to its devices: the fence |
 //! | `component` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
@@ -59,6 +60,7 @@ mod records;
 mod review;
 mod schedule;
 mod shard;
+mod starting;
 mod status;
 
 pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};

@@ -2,7 +2,9 @@
 
 use crate::Record;
 use crate::copying::CopiedVotes;
-use feederwide_controller::{Slot, Ticket};
+use feederwide_controller::{Slot, Ticket, VoteId};
+use feederwide_model::SessionId;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Beyond this many pending writes, one that nobody waits for is forgotten as soon as a newer one replaces it.
@@ -12,8 +14,9 @@ pub(crate) struct Records {
     durable: BTreeMap<Slot, Record>,
     /// Oldest first.
     pending: VecDeque<PendingWrite>,
-    /// The slot of the last vote that was written, and the highest that the disk may have.
-    last_vote: u8,
+    /// The slot of each vote, once a copy has had to be looked for without the controller's help.
+    votes: OnceCell<BTreeMap<(SessionId, VoteId), Slot>>,
+    /// The highest slot that the disk may have a vote in.
     highest_vote: u8,
     pub copied: CopiedVotes,
 }
@@ -31,7 +34,13 @@ impl Records {
     pub fn new(durable: BTreeMap<Slot, Record>) -> Self {
         let highest_vote =
             durable.keys().filter_map(|slot| u8::try_from(slot.number()).ok()).max().unwrap_or(0);
-        Self { durable, pending: VecDeque::new(), last_vote: 0, highest_vote, copied: CopiedVotes::default() }
+        Self {
+            durable,
+            pending: VecDeque::new(),
+            votes: OnceCell::new(),
+            highest_vote,
+            copied: CopiedVotes::default(),
+        }
     }
 
     /// What a slot will hold once all writes are durable.
@@ -43,8 +52,19 @@ impl Records {
             .or(self.durable.get(&slot))
     }
 
-    pub fn last_vote(&self) -> u8 {
-        self.last_vote
+    pub fn slot_of_vote(
+        &self,
+        reader: &feederwide_controller::Records,
+        session: SessionId,
+        id: VoteId,
+    ) -> Option<Slot> {
+        let read = |slot| {
+            let vote = reader.for_standby(slot, self.newest(slot)?)?.vote?;
+            Some(((vote.session, vote.id), slot))
+        };
+        let votes =
+            self.votes.get_or_init(|| (1..=self.highest_vote).map(Slot::Vote).filter_map(read).collect());
+        votes.get(&(session, id)).copied()
     }
 
     /// Takes a record that another host has saved.
@@ -80,7 +100,7 @@ impl Records {
             self.pending.retain(|older| older.slot != write.slot || older.ticket.is_some());
         }
         if let Slot::Vote(number) = write.slot {
-            (self.last_vote, self.highest_vote) = (number, self.highest_vote.max(number));
+            (self.votes, self.highest_vote) = (OnceCell::new(), self.highest_vote.max(number));
         }
         self.pending.push_back(write);
     }

@@ -1,6 +1,5 @@
 //! Looking after the leases, and starting and stopping shards to match.
 
-use crate::bus::Incarnation;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
@@ -10,7 +9,7 @@ use std::time::Duration;
 
 /// How often a host that stands in for another looks whether the moment is right to hand back, and one that
 /// waits for its disk whether that has stalled.
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
@@ -39,9 +38,7 @@ impl<T: Tap> Host<T> {
                 Action::Store { shard, key, record } => self.store_copy(shard, key, record, now.instant, out),
             }
         }
-        if std::mem::take(&mut self.has_boots_pending) {
-            (0..self.buses.len()).for_each(|place| self.boot_if_due(place, now));
-        }
+        self.begin_starts(now);
     }
 
     /// A neighbour of the bus at `place` follows the epoch `rival`. If that is lower than its own, the shard outranks it as soon
@@ -146,6 +143,7 @@ impl<T: Tap> Host<T> {
         }
         let started = shard.start_if_due(now);
         if started.is_some() {
+            shard.starting = None;
             self.cappings.end(Some(shard.home), out);
             let inherited = self.failover.inherited(shard.home);
             shard.places.iter().for_each(|&place| self.buses[place].inherited = inherited);
@@ -175,46 +173,5 @@ impl<T: Tap> Host<T> {
         if shard.components.iter().any(|component| component.lost_at == Some(now.instant)) {
             shard.places.clone().into_iter().for_each(|place| self.inquire_if_lease_lost(place, now.instant));
         }
-    }
-
-    /// A controller starts from durable records only, so it waits for those that are pending. Its supervisor keeps the devices
-    /// up meanwhile. Without standbys nobody else could report for it, so it waits only for votes and outcomes, and
-    /// not for a disk that has stalled.
-    fn boot_if_due(&mut self, place: usize, now: Now) {
-        let bus = &mut self.buses[place];
-        let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
-        bus.since.get_or_insert(now.instant);
-        bus.supervise(&self.settings, epoch, &self.devices, now);
-        if self.failover.lacks_driver_of(bus.config.home, now.instant) {
-            bus.wait_without_driver(
-                self.failover.others_device_timing(bus.config.home, now.instant),
-                epoch,
-                now.instant,
-            );
-        }
-        self.schedule.mark(Task::Supervisor(place));
-        let must_wait = match self.shards[bus.shard].guard {
-            Guard::Standbys => bus.records.has_pending(),
-            Guard::Witnesses | Guard::Nobody => {
-                bus.records.has_pending_agreement() && self.disk.works(now.instant)
-            }
-        };
-        if must_wait {
-            self.review_due = self.review_due.min(now.instant + CHECK_INTERVAL);
-            self.has_boots_pending = true;
-            return self.disconnect(place, now.instant);
-        }
-        let (shard, mut same_shard) = (bus.shard, bus.config.site.neighbours.clone());
-        same_shard.retain(|&other| self.is_in_shard(other, shard));
-        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw(), same_shard };
-        let bus = &mut self.buses[place];
-        bus.boot(&self.settings, incarnation, now, &mut self.tap);
-        self.schedule.mark(Task::Controller(place));
-        for (slot, record) in bus.records.durable().clone() {
-            self.copy(place, slot, &record, now.instant);
-        }
-        self.copy_orders(place, now.instant);
-        self.copy_devices(place, now.instant);
-        self.connect(place, now.instant);
     }
 }

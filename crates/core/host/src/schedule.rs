@@ -10,6 +10,8 @@ pub(crate) enum Task {
     Controller(usize),
     Supervisor(usize),
     Block(usize),
+    /// The next step in starting the shard with this index.
+    Start(usize),
 }
 
 #[derive(Default)]
@@ -18,8 +20,8 @@ pub(crate) struct Schedule {
     due: [VecDeque<Task>; 2],
     /// Most polls leave a timer as it was, or put it off. So an alarm stays here until it rings, and may then be in vain.
     alarms: BinaryHeap<Reverse<(Instant, Task)>>,
-    /// There are no more blocks than buses.
-    states: Vec<[State; 3]>,
+    /// There are no more blocks or shards than buses.
+    states: Vec<[State; 4]>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,7 +36,7 @@ impl Schedule {
     /// With every controller and supervisor due.
     pub fn new(buses: usize) -> Self {
         let idle = State { is_due: false, timer: Instant::NEVER, alarm: Instant::NEVER };
-        let mut schedule = Self { states: vec![[idle; 3]; buses], ..Self::default() };
+        let mut schedule = Self { states: vec![[idle; 4]; buses], ..Self::default() };
         let tasks = (0..buses).flat_map(|place| [Task::Controller(place), Task::Supervisor(place)]);
         tasks.for_each(|task| schedule.mark(task));
         schedule
@@ -102,6 +104,7 @@ impl Schedule {
             Task::Controller(place) => &mut self.states[place][0],
             Task::Supervisor(place) => &mut self.states[place][1],
             Task::Block(index) => &mut self.states[index][2],
+            Task::Start(index) => &mut self.states[index][3],
         }
     }
 }

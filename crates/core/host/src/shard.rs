@@ -11,6 +11,7 @@
 use crate::Now;
 use crate::component::Component;
 use crate::holdover::Holdover;
+use crate::starting::Starting;
 use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Epoch, HostId, Instant};
@@ -38,6 +39,7 @@ pub(crate) struct Shard {
     pub components: Vec<Component>,
     witnesses: Vec<HostId>,
     pub holdover: Option<Holdover>,
+    pub starting: Option<Starting>,
     /// Until when it may outbid a rival without the lease.
     young_until: Instant,
     /// When one of its buses was last given a real forecast.
@@ -106,7 +108,16 @@ impl Shard {
         };
         let components = components.into_iter().map(kept).collect();
         let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
-        Self { places, awaiting_lease: BTreeSet::new(), guard, state, components, witnesses, ..self }
+        Self {
+            places,
+            awaiting_lease: BTreeSet::new(),
+            guard,
+            state,
+            components,
+            witnesses,
+            starting: None,
+            ..self
+        }
     }
 
     /// Neighbours accept a controller that is restarted while the shard runs only with a higher epoch.

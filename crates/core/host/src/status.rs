@@ -79,6 +79,7 @@ impl<T: Tap> Host<T> {
         let idle = self.buses.iter().filter(|bus| bus.running.is_none());
         Status {
             is_ready: !self.has_boots_pending
+                && self.shards.iter().all(|shard| shard.starting.is_none())
                 && self.shards.iter().all(is_ready)
                 && failover.as_ref().is_none_or(|failover| failover.stopped().next().is_none()),
             epoch: epochs.max().unwrap_or_default(),

@@ -63,6 +63,22 @@ impl<P: Payload> Agreement<P> {
         self.votes.find(session, id)
     }
 
+    /// Its votes that have left the shard and may be needed again. Once a session's fate is known, that is the chosen
+    /// one, and the last to show that it has voted.
+    pub fn votes_for_standbys(&self) -> impl Iterator<Item = &Vote<P::Summary, P::Setpoints>> {
+        let (session, latest) = (self.votes.session(), self.votes.latest().map(|vote| vote.id));
+        let chosen =
+            self.commit_record.chosen.as_ref().filter(|vote| vote.session == session).map(|vote| vote.id);
+        let is_settled =
+            chosen.is_some() || session < self.outcomes.committed() || session == self.reported_failure();
+        let stays = |vote: &Vote<_, _>| {
+            self.peers.iter().any(|peer| peer.is_in_shard && Some(peer.bus) == vote.inward)
+        };
+        self.votes
+            .iter()
+            .filter(move |vote| !stays(vote) && (!is_settled || [chosen, latest].contains(&Some(vote.id))))
+    }
+
     /// The age of the newest session, if that is known.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         Some(self.start?.age(now))

@@ -153,6 +153,18 @@ impl Controller {
         agreement.own_vote(session, id).map(CopiedVote::of)
     }
 
+    /// Where one of its votes is saved.
+    pub fn slot_of_vote(&self, session: SessionId, id: VoteId) -> Option<Slot> {
+        Slot::numbered(self.voting.agreement.own_vote(session, id)?.slot.into())
+    }
+
+    /// Just after the boot: the slots that a takeover could need, apart from votes that stay in the shard.
+    pub fn slots_for_standbys(&self) -> impl Iterator<Item = Slot> {
+        let votes =
+            self.voting.agreement.votes_for_standbys().filter_map(|vote| Slot::numbered(vote.slot.into()));
+        votes.chain([Slot::Commit, Slot::Iterate])
+    }
+
     /// The port towards the centre, once that is known.
     pub fn inward(&self) -> Option<Port> {
         self.voting.agreement.inward()

@@ -8,6 +8,7 @@ mod forecasts;
 mod groups;
 mod holdover;
 mod holdover_search;
+mod large;
 mod lost_inverters;
 mod moved_devices;
 mod order_books;
