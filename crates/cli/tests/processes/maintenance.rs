@@ -140,3 +140,22 @@ fn the_buses_at_and_next_to_a_dark_site_are_not_said_to_apply_a_session() {
     inverters.set_mood(1, "gone");
     assert_says(&bench.succeed(&format!("{} --outcome", publish(bench, 2))), "1 of 3 buses apply it");
 }
+
+#[test]
+fn a_drain_and_its_end_are_synced_off_the_event_loop() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(3, "--links lan --failover");
+    let host = &hosts[0];
+    host.kill();
+    let mut strace = std::process::Command::new("strace");
+    strace.args(["-D", "-f", "-y", "--seccomp-bpf", "-e", "trace=fsync", "-o"]).arg(host.path("trace"));
+    host.spawn(strace.arg(&*DAEMON).arg("run").arg(host.path("")));
+    host.wait_until_ready();
+    for option in ["", " --undo"] {
+        let before = host.read("trace").len();
+        bench.succeed(&format!("drain bundles {}{option}", host.name()));
+        let trace = host.read("trace").split_off(before);
+        assert!(trace.contains("/data>"), "the folder is not synced: {trace}");
+        assert!(!trace.lines().any(|line| line.starts_with(&format!("{} ", host.pid()))), "{trace}");
+    }
+}

@@ -1,45 +1,52 @@
-//! Draining the host for maintenance. A file in the data folder makes that outlast a restart.
+//! Draining the host for maintenance. That takes effect at once, and is confirmed once it would outlast a restart.
 
-use super::Engine;
+use super::{Engine, Handle};
 use crate::{DrainState, clock};
 use anyhow::{Context, Result, ensure};
-use std::fs::{self, File};
-use std::path::PathBuf;
+use std::time::Duration;
+
+/// How long an answer waits for the disk.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+impl Handle {
+    /// Begins to drain, but only between sessions unless it `is_forced`.
+    pub async fn drain(&self, is_forced: bool) -> Result<DrainState> {
+        self.ask(move |engine| engine.drain(is_forced)).await?;
+        self.saved_drain_state().await.context("it hands its buses over, but a restart may undo that")
+    }
+
+    pub async fn undrain(&self) -> Result<DrainState> {
+        self.ask(|engine| engine.set_drained(false)).await;
+        self.saved_drain_state().await.context("it is back in service, but a restart may drain it again")
+    }
+
+    async fn saved_drain_state(&self) -> Result<DrainState> {
+        let (state, saved) = self.ask(|engine| (engine.drain_state(), engine.drain_mark.saved())).await;
+        tokio::time::timeout(PATIENCE, saved).await.ok().context("its disk does not work")?;
+        Ok(state)
+    }
+}
 
 impl Engine {
-    fn drain_file(&self) -> PathBuf {
-        self.bundle.resolve(&self.bundle.config.data_dir).join("drained")
-    }
-
-    pub(super) fn recall_drain(&mut self) {
-        self.host.set_drained(self.drain_file().exists(), clock::now());
-    }
-
-    /// Begins to drain, but only between sessions unless it `is_forced`.
-    pub fn drain(&mut self, is_forced: bool) -> Result<DrainState> {
+    fn drain(&mut self, is_forced: bool) -> Result<()> {
         ensure!(
             self.bundle.part.failover.as_ref().is_some_and(|plan| plan.has_standbys()),
             "it has no standbys to hand its buses to"
         );
-        if !self.host.is_drained() && (is_forced || self.host.is_settled(clock::now())) {
-            let path = self.drain_file();
-            File::create(&path)
-                .and_then(|file| file.sync_all())
-                .with_context(|| path.display().to_string())?;
-            tracing::warn!("draining, until that is undone");
-            self.recall_drain();
+        if is_forced || self.host.is_settled(clock::now()) {
+            self.set_drained(true);
         }
-        Ok(self.drain_state())
+        Ok(())
     }
 
-    pub fn undrain(&mut self) -> Result<DrainState> {
-        let path = self.drain_file();
-        if path.exists() {
-            fs::remove_file(&path).with_context(|| path.display().to_string())?;
-            tracing::info!("back in service");
+    fn set_drained(&mut self, is_drained: bool) {
+        match (self.drain_mark.is_set(), is_drained) {
+            (false, true) => tracing::warn!("draining, until that is undone"),
+            (true, false) => tracing::info!("back in service"),
+            _ => return,
         }
-        self.recall_drain();
-        Ok(self.drain_state())
+        self.drain_mark.set(is_drained);
+        self.host.set_drained(is_drained, clock::now());
     }
 
     pub(super) fn drain_state(&self) -> DrainState {

@@ -15,7 +15,7 @@ pub(crate) use handle::Handle;
 use crate::clock::{self, Timer};
 use crate::devices::{News, configured};
 use crate::extensions::{Extensions, Observer};
-use crate::store::Store;
+use crate::store::{Mark, Store};
 use crate::wire::{Routes, Wire};
 use crate::{Bundle, Keys};
 use anyhow::{Context, Result, ensure};
@@ -46,6 +46,7 @@ pub(crate) struct Engine {
     outputs: Vec<Output>,
     wire: Wire,
     store: Store,
+    drain_mark: Mark,
     devices: Devices,
     event_log: EventLog,
     load: Load,
@@ -92,6 +93,7 @@ impl Engine {
             outputs,
             wire,
             store,
+            drain_mark: Mark::open(data_dir.join("drained")).context("failed to start a thread")?,
             devices,
             event_log: EventLog::default(),
             load: Load::default(),
@@ -100,8 +102,8 @@ impl Engine {
         };
         // The host has them now, in far less room.
         engine.bundle.keys = Keys::default();
-        engine.recall_drain();
         engine.take_former_orders(former_orders, &data_dir);
+        engine.host.set_drained(engine.drain_mark.is_set(), clock::now());
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {

@@ -89,11 +89,11 @@ async fn drain(
     urgency: Result<Query<Urgency>, QueryRejection>,
 ) -> Result<Json<Value>, Problem> {
     let Query(Urgency { force }) = urgency.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    told(api.intake.engine.ask(move |engine| engine.drain(force)).await)
+    told(api.intake.engine.drain(force).await)
 }
 
 async fn undrain(State(api): State<Arc<Api>>) -> Result<Json<Value>, Problem> {
-    told(api.intake.engine.ask(|engine| engine.undrain()).await)
+    told(api.intake.engine.undrain().await)
 }
 
 fn told(state: anyhow::Result<DrainState>) -> Result<Json<Value>, Problem> {

@@ -188,7 +188,9 @@ impl Stage {
 /// ever more rarely until a good one comes.
 pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>, data_dir: PathBuf) {
     let (mut is_failing, mut receipts, mut reports) = (false, JoinSet::new(), JoinSet::new());
-    let early_refusals = EarlyRefusals::open(data_dir);
+    let early_refusals = tokio::task::spawn_blocking(|| EarlyRefusals::open(data_dir))
+        .await
+        .expect("a panic ends the process");
     let bad_messages = Arc::new(AtomicU64::new(0));
     let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
     loop {

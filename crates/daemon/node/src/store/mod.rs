@@ -4,6 +4,7 @@
 //! up during the last sync, at once and in one transaction. Other records wait a little for company, which spares the flash.
 
 mod database;
+mod mark;
 mod pack;
 #[cfg(test)]
 mod power_loss;
@@ -13,6 +14,7 @@ mod upgrade;
 
 pub use database::{STORE_VERSION, StoreError, copy_store, read_store};
 pub(crate) use database::{Saved, read_foreign_store};
+pub(crate) use mark::Mark;
 pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner, upgraded as upgraded_records};
 
 use anyhow::{Context, Result};
