@@ -8,6 +8,7 @@
 //! swept out whenever the table has doubled.
 
 use super::pack::{Row, pack, unpack};
+use super::renewal::{self, Reserve};
 use super::upgrade::{self, OLDEST_STORE_VERSION, Owner};
 use anyhow::{Context, Result};
 use feederwide_controller::{RECORD_VERSION, Slot};
@@ -25,7 +26,7 @@ const _: () = assert!(RECORD_VERSION == 6, "raise both, or records of another ve
 /// SQLite's header has no checksum, so the version is written a second time, inverted. Otherwise a flipped bit would
 /// pass for another version, and keep the node and with it its whole tree down.
 const VERSION_ECHO: i32 = !STORE_VERSION.cast_signed();
-const FILE: &str = "state.db";
+pub(super) const FILE: &str = "state.db";
 const LOG_FILE: &str = "state.db-wal";
 
 /// The log is folded into the main file after this many pages. A short log is soon written over in place, which
@@ -100,6 +101,7 @@ pub(super) struct Database {
     rows: usize,
     /// How many were left by the last sweep.
     live_rows: usize,
+    pub reserve: Reserve,
 }
 
 impl Database {
@@ -108,6 +110,7 @@ impl Database {
     pub fn open(dir: &Path, owner: Owner) -> Result<(Self, Saved)> {
         let path = dir.join(FILE);
         fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
+        renewal::finish(dir).with_context(|| dir.display().to_string())?;
         let prefix = match Self::load(&path, owner) {
             Err(StoreError::Damaged(damage)) => {
                 tracing::error!(path = %path.display(), damage, "setting a damaged store aside");
@@ -123,7 +126,7 @@ impl Database {
         Self::load(&path, owner).with_context(|| path.display().to_string())
     }
 
-    fn load(path: &Path, owner: Owner) -> Result<(Self, Saved), StoreError> {
+    pub fn load(path: &Path, owner: Owner) -> Result<(Self, Saved), StoreError> {
         if has_garbled_write_version(path) {
             return Err(StoreError::Damaged("its header forbids writing".to_owned()));
         }
@@ -184,7 +187,7 @@ impl Database {
              PRAGMA cache_size = {LOG_PAGES};
              PRAGMA wal_autocheckpoint = {LOG_PAGES};"
         ))?;
-        Ok(Self { connection, rows: 0, live_rows: 0 })
+        Ok(Self { connection, rows: 0, live_rows: 0, reserve: Reserve::default() })
     }
 
     fn ask<T: rusqlite::types::FromSql>(&self, query: &str) -> rusqlite::Result<T> {
@@ -210,6 +213,7 @@ impl Database {
     fn read_all(&mut self) -> rusqlite::Result<Saved> {
         let mut saved = Saved::new();
         for ((bus, number), content) in self.read_rows()? {
+            self.reserve.note(bus, number, &content);
             saved.entry(bus).or_default().extend(Slot::numbered(number).map(|slot| (slot, content)));
         }
         Ok(saved)
@@ -221,7 +225,16 @@ impl Database {
         append(&transaction, changes)?;
         transaction.commit()?;
         self.rows += changes.len();
+        changes.iter().for_each(|(&(bus, slot), content)| self.reserve.note(bus, slot.number(), content));
         Ok(())
+    }
+
+    /// Fills an empty store, and closes it with all its records in the main file.
+    pub fn fill(mut self, records: Vec<Row<&[u8]>>) -> rusqlite::Result<()> {
+        let transaction = self.connection.transaction()?;
+        insert(&transaction, records)?;
+        transaction.commit()?;
+        self.ask::<i32>("PRAGMA wal_checkpoint(TRUNCATE)").map(drop)
     }
 
     /// Deletes the rows that no longer count, if there are enough of them.
@@ -274,6 +287,10 @@ fn sweep(connection: &Connection) -> rusqlite::Result<usize> {
         counts.insert(row, (records.len(), 0));
         row_of.extend(records.into_iter().map(|(bus, slot, _)| ((bus, slot), row)));
     })?;
+    if counts.values().any(|&(all, _)| all == 0) {
+        let problem = Some("a pack of records is malformed".to_owned());
+        return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), problem));
+    }
     row_of.values().for_each(|row| counts.entry(*row).or_default().1 += 1);
     let mut left = 0;
     for (row, (all, live)) in counts {
@@ -327,7 +344,7 @@ fn has_garbled_write_version(path: &Path) -> bool {
 }
 
 /// Keeps the newest damaged store for inspection. The log goes first: it must never meet another main file.
-fn set_aside(dir: &Path, prefix: &str) -> io::Result<()> {
+pub(super) fn set_aside(dir: &Path, prefix: &str) -> io::Result<()> {
     files_in(dir).try_for_each(|name| fs::rename(dir.join(name), dir.join(format!("{prefix}-{name}"))))
 }
 

@@ -8,6 +8,7 @@ mod mark;
 mod pack;
 #[cfg(test)]
 mod power_loss;
+mod renewal;
 #[cfg(test)]
 mod torn;
 mod upgrade;
@@ -21,6 +22,7 @@ use anyhow::{Context, Result};
 use database::{Changes, Database};
 use feederwide_controller::Slot;
 use feederwide_model::BusId;
+use renewal::Renewing;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
@@ -99,6 +101,7 @@ impl Store {
     /// Opens the store in `dir`, and returns what it holds for its `owner`.
     pub fn open(dir: &Path, owner: StoreOwner) -> Result<(Self, Saved)> {
         let (database, saved) = Database::open(dir, owner)?;
+        let database = Renewing::new(database, dir, owner);
         let ((wake, woken), waiting) = (mpsc::sync_channel(1), Arc::<Mutex<Batch>>::default());
         let shared = Arc::clone(&waiting);
         let (report, progress) = watch::channel(Progress::default());
@@ -151,7 +154,7 @@ impl Store {
 }
 
 fn commit_groups(
-    mut database: Database,
+    mut database: Renewing,
     waiting: &Mutex<Batch>,
     woken: &Receiver<()>,
     report: &watch::Sender<Progress>,
@@ -179,11 +182,13 @@ fn commit_groups(
         }
         if let Err(error) = database.sweep_if_due() {
             tracing::warn!(%error, "cannot sweep the store");
+            progress.counters.failures += 1;
+            report.send_replace(progress);
         }
     }
 }
 
-fn attempt(database: &mut Database, changes: &Changes, counters: &mut StoreCounters) -> bool {
+fn attempt(database: &mut Renewing, changes: &Changes, counters: &mut StoreCounters) -> bool {
     let began = Instant::now();
     let outcome = database.commit(changes);
     counters.busy_s += began.elapsed().as_secs_f64();
