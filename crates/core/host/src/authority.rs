@@ -93,7 +93,7 @@ impl<T: Tap> Host<T> {
         if let Some(holdover) = shard.holdover {
             return Authority::HoldingOver {
                 confirmed_at: holdover.confirmed_at,
-                until: holdover.confirmed_at + self.longest_own_holdover(),
+                until: holdover.ends_at(self.settings.devices),
                 is_unheld: self.is_unheld(shard.home, now),
                 rank: failover.rank(shard.home),
             };

@@ -71,6 +71,13 @@ pub struct BusConfig {
     pub serials: BTreeMap<DeviceId, String>,
 }
 
+impl BusConfig {
+    fn has_devices_of(&self, other: &Self) -> bool {
+        (self.home, &self.site.devices, self.site.steppers(), &self.moved_in)
+            == (other.home, &other.site.devices, other.site.steppers(), &other.moved_in)
+    }
+}
+
 /// A bus that has been switched out, and whose devices may still hold setpoints.
 #[derive(Clone, Debug)]
 pub struct FormerSite {
@@ -137,7 +144,14 @@ impl<T: Tap> Host<T> {
             });
             let mut bus = match former.remove(&config.site.bus) {
                 Some(bus) => {
-                    bus.reconfigured(config, has_same_shard && settings == self.settings, &self.devices)
+                    let is_held_over = settings.devices.is_some()
+                        && self.shards.get(bus.shard).is_some_and(Shard::is_holding_over);
+                    bus.reconfigured(
+                        config,
+                        has_same_shard && settings == self.settings,
+                        is_held_over,
+                        &self.devices,
+                    )
                 }
                 None => Bus::new(config, BTreeMap::new()),
             };
@@ -161,7 +175,7 @@ impl<T: Tap> Host<T> {
         self.failover.speaks = settings.speaks;
         self.failover.configure(&failover, now.instant);
         self.bound_copies();
-        self.failover.set_device_timing(settings.devices.unwrap_or(DeviceTiming::NONE));
+        self.announce_timing();
         // The buses' places have changed.
         let numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
         let has_other_buses = std::mem::replace(&mut self.bus_numbers, numbers) != self.bus_numbers;
@@ -207,7 +221,13 @@ impl<T: Tap> Host<T> {
 }
 
 impl Bus {
-    fn reconfigured(mut self, config: BusConfig, has_same_settings: bool, devices: &DeviceRecords) -> Self {
+    fn reconfigured(
+        mut self,
+        config: BusConfig,
+        has_same_settings: bool,
+        is_held_over: bool,
+        devices: &DeviceRecords,
+    ) -> Self {
         let has_new_neighbour =
             config.site.neighbours.iter().any(|other| !self.config.site.neighbours.contains(other));
         self.must_let_lapse |= has_new_neighbour
@@ -223,7 +243,9 @@ impl Bus {
             !known.contains(&Some(named))
         });
         let is_same = has_same_settings && config.site == self.config.site && config.home == self.config.home;
-        if has_new_device || !is_same || !self.follow_revision(&config) {
+        // No other supervisor could start without the lease.
+        let must_hold_over = is_held_over && !has_new_neighbour && config.has_devices_of(&self.config);
+        if has_new_device || !(must_hold_over || (is_same && self.follow_revision(&config))) {
             self.has_new_site |= config.revision > self.config.revision && self.running.is_some();
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());

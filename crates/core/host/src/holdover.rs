@@ -10,8 +10,7 @@ use crate::shard::{Guard, Shard};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
-use feederwide_model::{Instant, SessionId};
-use std::time::Duration;
+use feederwide_model::{DeviceTiming, Instant, SessionId};
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
@@ -19,11 +18,19 @@ pub(crate) struct Holdover {
     pub confirmed_at: Instant,
     /// Whether the supervisors still run.
     is_renewing: bool,
+    /// Theirs, which a reload does not change.
+    timing: Option<DeviceTiming>,
 }
 
 impl Holdover {
-    pub fn new(confirmed_at: Instant) -> Self {
-        Self { confirmed_at, is_renewing: true }
+    pub fn new(confirmed_at: Instant, timing: Option<DeviceTiming>) -> Self {
+        Self { confirmed_at, is_renewing: true, timing }
+    }
+
+    /// A successor may go by the `present` timings, or by those that it began with.
+    pub fn ends_at(self, present: Option<DeviceTiming>) -> Instant {
+        self.confirmed_at
+            + self.timing.into_iter().chain(present).map(|timing| timing.holdover).min().unwrap_or(HOLDOVER)
     }
 }
 
@@ -34,18 +41,25 @@ impl Shard {
 }
 
 impl<T: Tap> Host<T> {
-    pub(crate) fn longest_own_holdover(&self) -> Duration {
-        self.settings.devices.map_or(HOLDOVER, |timing| timing.holdover)
+    /// Has the other hosts told of the longest timings that any supervisor here goes by.
+    pub(crate) fn announce_timing(&mut self) {
+        let held_over = self
+            .shards
+            .iter()
+            .filter(|shard| shard.is_holding_over())
+            .filter_map(|shard| shard.holdover?.timing);
+        self.failover.set_device_timing(
+            held_over.chain(self.settings.devices).fold(DeviceTiming::NONE, DeviceTiming::max),
+        );
     }
 
     /// Leaves a shard's devices if the time is over, or there is a successor, which may be this host.
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
-        let longest = self.longest_own_holdover();
         let shard = &mut self.shards[index];
-        let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
+        let Some(holdover @ Holdover { confirmed_at, is_renewing, .. }) = shard.holdover else { return };
         let has_rival = self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
         let has_successor = has_rival || shard.epoch().is_some();
-        let must_leave = has_rival || confirmed_at + longest <= now;
+        let must_leave = has_rival || holdover.ends_at(self.settings.devices) <= now;
         let is_over = has_successor || must_leave || !is_renewing;
         if is_over && is_renewing {
             for &place in &shard.places {
@@ -56,7 +70,7 @@ impl<T: Tap> Host<T> {
             }
             out.push(Output::LeftDevices(shard.home));
         }
-        shard.holdover = (!has_successor).then_some(Holdover { confirmed_at, is_renewing: !is_over });
+        shard.holdover = (!has_successor).then_some(Holdover { is_renewing: !is_over, ..holdover });
     }
 
     /// The status of a bus that nobody is known to run, once a session is due to be reported. Its home gives that, and so

@@ -83,6 +83,7 @@ impl<T: Tap> Host<T> {
     }
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
+        self.announce_timing();
         self.disk.check(now);
         self.failover.set_has_working_disk(self.disk.works(now));
         self.failover.set_drained(self.is_drained());
@@ -122,7 +123,7 @@ impl<T: Tap> Host<T> {
     fn follow_lease(&mut self, index: usize, now: Now, out: &mut Vec<Output>) {
         self.give_way_to_forgotten(index, now.instant, out);
         let shard = &mut self.shards[index];
-        let has_stopped = shard.stop_if_due(&self.failover, now.instant);
+        let has_stopped = shard.stop_if_due(&self.failover, self.settings.devices, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
             for place in awaiting {

@@ -14,7 +14,7 @@ use crate::holdover::Holdover;
 use crate::starting::Starting;
 use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Epoch, HostId, Instant};
+use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -170,14 +170,14 @@ impl Shard {
     }
 
     /// With standbys, stops it if the lease that it runs under has ended. Returns whether it did.
-    pub fn stop_if_due(&mut self, failover: &Failover, now: Instant) -> bool {
+    pub fn stop_if_due(&mut self, failover: &Failover, timing: Option<DeviceTiming>, now: Instant) -> bool {
         let lease = failover.lease(self.home, now);
         let has_ended = self.guard == Guard::Standbys
             && self.epoch().is_some()
             && self.components[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
-            self.holdover = Some(Holdover::new(self.components[0].confirmed_at()));
+            self.holdover = Some(Holdover::new(self.components[0].confirmed_at(), timing));
         }
         has_ended
     }

@@ -265,3 +265,19 @@ fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
     }
 }
+
+#[test]
+fn a_reload_of_other_settings_does_not_end_a_holdover() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(15);
+    let mut config = fleet.config(2, true);
+    config.settings.link_rate_bit_s = Some(3_000_000);
+    config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(40);
+    config.buses.iter_mut().for_each(|bus| bus.site.v_max_pu += 0.001);
+    fleet.reload(2, config);
+    fleet.run_for(330);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+    fleet.run_for(70);
+    assert_eq!(fleet.held(0..5), [None], "nor does it prolong it");
+}
