@@ -5,7 +5,7 @@ use crate::handover::{Condition, Fitness};
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
-use crate::remark::Remark;
+use crate::remark::{Remark, Unclaimed};
 use crate::replication::Fragment;
 use crate::seat::{Notes, Seat};
 use crate::timers::is_longer;
@@ -368,6 +368,18 @@ impl Failover {
         if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
             running.is_marking = is_marking;
         }
+    }
+
+    /// Says which devices of a shard that runs here it has failed to mark.
+    pub fn set_unclaimed(&mut self, shard: HostId, unclaimed: Unclaimed) {
+        if let Some(running) = self.seat_mut(shard).and_then(|seat| seat.running.as_mut()) {
+            running.unclaimed = unclaimed;
+        }
+    }
+
+    /// Those of the other host that was [last heard](Self::rival_heard_at) to hold it.
+    pub fn rival_unclaimed(&self, shard: HostId) -> Unclaimed {
+        self.seat(shard).map(|seat| seat.rival_unclaimed).unwrap_or_default()
     }
 
     /// Says whether this host may still be renewing setpoints in each shard's devices, with or without the lease.

@@ -27,8 +27,8 @@
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
 
 mod beat;
-mod deposit;
 mod cuts;
+mod deposit;
 mod group;
 mod handover;
 mod host;
@@ -47,6 +47,7 @@ mod wire;
 pub use group::{Group, Quorums, Refill, Seating};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
+pub use remark::Unclaimed;
 pub use replication::{Copied, CopyRoom, RecordKey};
 pub use status::{Role, ShardStatus, Status};
 pub use wire::{Forward, sender_of};

@@ -4,7 +4,7 @@ use crate::cuts::CutOff;
 use crate::handover::Handover;
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
-use crate::remark::Remark;
+use crate::remark::{Remark, Unclaimed};
 use crate::replication::{Fragment, Inbox, RECENT, Stream};
 use crate::succession::Succession;
 use crate::wire::Message;
@@ -37,6 +37,8 @@ pub(crate) struct Seat {
     rival: Option<((Process, u32), Instant)>,
     /// When one was last heard that had lasted for [`RIVAL_LASTS`], and whose host was no longer marking the devices.
     pub rival_at: Option<Instant>,
+    /// Those that it had failed at.
+    pub rival_unclaimed: Unclaimed,
     pub keeps_devices: bool,
     /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
@@ -56,6 +58,7 @@ pub(crate) struct Running {
     pub epoch: Epoch,
     pub is_settled: bool,
     pub is_marking: bool,
+    pub unclaimed: Unclaimed,
     pub stream: Stream,
     pub handover: Handover,
     /// The session in the legacy of the holder just before.
@@ -76,6 +79,7 @@ impl Seat {
             had_waiting_grantor: false,
             rival: None,
             rival_at: None,
+            rival_unclaimed: Unclaimed::default(),
             keeps_devices: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
@@ -172,7 +176,7 @@ impl Seat {
                 self.rival.take_if(|(known, _)| *known != (from, claim.number));
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
-                    self.rival_at = Some(now);
+                    (self.rival_at, self.rival_unclaimed) = (Some(now), self.unclaimed_by(peer));
                 }
             }
             let has_holder = self.member.holder(now).is_some_and(|holder| holder != from.host)
@@ -204,6 +208,22 @@ impl Seat {
         }
     }
 
+    fn unclaimed_by(&self, peer: &Peer) -> Unclaimed {
+        let told = peer
+            .remarks()
+            .find_map(|remark| match remark {
+                Remark::Unclaimed(shard, unclaimed) if shard == self.home() => Some(unclaimed),
+                _ => None,
+            })
+            .unwrap_or_default();
+        // Setpoints for another network are of no use either.
+        if peer.fitness(self.home()).revision == self.revision {
+            told
+        } else {
+            Unclaimed { committed_ms: u64::MAX, ..told }
+        }
+    }
+
     fn hear_remark(&mut self, from: HostId, remark: Remark) {
         match remark {
             Remark::Legacy(shard, legacy) if shard == self.home() && self.has_candidate(from) => {
@@ -217,11 +237,17 @@ impl Seat {
     pub fn remarks_for(&self, host: HostId, peers: &[Peer], now: Instant) -> impl Iterator<Item = Remark> {
         let has_released = self.member.claim(now).is_some_and(|claim| claim.stage == Stage::Released);
         let legacy = self.succession.left.filter(|_| has_released && self.has_candidate(host));
+        let unclaimed = self
+            .running
+            .as_ref()
+            .map(|running| running.unclaimed)
+            .filter(|unclaimed| unclaimed.devices > 0 && self.has_candidate(host));
         let holder = self.cut_off.get(&host).and_then(|_| self.heard_holder(peers, now));
         legacy
             .map(|legacy| Remark::Legacy(self.home(), legacy))
             .into_iter()
             .chain(holder.map(|holder| Remark::Holder(self.home(), holder)))
+            .chain(unclaimed.map(|unclaimed| Remark::Unclaimed(self.home(), unclaimed)))
     }
 
     /// Starts or stops the shard to match the lease, and tells the group of a claim that has moved on. Returns whether it
@@ -240,6 +266,7 @@ impl Seat {
                 stream: Stream::new(self.home(), epoch),
                 is_settled: false,
                 is_marking: false,
+                unclaimed: Unclaimed::default(),
                 handover: Handover::NotDue,
                 inherited: legacy
                     .filter(|legacy| legacy.revision == self.revision)

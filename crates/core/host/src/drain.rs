@@ -21,8 +21,10 @@ impl<T: Tap> Host<T> {
         self.buses.iter().flat_map(|bus| &bus.running).all(|running| running.controller.is_settled(now))
     }
 
-    /// Whether it runs no bus, and keeps up no setpoint that its successor has yet to find.
+    /// Whether it runs no bus, and its successors have claimed as many devices as it reached.
     pub fn is_idle(&self) -> bool {
-        self.shards.iter().all(|shard| shard.epoch().is_none() && !shard.is_holding_over())
+        self.shards.iter().all(|shard| {
+            shard.epoch().is_none() && !shard.is_holding_over() && shard.left_unreached.is_none()
+        })
     }
 }

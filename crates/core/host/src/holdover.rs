@@ -2,13 +2,15 @@
 //!
 //! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
 //! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
-//! mark. A successor ends that by marking the device, or by being heard once it has tried them all. One that has neither been told
+//! mark. A successor ends that by marking the device, or by being heard once it has marked them all or has a newer commit.
+//! One that has neither been told
 //! of the end nor marked it must wait it out before it takes the device to be at its fallback, and so it has an end.
 
 use crate::bus::Bus;
 use crate::shard::{Guard, Shard};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
+use feederwide_failover::Unclaimed;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
 use feederwide_model::{DeviceTiming, Instant, SessionId};
 
@@ -35,6 +37,16 @@ impl Holdover {
 }
 
 impl Shard {
+    /// Notes how it leaves its devices, before its controllers among the host's `buses` stop.
+    pub fn note_unreached(&mut self, buses: &[Bus], now: Instant) {
+        let own = self.places.iter().map(|&place| &buses[place]);
+        let statuses =
+            own.clone().flat_map(|bus| &bus.supervising).flat_map(|own| own.supervisor.statuses(now));
+        let devices = statuses.filter(|status| status.problem.is_some()).count() as u64;
+        self.left_unreached =
+            Some(Unclaimed { devices, committed_ms: own.map(Bus::committed_ms).max().unwrap_or(0) });
+    }
+
     pub fn is_holding_over(&self) -> bool {
         self.holdover.is_some_and(|holdover| holdover.is_renewing)
     }
@@ -53,11 +65,40 @@ impl<T: Tap> Host<T> {
         );
     }
 
+    /// Those of a shard that runs here.
+    pub(crate) fn unclaimed(&self, shard: &Shard) -> Unclaimed {
+        let mut all = Unclaimed::default();
+        for bus in shard.places.iter().map(|&place| &self.buses[place]) {
+            let Some(own) = &bus.supervising else { continue };
+            let devices = own.supervisor.unclaimed() as u64;
+            // No session commits while a removed device may be held over.
+            let committed_ms = match devices {
+                _ if own.supervisor.may_be_held_over() => u64::MAX,
+                0 => 0,
+                _ => bus.committed_ms(),
+            };
+            all = Unclaimed {
+                devices: all.devices + devices,
+                committed_ms: all.committed_ms.max(committed_ms),
+            };
+        }
+        all
+    }
+
     /// Leaves a shard's devices if the time is over, or there is a successor, which may be this host.
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
+        let theirs = self.failover.rival_unclaimed(shard.home);
+        let reaches_more = |own: &Unclaimed| own.devices < theirs.devices;
+        if shard.holdover.is_none() {
+            shard.left_unreached = shard.left_unreached.filter(reaches_more);
+        }
+        let is_needed = shard
+            .left_unreached
+            .is_some_and(|own| reaches_more(&own) && theirs.committed_ms <= own.committed_ms);
         let Some(holdover @ Holdover { confirmed_at, is_renewing, .. }) = shard.holdover else { return };
-        let has_rival = self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
+        let has_rival =
+            self.failover.rival_heard_at(shard.home) >= Some(confirmed_at) && !(is_needed && is_renewing);
         let has_successor = has_rival || shard.epoch().is_some();
         let must_leave = has_rival || holdover.ends_at(self.settings.devices) <= now;
         let is_over = has_successor || must_leave || !is_renewing;
@@ -93,6 +134,10 @@ pub(crate) struct Unreported {
 }
 
 impl Bus {
+    fn committed_ms(&self) -> u64 {
+        self.running.as_ref().map_or(0, |running| running.controller.committed().issued_ms())
+    }
+
     /// A forecast has been taken.
     pub fn expect_report(&mut self, record: &ForecastRecord, now: Now) {
         let (session, left) =

@@ -116,6 +116,7 @@ impl<T: Tap> Host<T> {
             }
             if is_check_due {
                 self.failover.set_marking(shard.home, shard.places.iter().any(is_marking));
+                self.failover.set_unclaimed(shard.home, self.unclaimed(shard));
             }
         }
     }
@@ -135,6 +136,7 @@ impl<T: Tap> Host<T> {
             }
         }
         if has_stopped {
+            shard.note_unreached(&self.buses, now.instant);
             let legacies =
                 shard.places.iter().map(|&place| self.buses[place].running.as_ref()?.controller.legacy());
             if let Some(session) = legacies.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())

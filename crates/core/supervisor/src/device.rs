@@ -308,9 +308,11 @@ impl DeviceVisits {
     }
 
     pub fn is_marking(&self) -> bool {
-        self.mark != Some(self.holder)
-            && self.reporter.status.problem.is_none()
-            && !self.restrained.hands_back()
+        self.lacks_mark() && self.reporter.status.problem.is_none()
+    }
+
+    pub fn lacks_mark(&self) -> bool {
+        self.mark != Some(self.holder) && !self.restrained.hands_back()
     }
 
     pub fn is_marked_over(&self) -> bool {

@@ -295,6 +295,11 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::is_marking)
     }
 
+    /// How many have yet to be marked, with or without a problem.
+    pub fn unclaimed(&self) -> usize {
+        self.devices.iter().filter(|device| device.lacks_mark()).count()
+    }
+
     /// Whether a device has been found with the mark that a successor would give it, and has not been marked again.
     pub fn is_marked_over(&self) -> bool {
         self.devices.iter().any(DeviceVisits::is_marked_over)

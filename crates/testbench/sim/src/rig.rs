@@ -205,6 +205,16 @@ impl Rig {
         })
     }
 
+    /// Drains a host, and returns whether it may be stopped by now.
+    pub fn drain(&mut self, machine: usize) -> bool {
+        self.at(machine, |own, queue| {
+            own.call(queue, |host, now, _| {
+                host.set_drained(true, now.instant);
+                host.is_idle()
+            })
+        }) == Some(true)
+    }
+
     /// What a host shows of itself, unless it is dead or frozen.
     pub fn status(&self, machine: usize) -> Option<Status> {
         self.engine.look_at(machine, |own| own.status(self.now()))

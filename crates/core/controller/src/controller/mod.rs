@@ -274,6 +274,11 @@ impl Controller {
         self.voting.agreement.on_site_changed();
     }
 
+    /// The newest session that it knows to be committed.
+    pub fn committed(&self) -> SessionId {
+        self.voting.agreement.committed()
+    }
+
     /// The newest session on which any incarnation so far can have taken a decision, if this one can tell.
     pub fn legacy(&self) -> Option<SessionId> {
         self.voting.agreement.legacy()

@@ -157,3 +157,29 @@ fn a_failure_is_not_shown_until_the_lease_has_been_renewed() {
     phases.dedup();
     assert!(phases.contains(&Phase::InDoubt) && !phases.contains(&Phase::Failed), "{phases:?}");
 }
+
+/// Every step of the fleet checks the second promise.
+#[test]
+fn a_device_that_the_successor_cannot_reach_is_held_over_until_the_next_commit() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.rig.drain(2);
+    fleet.run_for(200);
+    assert!(fleet.statuses(2).is_empty());
+    assert_eq!(fleet.held(0..5), [Some(2)]);
+    fleet.run_session(3);
+    assert!(has_gone_without_the_middle_device(&fleet, 3));
+    assert!(!fleet.rig.drain(2), "it is not spare while only it reaches a device");
+    fleet.machines.iter_mut().for_each(|machine| machine.out_of_reach.clear());
+    fleet.run_for(20);
+    assert!(fleet.rig.drain(2));
+}
+
+#[test]
+fn a_device_that_nobody_reaches_holds_up_no_drain() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.machines[2].out_of_reach.insert(2);
+    fleet.run_for(20);
+    fleet.rig.drain(2);
+    fleet.run_for(15);
+    assert!(fleet.rig.drain(2));
+}
