@@ -531,6 +531,11 @@ impl Iteration {
         }
     }
 
+    /// Whether every neighbour has spoken. Those without a forecast can give no iterate before the next session.
+    pub fn has_heard_all(&self) -> bool {
+        self.peers.iter().all(|peer| peer.heard.is_some())
+    }
+
     /// Whether every neighbour has given this incarnation a real answer.
     pub fn has_caught_up(&self) -> bool {
         !self.peers.iter().any(|peer| self.awaits(peer))

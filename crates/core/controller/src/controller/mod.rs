@@ -522,7 +522,7 @@ impl Controller {
     pub fn status(&self, now: Instant) -> Status {
         let agreed = self.voting.agreement.status(now);
         let phase = match agreed.phase {
-            Phase::Idle if !self.iteration.has_caught_up() => Phase::Joining,
+            Phase::Idle if !self.iteration.has_heard_all() => Phase::Joining,
             phase => phase,
         };
         let reading = self.overloads.meter.and_then(|meter| meter.reading(&self.site, now));

@@ -121,3 +121,18 @@ fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
     fleet.run_for(60);
     assert_eq!(fleet.held(0..4), [Some(2)]);
 }
+
+#[test]
+fn adjacent_buses_that_have_lost_their_forecasts_do_not_stay_joining() {
+    let mut fleet = with_standbys();
+    for machine in [1, 2] {
+        fleet.wipe(machine);
+        fleet.run_for(8);
+        fleet.start(machine);
+        fleet.run_for(40);
+    }
+    (0..5).for_each(|machine| fleet.start(machine));
+    fleet.run_for(30);
+    let statuses = (0..5).flat_map(|machine| fleet.statuses(machine));
+    assert_eq!(Vec::from_iter(statuses.map(|status| status.is_joining)), [false; 5]);
+}
