@@ -49,6 +49,8 @@ pub struct Failure<O> {
 pub enum Reason<O> {
     /// A neighbour hears nothing from this bus.
     Silent(BusId),
+    /// This bus's vote waits for a disk that does not work.
+    Unsaved(BusId),
     /// This bus has no forecast for the session.
     NoForecast(BusId),
     /// This bus finds itself in a tree that its forecast does not name.
@@ -91,6 +93,9 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Silent(bus) => write!(f, "bus {bus} is down or cut off"),
+            Self::Unsaved(bus) => {
+                write!(f, "bus {bus} cannot save its vote, since its host's disk is full, hung or slow")
+            }
             Self::NoForecast(bus) => write!(f, "bus {bus} has no forecast"),
             Self::OtherNetwork(bus) => {
                 write!(

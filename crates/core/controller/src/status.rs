@@ -143,7 +143,7 @@ impl Status {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Cause {
-    /// A bus is down or cut off, or cannot read a stepper.
+    /// A bus is down or cut off, or cannot save its vote or read a stepper.
     Silent,
     /// A bus has no forecast.
     NoForecast,

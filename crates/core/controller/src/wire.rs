@@ -66,11 +66,6 @@ layout! {
 
     struct Failure<Objection> { session, reason };
 
-    enum Reason<Objection> {
-        0 Silent(bus), 1 NoForecast(bus), 2 OtherNetwork(bus), 3 NetworkChanged(bus), 4 Blocked { obstacle, bus },
-        5 Forgotten, 6 Superseded, 7 OutOfTime, 8 OutOfTouch,
-    };
-
     enum Objection {
         0 Mismatch(parameter, bus), 1 PartlyAdvisory, 2 UnknownPosition, 3 Hindered(hindrance),
         4 Infeasible(violation), 5 Unsound(obstacle), 6 NoSolution, 7 Stranded(violation),
@@ -99,6 +94,51 @@ layout! {
     enum Known { 0 Unmoved, 1 These(withdrawals), 2 Unsure };
 
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
+}
+
+/// Version 6 has no number for a bus that cannot save. That goes as a silent bus whose varint ends with a needless group of
+/// zeros, so a release that does not know it names the same bus as silent. The longest varint has no room for that.
+impl Layout<Lanes> for Reason<Objection> {
+    fn put(&self, out: &mut Writer) {
+        match *self {
+            Self::Unsaved(bus) if bus.0 >> 63 == 0 => {
+                out.put(&(0_u8, bus));
+                out.bytes.last_mut().into_iter().for_each(|last| *last |= 0x80);
+                out.bytes.push(0);
+            }
+            Self::Silent(bus) | Self::Unsaved(bus) => out.put(&(0_u8, bus)),
+            Self::NoForecast(bus) => out.put(&(1_u8, bus)),
+            Self::OtherNetwork(bus) => out.put(&(2_u8, bus)),
+            Self::NetworkChanged(bus) => out.put(&(3_u8, bus)),
+            Self::Blocked { obstacle, bus } => out.put(&(4_u8, (obstacle, bus))),
+            Self::Forgotten => out.put(&5_u8),
+            Self::Superseded => out.put(&6_u8),
+            Self::OutOfTime => out.put(&7_u8),
+            Self::OutOfTouch => out.put(&8_u8),
+        }
+    }
+
+    fn take(input: &mut Reader) -> Option<Self> {
+        Some(match input.take::<u8>()? {
+            0 => {
+                let (before, bus) = (input.rest, input.take()?);
+                if matches!(before[..before.len() - input.rest.len()], [_, .., 0]) {
+                    Self::Unsaved(bus)
+                } else {
+                    Self::Silent(bus)
+                }
+            }
+            1 => Self::NoForecast(input.take()?),
+            2 => Self::OtherNetwork(input.take()?),
+            3 => Self::NetworkChanged(input.take()?),
+            4 => Self::Blocked { obstacle: input.take()?, bus: input.take()? },
+            5 => Self::Forgotten,
+            6 => Self::Superseded,
+            7 => Self::OutOfTime,
+            8 => Self::OutOfTouch,
+            _ => return None,
+        })
+    }
 }
 
 /// Begins a [`RangeBasis`]. The [`Driving`] that follows is never this, so a vote that no range bears on needs no byte for one.
@@ -159,6 +199,18 @@ mod tests {
     fn length<T: Layout<Lanes>>() -> Option<usize> {
         let bytes = |length: usize| [vec![1; length - 1], vec![0]].concat();
         (1..200).find(|&length| Reader::new(&bytes(length), 6).take_last::<T>().is_some())
+    }
+
+    #[test]
+    fn a_bus_that_cannot_save_is_a_silent_one_to_an_earlier_release() {
+        for bus in [0, 127, 128, u64::MAX >> 1].map(feederwide_model::BusId) {
+            for reason in [Reason::<Objection>::Unsaved(bus), Reason::Silent(bus)] {
+                let mut out = Writer::after(Vec::new(), 6);
+                out.put(&reason);
+                assert_eq!(Reader::new(&out.bytes, 6).take_last(), Some(reason));
+                assert_eq!(Reader::new(&out.bytes, 6).take_last(), Some((0_u8, bus)));
+            }
+        }
     }
 
     /// If this fails, a field has been added without `since`, or has been removed.

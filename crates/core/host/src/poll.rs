@@ -48,6 +48,7 @@ impl<T: Tap> Host<T> {
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
         let lacks_driver = self.failover.lacks_driver_of(shard.home, now.instant)
             && bus.config.site.equipment().next().is_some();
+        controller.set_lacks_disk(!self.disk.works(now.instant));
         controller.set_hindrance(
             (lacks_driver.then_some(Hindrance::NoDriver))
                 .or(lacks_lease.then_some(Hindrance::NoLease))

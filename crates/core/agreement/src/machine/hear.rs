@@ -203,6 +203,11 @@ impl<P: Payload> Agreement<P> {
         self.dirty |= std::mem::replace(&mut self.is_unsupplied, is_unsupplied) != is_unsupplied;
     }
 
+    /// Says whether saves are overdue. That only gives the reason for a failure, since a slow disk may still do.
+    pub fn set_lacks_disk(&mut self, lacks_disk: bool) {
+        self.dirty |= std::mem::replace(&mut self.lacks_disk, lacks_disk) != lacks_disk;
+    }
+
     /// The link layer has new measurements.
     pub fn set_link(&mut self, port: Port, link: Link) {
         self.dirty |= self.peers[port].link.silent != link.silent;

@@ -64,6 +64,8 @@ pub struct Agreement<P: Payload> {
     lacks_lease: bool,
     /// See [`set_lingering`](Self::set_lingering).
     is_lingering: bool,
+    /// See [`set_lacks_disk`](Self::set_lacks_disk).
+    lacks_disk: bool,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: SessionId,
@@ -169,6 +171,7 @@ impl<P: Payload> Agreement<P> {
             is_unsupplied: false,
             lacks_lease: false,
             is_lingering: false,
+            lacks_disk: false,
             session: SessionId(0),
             heard_at: Start::at(now),
             own_start: None,

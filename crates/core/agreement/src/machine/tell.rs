@@ -85,7 +85,9 @@ impl<P: Payload> Agreement<P> {
         let bus = self.bus;
         let unforecast = (self.forecasts.solving() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
-        let own = [unforecast, self.version_blocker(), blocked, self.objection()].into_iter().flatten();
+        let unsaved = (self.lacks_disk && self.saving.is_some()).then_some(Reason::Unsaved(bus));
+        let own =
+            [unsaved, unforecast, self.version_blocker(), blocked, self.objection()].into_iter().flatten();
         self.outer_peers().filter_map(|peer| peer.known_blocker()).chain(own).min()
     }
 

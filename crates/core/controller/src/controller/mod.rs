@@ -279,6 +279,11 @@ impl Controller {
         self.voting.agreement.committed()
     }
 
+    /// Says whether its host's saves are overdue, which a failure then names.
+    pub fn set_lacks_disk(&mut self, lacks_disk: bool) {
+        self.voting.agreement.set_lacks_disk(lacks_disk);
+    }
+
     /// The newest session on which any incarnation so far can have taken a decision, if this one can tell.
     pub fn legacy(&self) -> Option<SessionId> {
         self.voting.agreement.legacy()

@@ -39,7 +39,7 @@ tagged! {
 
     enum Reason<Objection> {
         0 Silent(bus), 1 NoForecast(bus), 2 OtherNetwork(bus), 3 NetworkChanged(bus), 4 Blocked { obstacle, bus },
-        5 Forgotten, 6 Superseded, 7 OutOfTime, 8 OutOfTouch,
+        5 Forgotten, 6 Superseded, 7 OutOfTime, 8 OutOfTouch, 9 Unsaved(bus),
     } else Self::Forgotten;
 
     // 3 and 7 are retired.

@@ -185,7 +185,7 @@ impl Voting {
 impl From<Reason<Objection>> for Cause {
     fn from(reason: Reason<Objection>) -> Self {
         match reason {
-            Reason::Silent(_) | Reason::OutOfTouch => Self::Silent,
+            Reason::Silent(_) | Reason::Unsaved(_) | Reason::OutOfTouch => Self::Silent,
             Reason::NoForecast(_) => Self::NoForecast,
             Reason::OtherNetwork(_) | Reason::NetworkChanged(_) => Self::DifferentSettings,
             Reason::Blocked { obstacle, .. } => obstacle.into(),

@@ -31,7 +31,7 @@ fn the_buses_of_one_host_agree_without_a_datagram() {
 
 /// Its inner buses pass their votes on before those are durable.
 #[test]
-fn no_vote_leaves_a_host_whose_disk_is_full() {
+fn no_vote_leaves_a_host_whose_disk_is_full_and_the_failure_names_it() {
     let case = sunny(30, 12, 3);
     for bus in [0, 10, 20, 29] {
         let script = at_bus(bus, "session = 2; for_s = 100", "'disk_full'");
@@ -41,6 +41,8 @@ fn no_vote_leaves_a_host_whose_disk_is_full() {
             [Verdict::Applied, Verdict::Failed, Verdict::Applied],
             "bus {bus}"
         );
+        let reasons = Vec::from_iter(events(&trial.record, Kind::Failed).map(|row| format!("{row:?}")));
+        assert!(reasons.iter().all(|reason| reason.contains("cannot save its vote")), "{reasons:?}");
     }
 }
 
