@@ -104,6 +104,7 @@ impl<T: Tap> Host<T> {
         let Some(slot) = Slot::numbered(key.1) else { return };
         let record = Record::from(Records::of_bus(key.0).restore(slot, record));
         match slot {
+            Slot::Iterate if !self.copies_iterates() => return,
             Slot::Devices => return self.store_devices(place, &record, now, out),
             Slot::Orders => return self.store_orders(place, &record, now, out),
             _ => {}

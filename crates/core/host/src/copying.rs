@@ -72,7 +72,7 @@ impl<T: Tap> Host<T> {
     }
 
     /// Sweeps soon find an iterate again. Over slow links that could take the rest of the session.
-    fn copies_iterates(&self) -> bool {
+    pub(crate) fn copies_iterates(&self) -> bool {
         self.settings.inner_links == InnerLinks::Datagrams
     }
 

@@ -131,7 +131,11 @@ impl Controller {
             .collect();
 
         let records = Records::of_bus(site.bus);
-        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
+        // An advisory vote knows nothing of what the real devices can do, and counts on no other host's devices either.
+        let is_advice = is_advisory && site.equipment().next().is_some();
+        let footing = Fingerprint::of(&site).plus(Fingerprint(is_advice.into()));
+        let Saved { checkpoint, agreement: votes, corrupt_records } =
+            Saved::read(saved, &site, footing, &records);
         let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
@@ -147,13 +151,11 @@ impl Controller {
             let arrival = if session == newest_real { Arrival::Real } else { Arrival::Provisional };
             (session, arrival(issued))
         });
-        // An advisory vote knows nothing of what the real devices can do, and counts on no other host's devices either.
-        let is_advice = is_advisory && site.equipment().next().is_some();
         let boot = Boot {
             has_instant_links: inner_links == InnerLinks::Direct,
             bus: site.bus,
             site: Fingerprint::of_hosted(&site, |other| same_shard.contains(&other)),
-            footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
+            footing,
             revision,
             neighbours: site.neighbours.clone(),
             same_shard,

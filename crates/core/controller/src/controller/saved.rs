@@ -4,7 +4,7 @@ use crate::iteration::Checkpoint;
 use crate::store::{ERASED_RECORD, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{Slot, voting};
-use feederwide_model::{Fingerprint, SessionId, Site};
+use feederwide_model::{Device, Fingerprint, SessionId, Setpoint, Site};
 
 /// What [`Slot::Iterate`] holds.
 pub(crate) struct SavedIterate<'a> {
@@ -23,6 +23,26 @@ impl SavedIterate<'_> {
     }
 }
 
+/// Whether a record belongs in its `slot`, and any vote in it can be applied. One with another `footing` never is.
+fn is_usable(record: &voting::Record, slot: Slot, site: &Site, footing: Fingerprint) -> bool {
+    let (own_slot, vote) = match record {
+        voting::Record::Commit(record) => (0, record.chosen.as_ref()),
+        voting::Record::Vote(vote) => (vote.slot, Some(vote)),
+    };
+    u32::from(own_slot) == slot.number()
+        && vote.is_none_or(|vote| vote.footing != footing || is_for(&vote.setpoints, site))
+}
+
+fn is_for(plan: &voting::Plan, site: &Site) -> bool {
+    const ROUNDING: f64 = 1.05;
+    let is_rated_for = |(setpoint, device): (&Option<Setpoint>, &Device)| {
+        setpoint.is_none_or(|it| it.p.hypot(it.q) <= ROUNDING * device.s_max_mva)
+    };
+    (plan.setpoints.len(), plan.positions.len()) == (site.devices.len(), site.steppers().len())
+        && plan.setpoints.iter().zip(&site.devices).all(is_rated_for)
+        && plan.left_out.iter().all(|one| one.device < site.devices.len())
+}
+
 #[derive(Default)]
 pub(super) struct Saved {
     pub checkpoint: Option<SavedIterate<'static>>,
@@ -31,7 +51,7 @@ pub(super) struct Saved {
 }
 
 impl Saved {
-    pub fn read(slots: Vec<(Slot, Vec<u8>)>, site: &Site, records: &Records) -> Self {
+    pub fn read(slots: Vec<(Slot, Vec<u8>)>, site: &Site, footing: Fingerprint, records: &Records) -> Self {
         let mut saved = Self::default();
         for (slot, bytes) in slots.into_iter().filter(|(_, bytes)| bytes != ERASED_RECORD) {
             if slot == Slot::Iterate {
@@ -42,7 +62,9 @@ impl Saved {
                     }
                     _ => saved.corrupt_records += 1,
                 }
-            } else if let Some(record) = records.open(slot, &bytes) {
+            } else if let Some(record) =
+                records.open(slot, &bytes).filter(|record| is_usable(record, slot, site, footing))
+            {
                 saved.agreement.push(record);
             } else {
                 saved.corrupt_records += 1;

@@ -174,11 +174,23 @@ fn write_solver(solver: &Solver) -> Value {
 }
 
 fn read_solver(bytes: Value) -> Option<Solver> {
-    match postcard::take_from_bytes::<Solver>(bytes.as_bytes()?).ok()? {
-        (solver, []) => Some(solver),
+    let solver = match postcard::take_from_bytes::<Solver>(bytes.as_bytes()?).ok()? {
+        (solver, []) => solver,
         (solver, rest) => {
             let (toll, rest) = postcard::take_from_bytes(rest).ok()?;
-            rest.is_empty().then(|| solver.with_toll(toll))
+            rest.is_empty().then(|| solver.with_toll(toll))?
         }
+    };
+    is_sane(&Value::serialized(&(&solver, solver.saved_toll())).ok()?).then_some(solver)
+}
+
+/// Whether a solver's numbers can be computed with. The greatest that there is stands for no bound.
+fn is_sane(value: &Value) -> bool {
+    const ABSURD: f64 = 1e50;
+    match value {
+        Value::Float(number) => number.abs() < ABSURD || *number >= f64::MAX,
+        Value::Array(parts) => parts.iter().all(is_sane),
+        Value::Map(fields) => fields.iter().all(|(_, field)| is_sane(field)),
+        _ => true,
     }
 }

@@ -215,6 +215,17 @@ impl Fleet {
     }
 
     pub fn publish(&mut self, session: u32, issued: UnixTime) {
+        self.offer_to_all(session, issued, |own, taken| {
+            assert!(taken.is_ok() || own.wall_lag_s > 0.0, "{taken:?}")
+        });
+    }
+
+    pub fn offer_to_all(
+        &mut self,
+        session: u32,
+        issued: UnixTime,
+        check: impl Fn(&Machine, Result<(), ForecastError>),
+    ) {
         self.rig();
         for (machine, own) in self.machines.iter().enumerate().filter(|(_, own)| !own.is_paused) {
             for site in own.config.buses.iter().map(|bus| &bus.site) {
@@ -229,7 +240,7 @@ impl Fleet {
                     forecast,
                 );
                 let taken = self.rig.offer(machine, site.bus, record).unwrap_or(Ok(()));
-                assert!(taken.is_ok() || own.wall_lag_s > 0.0, "{taken:?}");
+                check(own, taken);
             }
         }
     }

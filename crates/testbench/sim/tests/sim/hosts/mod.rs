@@ -3,6 +3,7 @@
 mod advisers;
 mod claims;
 mod disks;
+mod false_records;
 mod fleet;
 mod forecasts;
 mod groups;
