@@ -9,7 +9,7 @@
 //! A notice is an incarnation of the former parent, so it has that shard's epoch and is sent only by the host that runs the shard.
 
 use crate::authority::Authority;
-use crate::shard::{YOUTH, clock_epoch};
+use crate::shard::{Guard, YOUTH, clock_epoch};
 use crate::{Asker, BusConfig, FormerLink, FormerSite, Host, Now, Output, Tap};
 use feederwide_controller::{Address, Identity, Order, OutageNotice, Ticket, Transmission};
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Train};
@@ -43,17 +43,11 @@ struct Release {
     supervisor: Supervisor,
     epoch: Epoch,
     equipment: Vec<DeviceId>,
-    source: Source,
+    /// As in a [`FormerSite`].
+    home: Option<HostId>,
+    /// The authority as it was at the reload. It counts while there is no lease, and is never confirmed again.
+    left: Option<Authority>,
     until: Instant,
-}
-
-/// Where a release gets its authority.
-#[derive(Clone, Copy)]
-enum Source {
-    /// The authority as it was at the reload.
-    Left(Authority),
-    /// The lease for a [`FormerSite`] with this home.
-    Lease(Option<HostId>),
 }
 
 impl Partings {
@@ -200,10 +194,10 @@ impl<T: Tap> Host<T> {
             }
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
-        for (&bus, Release { supervisor, epoch, equipment, source, until }) in &mut releases {
-            let authority = match *source {
-                Source::Left(authority) => authority,
-                Source::Lease(home) => self.authority_over_former(home, now),
+        for (&bus, Release { supervisor, epoch, equipment, home, left, until }) in &mut releases {
+            let authority = match self.authority_over_former(*home, now) {
+                live @ Authority::Releasing { .. } => live,
+                other => left.unwrap_or(other),
             };
             let Some(terms) = authority.terms() else { continue };
             self.told_orders(equipment.iter().copied()).tell(supervisor, now);
@@ -234,21 +228,24 @@ impl<T: Tap> Host<T> {
             let mut supervisor = Supervisor::new(&site.devices, &[], timing, now);
             supervisor.command(Ticket(0), &Order::Release, &[]);
             let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
-            let (epoch, source) = (Asker::OF_FORMER_SITE, Source::Lease(home));
-            self.partings.releases.insert(site.bus, Release { supervisor, epoch, equipment, source, until });
+            let (epoch, left) = (Asker::OF_FORMER_SITE, None);
+            self.partings
+                .releases
+                .insert(site.bus, Release { supervisor, epoch, equipment, home, left, until });
         }
         self.partings.sites = sites;
     }
 
     fn release_for_good(&mut self, place: usize, now: Instant) {
-        let source = Source::Left(self.authority(place, now));
+        let left = Some(self.authority(place, now));
         let bus = &mut self.buses[place];
+        let home = (self.shards[bus.shard].guard == Guard::Standbys).then_some(bus.config.home);
         let Some(own) = bus.supervising.take() else { return };
         let (mut supervisor, site) = (own.supervisor, &bus.config.site);
         supervisor.command(Ticket(0), &Order::Release, &[]);
         let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
         self.partings
             .releases
-            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, source, until });
+            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, home, left, until });
     }
 }
