@@ -26,7 +26,7 @@ pub(crate) struct Bus {
     pub inbox: Inbox,
     pub followed: Followed,
     pub saved_devices: SavedDevices,
-    pub unreported: Option<Unreported>,
+    pub unreported: Unreported,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
     pub running: Option<Running>,
@@ -78,7 +78,7 @@ impl Bus {
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
             inbox,
-            unreported: None,
+            unreported: Unreported::default(),
             shard: 0,
             component: 0,
             block: None,

@@ -13,6 +13,7 @@ use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Stat
 use feederwide_failover::Unclaimed;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
 use feederwide_model::{DeviceTiming, Instant, SessionId};
+use std::collections::BTreeMap;
 
 /// What is left of a lease that has ended.
 #[derive(Clone, Copy)]
@@ -117,20 +118,30 @@ impl<T: Tap> Host<T> {
     /// The status of a bus that nobody is known to run, once a session is due to be reported. Its home gives that, and so
     /// does the host that ran it last.
     pub(crate) fn status_without_holder(&self, bus: &Bus, now: Instant) -> Option<Status> {
-        let (shard, Unreported { session, due }) = (&self.shards[bus.shard], bus.unreported?);
+        let (shard, session) = (&self.shards[bus.shard], bus.unreported.newest_due(now)?);
         let is_ours =
             shard.guard == Guard::Standbys && (shard.home == self.number || shard.holdover.is_some());
-        let is_due = due.is_some_and(|due| due <= now) && !self.failover.is_said_to_run(shard.home, now);
+        let is_due = !self.failover.is_said_to_run(shard.home, now);
         (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session))
     }
 }
 
-/// The session of a bus's newest real forecast.
-#[derive(Clone, Copy)]
+/// The sessions of a bus's real forecasts that have had no outcome.
+#[derive(Default)]
 pub(crate) struct Unreported {
-    session: SessionId,
-    /// When it must be reported, unless its outcome has been.
-    due: Option<Instant>,
+    /// When each must be reported.
+    due: BTreeMap<SessionId, Instant>,
+    /// The newest that has had one.
+    concluded: SessionId,
+}
+
+impl Unreported {
+    /// A flood of forecasts pushes out the oldest.
+    const CAPACITY: usize = 256;
+
+    fn newest_due(&self, now: Instant) -> Option<SessionId> {
+        self.due.iter().rfind(|&(_, &due)| due <= now).map(|(&session, _)| session)
+    }
 }
 
 impl Bus {
@@ -142,19 +153,27 @@ impl Bus {
     pub fn expect_report(&mut self, record: &ForecastRecord, now: Now) {
         let (session, left) =
             (record.session(), (DEADLINE - CLOCK_ERROR).saturating_sub(now.wall - record.issued));
-        let is_new =
-            record.kind == ForecastKind::Real && self.unreported.is_none_or(|known| known.session < session);
+        let is_new = record.kind == ForecastKind::Real && self.unreported.concluded < session;
         // One whose time is over is most likely a repeat, of a session that others have concluded.
         if is_new && !left.is_zero() {
-            self.unreported = Some(Unreported { session, due: Some(now.instant + left) });
+            let shown = self.unreported.newest_due(now.instant);
+            let due = &mut self.unreported.due;
+            due.retain(|&other, _| Some(other) >= shown);
+            due.entry(session).or_insert(now.instant + left);
+            if due.len() > Unreported::CAPACITY {
+                due.pop_first();
+            }
         }
     }
 
     pub fn note_outcome(&mut self, event: &Event) {
         let is_outcome = matches!(event.kind, EventKind::Apply | EventKind::Failed);
-        if let Some(known) = self.unreported.as_mut().filter(|known| is_outcome && known.session == event.id)
-        {
-            known.due = None;
+        if is_outcome && self.unreported.due.contains_key(&event.id) {
+            let due = std::mem::take(&mut self.unreported.due)
+                .into_iter()
+                .filter(|&(other, _)| other > event.id)
+                .collect();
+            self.unreported = Unreported { due, concluded: event.id };
         }
     }
 }

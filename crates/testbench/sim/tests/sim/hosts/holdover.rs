@@ -281,3 +281,17 @@ fn a_reload_of_other_settings_does_not_end_a_holdover() {
     fleet.run_for(70);
     assert_eq!(fleet.held(0..5), [None], "nor does it prolong it");
 }
+
+#[test]
+fn a_host_without_a_majority_shows_each_of_several_close_sessions_in_doubt() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(12);
+    let mut shown = Vec::new();
+    for session in 2..=4 {
+        fleet.publish(session, fleet.wall());
+        fleet.run_for(45);
+        shown.extend(fleet.statuses(2).into_iter().map(|status| (status.session.0, status.phase)));
+    }
+    assert_eq!(shown, [(2, Phase::InDoubt), (3, Phase::InDoubt)]);
+}
