@@ -67,6 +67,8 @@ pub struct Host<T = ()> {
     pub(crate) handback_check_due: Instant,
     /// Whether a shard may be running while one of its controllers is not.
     pub(crate) has_boots_pending: bool,
+    /// Whether any controller of this process has.
+    pub(crate) has_caught_up: bool,
     pub(crate) has_seen_second_copy: bool,
     pub(crate) booted_at: Instant,
     pub(crate) is_drained: bool,
@@ -142,6 +144,7 @@ impl<T: Tap> Host<T> {
             review_due: now.instant,
             handback_check_due: now.instant,
             has_boots_pending: false,
+            has_caught_up: false,
             has_seen_second_copy: false,
             booted_at: now.instant,
             is_drained: false,

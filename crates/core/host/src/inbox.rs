@@ -184,7 +184,7 @@ impl<T: Tap> Host<T> {
             // A standby's copy has no neighbours to ask. It is newer than all that the disk can have lost if it was issued
             // after the boot. Otherwise the buses that do run here speak for it.
             None if now.wall - record.issued <= now.instant - self.booted_at => Ok(()),
-            None if self.buses.iter().any(Bus::has_caught_up) => Ok(()),
+            None if self.has_caught_up => Ok(()),
             None => Err(ForecastError::CatchingUp),
         }
     }

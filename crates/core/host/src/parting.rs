@@ -133,7 +133,8 @@ impl<T: Tap> Host<T> {
         (partings.sites, partings.links) = (sites, links);
         partings.end_releases(out);
         // A device that has moved to one of those has its supervisor there.
-        let has_moved = |device| left.iter().any(|bus| bus.site.equipment().any(|id| id == device));
+        let kept = BTreeSet::from_iter(left.iter().flat_map(|bus| bus.site.equipment()));
+        let has_moved = |device| kept.contains(&device);
         for place in 0..self.buses.len() {
             let bus = &self.buses[place];
             let site = &bus.config.site;

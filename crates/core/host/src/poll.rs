@@ -64,7 +64,7 @@ impl<T: Tap> Host<T> {
             shard.awaiting_lease.insert(place);
         }
         if !*is_caught_up && controller.is_caught_up() {
-            (*is_caught_up, bus.must_let_lapse) = (true, false);
+            (*is_caught_up, self.has_caught_up, bus.must_let_lapse) = (true, true, false);
             self.schedule.mark(Task::Supervisor(place));
         }
         actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));

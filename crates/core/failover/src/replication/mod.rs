@@ -157,6 +157,18 @@ mod tests {
         assert_eq!(inbox.take_records(Epoch(2))[&(BusId(3), 0)], noise(599, 500));
     }
 
+    #[test]
+    fn a_standby_cannot_have_a_large_shard_copied_anew_with_each_message() {
+        let mut stream = Stream::new(HostId(0), Epoch(1));
+        fragments_of(&mut stream, (BusId(1), 0), vec![7; 200_000]);
+        let times = (1..=100).map(|step| NOW + Duration::from_millis(100 * step));
+        let copies = times.filter(|&now| {
+            stream.begin_anew(Duration::ZERO, now);
+            stream.due() <= now && !stream.take_fragments(now).is_empty()
+        });
+        assert_eq!(copies.count(), 5);
+    }
+
     proptest! {
         /// Each step saves or drops a record and sends one batch, which is lost, held back, or delivered.
         #[test]

@@ -6,6 +6,9 @@ use feederwide_model::{Epoch, HostId, Instant};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// A stream with so many bytes of records rests for a second between two beginnings, and a longer one for up to two.
+const REPEATED_BYTES_PER_S: usize = 1 << 16;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Stream {
     shard: HostId,
@@ -51,8 +54,10 @@ impl Stream {
 
     /// Has every record sent again, for a host that may have none of them, unless that was done `within` this time.
     pub fn begin_anew(&mut self, within: Duration, now: Instant) {
-        if self.beginning.take_if(|(_, at)| *at + within <= now).is_some() {
-            self.due = now;
+        if let Some((_, at)) = self.beginning.take_if(|(_, at)| *at + within <= now) {
+            // A faulty host can ask with each message, and the work grows with the shard.
+            let rest = Duration::from_secs((self.image.bytes() / REPEATED_BYTES_PER_S).min(2) as u64);
+            self.due = self.due.min(now.max(at + rest));
         }
     }
 
