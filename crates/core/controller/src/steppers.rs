@@ -198,7 +198,9 @@ impl Steering {
         let patience = if self.stepper.kind == StepperKind::Capacitor { CAPACITOR_PATIENCE } else { 1.0 };
         let cheaper = aim.saturating_add(if *regret > 0.0 { -1 } else { 1 });
         let is_barred = self.barred.is_some_and(|barred| barred.aim.is_none_or(|aim| aim == cheaper));
-        if !is_free || !self.stepper.has(cheaper) || is_barred {
+        // Its own control may have left it beyond what the case allows.
+        let allowed = self.stepper.lowest.min(*aim)..=self.stepper.highest.max(*aim);
+        if !is_free || !allowed.contains(&cheaper) || is_barred {
             *regret = 0.0;
         } else if regret.abs() > patience * self.stepper.wear {
             (*aim, *regret) = (cheaper, 0.0);
@@ -237,5 +239,34 @@ impl Steering {
 
     fn doubt(&mut self, at: Position) {
         (self.course, self.is_doubt_inherited) = (Course { is_doubted: true, ..Course::at(at) }, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{Connection, DeviceId};
+
+    #[test]
+    fn a_stepper_outside_its_range_may_aim_back_and_no_further() {
+        let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
+        let regulator = Stepper {
+            id,
+            kind,
+            connection,
+            step: 0.01,
+            lowest: -6,
+            highest: 6,
+            position: 0,
+            wear: 0.1,
+            travel_s: None,
+        };
+        for (price, aim) in [(100.0, 7), (-100.0, 8)] {
+            let mut steering = Steering::new(regulator);
+            steering.set_condition(DeviceCondition::Movable(8));
+            steering.note_feasible(price, true);
+            steering.begin_session(0);
+            assert_eq!(steering.position(), aim);
+        }
     }
 }

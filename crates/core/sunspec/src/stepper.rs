@@ -84,6 +84,51 @@ impl StepperPoints {
         let (name, point) = if to > from { ("raise", self.raise) } else { ("lower", self.lower) };
         write(line, name, point.command(), writes).await?;
         drop(fuse);
-        self.read(line).await
+        // A failure would pass for a refusal. The next reading shows what has become of the step.
+        Ok(self.read(line).await.unwrap_or(found))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Pending;
+    use feederwide_model::Session;
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::task::{Context, Poll, Waker};
+
+    /// A control that answers nothing once it has accepted a step.
+    #[derive(Default)]
+    struct Fainting(AtomicBool);
+
+    impl Line for Fainting {
+        fn now(&self) -> Now {
+            Now { instant: Default::default(), wall: Default::default() }
+        }
+
+        fn sleep(&self, _: std::time::Duration) -> Pending<'_, ()> {
+            Box::pin(std::future::pending())
+        }
+
+        fn call(&self, call: Call) -> Pending<'_, Result<Vec<u16>, CallError>> {
+            let has_stepped = self.0.fetch_or(!matches!(call, Call::Read { .. }), Ordering::Relaxed);
+            Box::pin(async move { if has_stepped { Err(CallError::misfit()) } else { Ok(vec![0]) } })
+        }
+
+        fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault> {
+            Ok(Box::new(()))
+        }
+    }
+
+    #[test]
+    fn a_step_counts_as_accepted_although_it_cannot_be_read_back() {
+        let point = Point { table: Table::Holding, address: 0, value: 0 };
+        let points = StepperPoints { position: point, remote: point, raise: point, lower: point };
+        let request = Request::Step { session: Session(1), from: 0, to: 1, until: Instant::NEVER };
+        let (line, permission, mut writes) = (Fainting::default(), Permission::default(), Writes::None);
+        let visit =
+            points.carry_out(&line, request, &permission, line.now(), Instant::default(), &mut writes);
+        let outcome = std::pin::pin!(visit).poll(&mut Context::from_waker(Waker::noop()));
+        assert!(matches!(outcome, Poll::Ready(Ok(_))));
     }
 }

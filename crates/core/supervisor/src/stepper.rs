@@ -11,7 +11,8 @@
 //!
 //! Each step is saved before it is sent, and so is the doubt. So the next supervisor waits for a step that may be under way.
 //!
-//! One that falls silent under remote control holds its position, so sessions go on with that.
+//! One that falls silent under remote control holds its position, so sessions go on with that. With a step
+//! under way that it has not answered, it may stand at either end.
 //!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
@@ -68,6 +69,8 @@ pub(crate) struct StepperVisits {
     taken_back: Option<(Step, Duration)>,
     /// See [`StepRecord::unfinished`]. It is pursued only if the controller orders it again.
     unfinished: Option<(Session, Position)>,
+    /// See [`StepRecord::met`].
+    met: Option<(Session, Position)>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -127,6 +130,7 @@ impl StepperVisits {
             unseen: None,
             taken_back: None,
             unfinished: None,
+            met: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -139,10 +143,18 @@ impl StepperVisits {
     }
 
     pub fn recall(&mut self, record: DeviceRecord, now: Instant) {
-        if let Some(StepRecord { doubted_at, open, is_accepted, unseen, taken_back, unfinished, parked_at }) =
-            record.steps
+        if let Some(StepRecord {
+            doubted_at,
+            open,
+            is_accepted,
+            unseen,
+            taken_back,
+            unfinished,
+            parked_at,
+            met,
+        }) = record.steps
         {
-            self.parked_at = parked_at;
+            (self.parked_at, self.met) = (parked_at, met);
             let reply = if is_accepted { Reply::Accepted } else { Reply::Lost };
             let travel = self.stepper.travel().or((!is_accepted).then_some(USUAL_TRAVEL)).unwrap_or_default();
             self.step = open.map(|open| Step::new(open, now + self.timing.write_delay + travel, reply));
@@ -170,6 +182,7 @@ impl StepperVisits {
         StepRecord {
             doubted_at: self.doubted_at,
             parked_at: self.parked_at,
+            met: self.met,
             open: intent.or(self.step.map(Step::moves)),
             is_accepted: self.step.is_some_and(|step| step.reply != Reply::Lost),
             unseen: unseen_left,
@@ -183,7 +196,8 @@ impl StepperVisits {
 
     /// A release is no `goal`: the stepper stays where it is.
     pub fn assign(&mut self, goal: Option<(Session, Position)>) {
-        let unfinished = self.unfinished.take();
+        self.met = self.met.filter(|&met| Some(met) == goal);
+        let (goal, unfinished) = (goal.filter(|_| self.met.is_none()), self.unfinished.take());
         if std::mem::replace(&mut self.goal, goal).or(unfinished) != goal {
             self.spare_if_doubted();
         }
@@ -230,6 +244,14 @@ impl StepperVisits {
             let intent = self.intent.take();
             self.note_step(asked, &answer, now);
             match answer {
+                Ok(reading) if self.is_incredible(&reading) => {
+                    let problem = format!(
+                        "it shows position {}, outside its range, although nothing has stepped it there. Mend its \
+                         indicator, or confirm the position by switching it to local control for a minute",
+                        reading.contents.position
+                    );
+                    self.lose_sight(DeviceCondition::OutOfReach, problem, since, turn);
+                }
                 Ok(reading) => {
                     self.take_reading(&reading, since, is_alone(since), turn);
                     request = self.next_step(&reading, intent, terms, now);
@@ -242,13 +264,7 @@ impl StepperVisits {
                         | Cause::Inexpressible(problem)
                         | Cause::Stranger(problem),
                     ..
-                }) => {
-                    self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);
-                    self.permit.lost();
-                    (self.read_due, self.awaits_lease) = (now + DeviceTiming::RETRY_AFTER, false);
-                    self.reporter.status.position = None;
-                    self.report(self.condition_when_silent(), Some(problem), turn);
-                }
+                }) => self.lose_sight(self.condition_when_silent(), problem, since, turn),
             }
         }
         let is_unblocked = self.awaits_lease && self.permit.allows_change(terms, now);
@@ -277,11 +293,31 @@ impl StepperVisits {
         self.asked.is_none().then_some(self.read_due)
     }
 
+    /// A request that was made at `asked` has not shown where it stands.
+    fn lose_sight(&mut self, condition: DeviceCondition, problem: String, asked: Instant, turn: &mut Turn) {
+        self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= asked);
+        self.permit.lost();
+        (self.read_due, self.awaits_lease) = (turn.now + DeviceTiming::RETRY_AFTER, false);
+        self.reporter.status.position = None;
+        self.report(condition, Some(problem), turn);
+    }
+
+    /// A case may allow less than the equipment has. But only local control or a step of its own takes it beyond that.
+    fn is_incredible(&self, reading: &Reading) -> bool {
+        let at = reading.contents.position;
+        let has_leapt =
+            self.parked_at.is_some_and(|last| last != at) && self.step.is_none_or(|step| step.to != at);
+        has_leapt && !reading.is_local && !self.stepper.has(at) && self.doubted_at.is_none()
+    }
+
     /// One that is not known to be under remote control may be moving unseen.
     fn condition_when_silent(&self) -> DeviceCondition {
-        let accepted = self.step.filter(|step| step.reply == Reply::Accepted && self.doubted_at.is_none());
-        let likeliest = self.parked_at.map(|at| accepted.map_or(at, |step| step.to));
-        likeliest.map_or(DeviceCondition::OutOfReach, DeviceCondition::Fixed)
+        let known = self.parked_at.and_then(|at| match self.step {
+            Some(Step { reply: Reply::Lost, .. }) => None,
+            Some(Step { reply: Reply::Accepted, to, .. }) if self.doubted_at.is_none() => Some(to),
+            _ => Some(at),
+        });
+        known.map_or(DeviceCondition::OutOfReach, DeviceCondition::Fixed)
     }
 
     fn note_step(&mut self, asked: Request, answer: &Answer, now: Instant) {
@@ -350,8 +386,10 @@ impl StepperVisits {
         }
         self.resting_at = (is_alone && self.step.is_none()).then_some(at);
         let is_fresh = self.resting_at.is_some() && !self.needs_reading;
-        self.goal
+        let ended = self
+            .goal
             .take_if(|(_, goal)| is_fresh && ((*goal == at && self.unseen.is_none()) || reading.is_local));
+        self.met = ended.or(self.met);
         let may_travel = !is_alone && !self.unrecorded_travel.is_zero();
         let is_unsure = self.misses > 0 || self.doubted_at.is_some();
         let (condition, problem) = if self.step.is_some() || (is_unsure && self.goal.is_some()) || may_travel
