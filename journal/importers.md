@@ -172,7 +172,7 @@ That band held, but loads could still jump, and a user who overwrote a limit wou
 
 ### Ratings
 
-Transformers are rated by default, because their ratings are real, whereas a line's is often OpenDSS's default. So three of the feeders above have no feasible session at their peak
+Transformers are rated by default, and so are the lines [whose ratings the file states](bugs/the-import-dropped-the-ratings-of-lines.md). Any other line has only OpenDSS's default. With the transformers' ratings, three of the feeders above have no feasible session at their peak
 unless devices help, and a note says so. A branch has one limit, on its secondary currents. It is set so that no winding of any of its transformers is overloaded, which
 leaves 13% of a closed-delta bank unused, and more of a centre-tapped transformer whose legs are unequal.
 

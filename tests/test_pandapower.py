@@ -93,24 +93,24 @@ def test_limits_on_reactive_power_give_the_optimum_of_runopp(unbalanced):
 
 
 @pytest.mark.parametrize(
-    "limits, least_q_mvar, narrowed_by",
+    "limits, least_q_mvar",
     [
-        ({"min_q_mvar": 0, "max_q_mvar": 0}, 0, None),
-        ({"min_q_mvar": -0.1, "max_q_mvar": 0.4}, -0.1, "0.300"),
-        ({"min_q_mvar": -0.1}, -0.1, "4.900"),
-        ({"min_q_mvar": -4, "max_q_mvar": 4}, -1.4, "2.600"),
-        ({"reactive_capability_curve": True}, 0, None),
+        ({"min_q_mvar": 0, "max_q_mvar": 0}, 0),
+        ({"min_q_mvar": -0.1, "max_q_mvar": 0.4}, -0.1),
+        ({"min_q_mvar": -0.4, "max_q_mvar": 0.1}, -0.4),
+        ({"min_q_mvar": -0.1}, -0.1),
+        ({"min_q_mvar": -3, "max_q_mvar": 3}, -3),
+        ({"reactive_capability_curve": True}, 0),
     ],
 )
-def test_reactive_power_stays_within_limits_and_rating(limits, least_q_mvar, narrowed_by):
+def test_reactive_power_stays_within_limits_and_rating(limits, least_q_mvar):
     net = lane()
     pp.create_sgen(net, 2, 4.8, sn_mva=5, controllable=True, **limits)
     case = solved(net)
-    assert net.sgen.at[0, "q_mvar"] >= least_q_mvar - 1e-6
+    assert net.sgen.at[0, "q_mvar"] >= least_q_mvar - 1e-6 and np.hypot(*net.res_sgen.loc[0]) <= 5 + 1e-6
     # The controllers may stop within 1% of the optimum, which is at the limit.
     case.solve().to_pandapower(net)
     assert net.sgen.at[0, "q_mvar"] == pytest.approx(least_q_mvar, abs=1e-3)
-    assert narrowed_by is None or f"by {narrowed_by} Mvar" in note(case, "narrowed")
 
 
 def test_reactive_limits_of_next_to_nothing_make_no_device():
@@ -123,7 +123,7 @@ def test_reactive_limits_of_next_to_nothing_make_no_device():
 def test_limits_of_9999_make_no_device_that_is_too_large_for_a_case(limits):
     net = lane()
     pp.create_sgen(net, 2, 1.0, controllable=True, **limits)
-    assert feederwide.from_pandapower(net).devices.s_max_kva.max() == 1e6
+    assert feederwide.from_pandapower(net).devices.s_max_kva.max() == pytest.approx(1e6 if "max_p_mw" in limits else 1000 / 0.95)
 
 
 def test_a_limit_of_9999_gives_a_generator_no_more_sun_than_none_does():

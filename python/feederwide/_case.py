@@ -132,7 +132,7 @@ class Case:
         """The exact AC power flow of a session, or None if the voltage collapses.
 
         There is a row for each phase of each bus: `bus`, `phase`, `v_pu`, `angle_deg`, and `i_pu` for the line that feeds
-        it. A balanced bus has one row, with phase 0 and no angle. Devices inject what they prefer, unless `setpoints`
+        it. A balanced bus has one row, with phase 0 and no angle. Devices do as they would without control, unless `setpoints`
         has a row for them: `device`, `p_kw`, `q_kvar`, and optionally `session`. In a case with steppers, setpoints need the
         `positions` that go with them: `Record.positions`, or `Case.steppers` for where they start.
         """
@@ -140,11 +140,17 @@ class Case:
         if setpoints is not None and positions is None and self.steppers is not None and len(self.steppers):
             raise ValueError("the case has steppers, so give their positions too: record.positions, or case.steppers for where they start")
 
-        def rows(table: pd.DataFrame | None) -> list[dict[Any, Any]]:
-            return [] if table is None else [row for row in table.to_dict("records") if row.get("session", session) == session]
+        def rows(name: str, table: pd.DataFrame | None, devices: pd.DataFrame | None) -> list[dict[Any, Any]]:
+            found = [] if table is None else [row for row in table.to_dict("records") if row.get("session", session) == session]
+            if not found and table is not None and devices is not None and len(devices):
+                warnings.warn(f"the {name} have no row for session {session}, so this is its power flow without them", stacklevel=3)
+            return found
 
-        told = {int(row["device"]): (row["p_kw"], row["q_kvar"]) for row in rows(setpoints)}
-        phasors = self._checked().power_flow(session, told, {int(row["device"]): int(row["position"]) for row in rows(positions)})
+        told = {int(row["device"]): (row["p_kw"], row["q_kvar"]) for row in rows("setpoints", setpoints, self.devices)}
+        checked = self._checked()
+        if unknown := told.keys() - set(self.devices["device"] if "device" in self.devices else self.devices.index.get_level_values("device")):
+            raise ValueError(f"setpoints: the case has no device {min(unknown)}")
+        phasors = checked.power_flow(session, told, {int(row["device"]): int(row["position"]) for row in rows("positions", positions, self.steppers)})
         return None if phasors is None else pd.DataFrame(phasors)
 
     # For `best_effort`, see `solve --best-effort` in crates/cli, and journal/soft-limits.md.

@@ -1,14 +1,16 @@
 """How far an imported case is from the network that it was made of. One that is known to differ is refused."""
 
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
+import numpy as np
 import pandas as pd
 
 from . import _native
 from ._errors import UnsupportedElement
 
 MOST_LISTED = 5
+MOST_COMPARED = 24
 
 
 class ImportMismatch(UnsupportedElement, UserWarning):
@@ -53,6 +55,16 @@ class Mismatches:
         """As `compare_voltages`, for currents as shares of their limits."""
         return self._compare(differences, tool, "currents", "{:.2%} of the limit", _native.CURRENT_TOLERANCE_SHARE)
 
+    def compare_sessions(self, differences: "Mapping[int, pd.Series[float] | None]", tool: str) -> list[str]:
+        """As `compare_voltages`, for sessions of the finished case without control. There is a note only if something is amiss."""
+        notes = [f"session {session} has no power flow without control, so it was not compared with {tool}" for session, own in differences.items() if own is None][:1]
+        sizes = {session: own.abs().fillna(float("inf")) for session, own in differences.items() if own is not None}
+        worst = max(sizes, key=lambda session: sizes[session].max(), default=None)
+        if worst is not None and sizes[worst].max() > _native.VOLTAGE_TOLERANCE_PU and "voltages" not in dict(self.found):
+            problem = f"without control, session {worst} is {sizes[worst].max():.2g} pu from {tool}, at {sizes[worst].idxmax()}, so studies of the case may be wrong"
+            notes.append(self.add(self.found[0][0] if self.found else "voltages", problem))  # a known difference may be its cause
+        return notes
+
     def _compare(self, differences: "pd.Series[float] | None", tool: str, what: str, amount: str, tolerance: float) -> str:
         if differences is None:
             return self.add(what, f"{what} could not be compared with {tool}, because that or the case has no power flow")
@@ -61,3 +73,15 @@ class Mismatches:
         if sizes.max() <= tolerance:
             return note
         return self.add(what, f"{note}; the tolerance is {amount.format(tolerance)}, so setpoints that are proved for the case may break a limit there")
+
+
+def compared_sessions(count: int) -> list[int]:
+    """All of a short run, and those of a long one at even distances."""
+    return [round(session) for session in np.linspace(1, count, min(count, MOST_COMPARED)).tolist()]
+
+
+def beyond_room(differences: "pd.Series[float]", room_pu: float, buses: pd.DataFrame, v_pu: "pd.Series[float]") -> "pd.Series[float]":
+    """What the limits do not allow for, if they were narrowed by `room_pu` in all for an error that grows across the band."""
+    least, most = buses["v_min_pu"].min(), buses["v_max_pu"].max()
+    stretch = (max(most, v_pu.max()) - min(least, v_pu.min())) / (most - least) if most > least else 1.0
+    return (differences.abs() - float(stretch * room_pu)).clip(lower=0)

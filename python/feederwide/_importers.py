@@ -12,10 +12,12 @@ from . import opendss
 from ._case import Case
 from ._errors import require
 from ._fidelity import Mismatches
+from ._own_powers import keep_own_powers
 from ._pandapower.case import Import
-from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks
+from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks, their_voltages
 from ._series import Profiles, Window, session_hours
 from .opendss.comparison import compare as compare_with_opendss
+from .opendss.comparison import compare_sessions
 from .opendss.exactness import compare_responses
 from .opendss.room import leave_room, record_sizes
 from .opendss.shapes import follow_series, powers_in_sessions
@@ -88,7 +90,6 @@ def from_pandapower(
         net = rated_for_peaks(net, profiles)
     mismatches = Mismatches(accept)
     imported = Import(net, unbalanced, (v_min_pu, v_max_pu), loss_price, add_devices, seed, mismatches)
-    mismatches.settle()
     if profiles is not None:
         follow_profiles(imported, net, profiles, window)
         imported.case.sessions["energy_price"] = window.of_prices(energy_price)
@@ -97,6 +98,10 @@ def from_pandapower(
     else:
         imported.case.sessions["energy_price"] = energy_price
     case = imported.finish()
+    if profiles is not None or not sessions:
+        theirs = {1: imported.model.voltages} if profiles is None else their_voltages(net, profiles, len(case.sessions), unbalanced)
+        case.notes = [*case.notes, *imported.compare_sessions(case, theirs, mismatches)]
+    mismatches.settle()
     mismatches.record_in(case.buses)
     if case.devices.empty and any(len(net[table]) for table in ["sgen", "asymmetric_sgen", "storage"]):
         warnings.warn('the case has no devices. To control the generators, set net.sgen["controllable"] = True', stacklevel=2)
@@ -111,9 +116,9 @@ def from_opendss(
     load_scale: float = 1.0,
     v_min_pu: float = 0.95,
     v_max_pu: float = 1.05,
-    # `True` gains limits on the lines' currents too. That has no measured figure. Off since a line's rating is often just
-    # OpenDSS's default. Turn it on if the circuit's are real. See journal/importers.md, "Ratings".
-    ratings: bool | Literal["transformers"] = "transformers",
+    # `True` gains limits on the lines that the file does not rate. That has no measured figure. Off since OpenDSS makes up their
+    # 400 A. Turn it on if that is right for them. See journal/importers.md, "Ratings".
+    ratings: bool | Literal["stated", "transformers"] = "stated",
     energy_price: "float | pd.Series[float]" = 70.0,
     loss_price: float = 50.0,
     shapes: Literal["daily", "yearly", "duty"] | None = None,
@@ -135,8 +140,8 @@ def from_opendss(
         master: The circuit's main file.
         load_scale: Multiplies every load, on top of the file's own multipliers. Regulators and capacitors are taken where
             OpenDSS's controls leave them at this load.
-        ratings: Whether normal ratings are current limits. By default only those of transformers are, since OpenDSS
-            gives 400 A to every line that has none.
+        ratings: Whether normal ratings are current limits. By default those of transformers are, and all that the file
+            states. `True` adds the 400 A that OpenDSS gives to any other line, and "transformers" keeps only theirs.
         energy_price: The price of a MWh. With `shapes` or `profiles` it may be a time series.
         loss_price: The further price of a MWh lost in lines.
         shapes: Loads, sun and generators follow their loadshapes, as in OpenDSS's mode of this name. Regulators and
@@ -157,20 +162,22 @@ def from_opendss(
         raise ValueError(f"shapes is {shapes!r}, but must be 'daily', 'yearly' or 'duty'")
     if not (shapes or profiles) and (sessions or start_hour or isinstance(energy_price, pd.Series)):
         raise ValueError("a run of sessions needs shapes or profiles")
-    if ratings not in (True, False, "transformers"):
-        raise ValueError(f"ratings is {ratings!r}, but must be True, False or 'transformers'")
+    if ratings not in (True, False, "stated", "transformers"):
+        raise ValueError(f"ratings is {ratings!r}, but must be True, False, 'stated' or 'transformers'")
     with TemporaryDirectory(prefix="feederwide-") as folder:
         imported = opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings, steppers=curves_and_margins)
         case = Case.read(folder)
     window = Window(session_hours(start_hour, sessions), step_min, profiles or {})
     mismatches = Mismatches(accept)
-    drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window, mismatches)
+    drawn, own, solved = powers_in_sessions(imported, master, load_scale, shapes, profiles, window, mismatches)
     case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn, mismatches) + compare_with_opendss(case, imported, mismatches)
     case.notes = [*case.notes, *compare_responses(case, imported, drawn, master, load_scale, mismatches)]
-    mismatches.settle()
     if shapes or profiles:
         case.notes += follow_series(case, imported.customers, drawn, window.hours)
         case.sessions = case.sessions.assign(**{name: value for name, value in [("shapes", shapes), ("profiles", bool(profiles))] if value})
+    keep_own_powers(case, {device: own[name][: len(case.sessions)] for device, name in zip(case.devices["device"], case.devices["name"])})
+    case.notes += compare_sessions(case, imported, solved, mismatches)
+    mismatches.settle()
     mismatches.record_in(case.buses)
     record_sizes(case, imported.customers, drawn)
     case.sessions = case.sessions.assign(energy_price=window.of_prices(energy_price), loss_price=loss_price)

@@ -95,7 +95,7 @@ class Record:
 
         `time_s` is when the device first got the setpoint. It is missing if a fault kept it from the device.
         """
-        rows = _tables.read(self.folder / "setpoints.csv").dropna(subset="session").astype({"session": "int64", "device": "int64"})
+        rows = _tables.read_result(self.folder / "setpoints.csv").dropna(subset="session").astype({"session": "int64", "device": "int64"})
         first = rows.sort_values(["session", "device", "time_s"]).drop_duplicates(["session", "device"], ignore_index=True)
         return first[["session", "device", "p_kw", "q_kvar", "time_s"]]
 
@@ -103,23 +103,23 @@ class Record:
     def positions(self) -> pd.DataFrame:
         """`session`, `device` and the committed `position` of each regulator and capacitor. A failed session has no rows."""
         path, columns = self.folder / "positions.csv", ["session", "device", "position"]
-        rows = _tables.read(path).query("time_s.isna()") if path.exists() else pd.DataFrame(columns=columns)
+        rows = _tables.read_result(path).query("time_s.isna()") if path.exists() else pd.DataFrame(columns=columns)
         return rows[columns].astype("int64").drop_duplicates().sort_values(columns, ignore_index=True)
 
     @cached_property
     def events(self) -> pd.DataFrame:
         """What each bus did and when, such as `forecast`, `converged` and `apply`."""
-        return _tables.read(self.folder / "events.csv").sort_values("time_s", kind="stable", ignore_index=True)
+        return _tables.read_result(self.folder / "events.csv").sort_values("time_s", kind="stable", ignore_index=True)
 
     @cached_property
     def excursions(self) -> pd.DataFrame:
         """How far and for how long the simulated network was beyond its limits, in each stage of each session."""
-        return _tables.read(self.folder / "excursions.csv")
+        return _tables.read_result(self.folder / "excursions.csv")
 
     @cached_property
     def comparison(self) -> pd.DataFrame:
         """Under weather: time outside the limits, curtailment and cost, for the sessions and for three kinds of local control."""
-        return _tables.read(self.folder / "comparison.csv").set_index("control")
+        return _tables.read_result(self.folder / "comparison.csv").set_index("control")
 
     @cached_property
     def exceeded(self) -> pd.DataFrame:
@@ -133,7 +133,7 @@ class Record:
 
     def _declared(self, name: str) -> pd.DataFrame:
         path = self.folder / name
-        return _tables.read(path) if path.exists() else pd.DataFrame(columns=["session", "bus", "limit", "excess"])
+        return _tables.read_result(path) if path.exists() else pd.DataFrame(columns=["session", "bus", "limit", "excess"])
 
     def verify(self, *, threads: int | None = None, progress: bool | None = None) -> Verdict:
         """Checks every promise, with an AC power flow and a central solver that the controllers never saw."""

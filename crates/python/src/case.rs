@@ -1,6 +1,6 @@
 //! What can be done with a case.
 
-use crate::errors::{bad_argument, exception, parse};
+use crate::errors::{bad_argument, exception, parse, warn_of};
 use crate::flow::{self, Phasor};
 use crate::simulation::SteppedRun;
 use crate::synthetic;
@@ -40,9 +40,7 @@ impl CheckedCase {
     #[new]
     fn read(py: Python, folder: PathBuf) -> PyResult<Self> {
         let case = py.detach(|| Case::read(&folder)).map_err(exception)?;
-        if let Some(note) = case.columns_note() {
-            py.import("warnings")?.call_method1("warn", (note,))?;
-        }
+        warn_of(py, case.columns_note())?;
         Ok(Self(Arc::new(case)))
     }
 

@@ -5,7 +5,7 @@ use feederwide_grid::InputError;
 use feederwide_record::VerifyError;
 use feederwide_studies::StudyError;
 use pyo3::exceptions::{PyOSError, PyRuntimeError, PyValueError};
-use pyo3::{PyErr, PyResult};
+use pyo3::prelude::*;
 use std::error::Error;
 use std::fmt::Display;
 use std::str::FromStr;
@@ -44,4 +44,9 @@ pub fn bad_argument(name: &str, problem: impl Display) -> PyErr {
 /// Parses the argument `name`.
 pub fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> PyResult<T> {
     text.parse().map_err(|error| bad_argument(name, error))
+}
+
+/// Gives a Python warning, if there is a `note`.
+pub fn warn_of(py: Python, note: Option<&str>) -> PyResult<()> {
+    note.map_or(Ok(()), |note| py.import("warnings")?.call_method1("warn", (note,)).map(drop))
 }

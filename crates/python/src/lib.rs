@@ -20,7 +20,7 @@ mod _native {
     #[pymodule_export]
     use crate::synthetic::{draw_devices, generate};
     use feederwide_grid::planning::HighSun;
-    use feederwide_grid::{shunts, transaction::hold_still};
+    use feederwide_grid::{shunts, table::Rows, transaction::hold_still};
     use feederwide_model::{Charge, DeviceId, DeviceRange, KW_PER_MW};
     use pyo3::prelude::*;
     use std::collections::BTreeMap;
@@ -52,6 +52,12 @@ mod _native {
             .into_iter()
             .map(|(id, range)| (id.0, [range.p_ref, range.p_min, range.p_max]))
             .collect())
+    }
+
+    /// A CSV file as the command sees it: without a byte-order mark, empty rows, or spaces around its cells.
+    #[pyo3::pyfunction]
+    fn plain_csv(path: PathBuf) -> PyResult<Vec<u8>> {
+        Rows::new(&path, File::open(&path)?).into_plain_csv().map_err(crate::errors::exception)
     }
 
     /// What `read` returns, while no command can change the folder.

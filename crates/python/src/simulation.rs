@@ -1,6 +1,6 @@
 //! The compiled part of `Simulation`.
 
-use crate::errors::exception;
+use crate::errors::{exception, warn_of};
 use feederwide_grid::Case;
 use feederwide_model::{BusId, Corner, Curve, DeviceId, KW_PER_MW, Measurement, Position, Power, Terminals};
 use feederwide_plant::{Mode, Readings};
@@ -51,6 +51,7 @@ impl SteppedRun {
     }
 
     fn read_forecast(&self, py: Python, path: PathBuf) -> PyResult<()> {
+        warn_of(py, Case::columns_note_of(&path).as_deref())?;
         self.with(py, |_, own| own.read_forecast(&path))
     }
 

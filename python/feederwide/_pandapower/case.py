@@ -2,7 +2,7 @@
 
 import copy
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, cast
 
 import numpy as np
@@ -10,7 +10,8 @@ import pandas as pd
 
 from .. import _native
 from .._case import Case
-from .._fidelity import Mismatches
+from .._fidelity import Mismatches, beyond_room
+from .._own_powers import keep_own_powers
 from .._series import Changes, session_hours
 from .customers import KW_PER_MW, LOADS, Customer, Tally, read_customers
 from .model import Model, value
@@ -47,10 +48,12 @@ class Import:
         self.devices: dict[int, Customer] = {}
         """The element of each device that was not added."""
         devices = self._number_devices([customer for customer in customers if customer.is_device], add_devices)
+        self.injected: dict[int, Any] = {device: unit.output for device, unit in self.devices.items()}
+        """What each of those injects by itself, in all sessions or in each."""
         forecast = pd.DataFrame([*self._load_rows(), *devices], columns=FORECAST_COLUMNS).assign(session=1)
         switches, coordinates = switch_table(self.model, self.buses), coordinate_table(net, self.buses)
         unused = [] if unbalanced else ["connection"]
-        limited = ["export_limit_kw"] if any("export_limit_kw" in row for row in devices) else []
+        limited = [column for column in ("q_min_kvar", "q_max_kvar", "export_limit_kw") if any(column in row for row in devices)]
         self.case = Case(
             table,
             pd.DataFrame(devices, columns=DEVICE_COLUMNS + limited).astype({"device": "Int64", "element": "Int64"}).drop(columns=unused),
@@ -127,11 +130,25 @@ class Import:
         beyond = {name: (model.loadings[name] - feed.spare - share) / max(share, 1) for feed, share in feeds for name in (feed.name, *feed.beside) if name in model.loadings}
         if beyond:
             yield mismatches.compare_loadings(pd.Series(beyond).clip(lower=0), "pandapower")
+        yield mismatches.compare_voltages(self._differences(case, flow, model.voltages), "pandapower")
+
+    def compare_sessions(self, case: Case, theirs: Mapping[int, pd.DataFrame | None], mismatches: Mismatches) -> list[str]:
+        """The finished `case` without control against pandapower's voltages in these sessions. Added devices are idle."""
+        added = case.devices.loc[case.devices["element"].isna(), ["device"]].assign(p_kw=0.0, q_kvar=0.0)
+        room_pu = sum((case.buses[limit] - case.buses.get(f"own_{limit}", case.buses[limit])).abs().max() for limit in ("v_min_pu", "v_max_pu"))
+        found: dict[int, "pd.Series[float] | None"] = dict.fromkeys(theirs)
+        for session, voltages in theirs.items():
+            if voltages is not None and (flow := case.power_flow(session, added if len(added) else None)) is not None:
+                found[session] = beyond_room(self._differences(case, flow, voltages), room_pu, case.buses, flow["v_pu"])
+        return mismatches.compare_sessions(found, "pandapower")
+
+    def _differences(self, case: Case, flow: pd.DataFrame, voltages: pd.DataFrame) -> "pd.Series[float]":
+        buses, model = case.buses.set_index("bus"), self.model
         flow = flow[flow["bus"].isin(list(model.fused))]
-        theirs = model.voltages.loc[flow["bus"]].to_numpy()[np.arange(len(flow)), flow["phase"] - 1 if model.unbalanced else 0]
+        theirs = voltages.reindex(flow["bus"]).to_numpy()[np.arange(len(flow)), flow["phase"] - 1 if model.unbalanced else 0]
         real = flow["v_pu"] / (flow["bus"].map(buses["referral"]) if "referral" in buses else 1)
         places = [f"bus {bus}, phase {' abc'[phase]}" if model.unbalanced else f"bus {bus}" for bus, phase in zip(flow["bus"], flow["phase"])]
-        yield mismatches.compare_voltages((real - theirs).set_axis(places), "pandapower")
+        return pd.Series(real.to_numpy() - theirs, places)
 
     def _with_phases_if_needed(self) -> Case:
         """Only a case with phases has shunts, and loads with exponents. pandapower applies a bus's law to all of its power."""
@@ -162,7 +179,12 @@ class Import:
             ranges = day["ranges_kw"][:, device].T
             unit = self.devices.get(device)
             changes.devices[device] = unit.row_of(unit.sunny_share * ranges) if unit else dict(zip(["p_kw", "p_min_kw", "p_max_kw"], ranges))
+            if unit:
+                share = changes.devices[device]["p_max_kw"] / unit.output.real if unit.kind == "solar" and unit.output.real > 0 else 1
+                self.injected[device] = np.nan + 1j * np.clip(share * unit.output.imag, -unit.s_max, unit.s_max)
         changes.apply_to(self.case)
+        if kva := sum(one.s_max for one in self.fixed if one.table not in LOADS and one.kind == "solar" and one.output.real >= 0):
+            self.case.notes = [f"in the synthetic day, fixed generators follow the sun up to their ratings, of {kva / KW_PER_MW:.3f} MVA", *self.case.notes]
         self.case.sessions["energy_price"] = day["energy_price"]
 
     def finish(self) -> Case:
@@ -171,6 +193,7 @@ class Import:
         for device, unit in ((device, unit) for device, unit in self.devices.items() if unit.capacity_kwh > 0):
             cells = case.forecast["device"].eq(device).fillna(False) & (case.forecast["session"] == 1), ["p_min_kw", "p_max_kw"]
             case.forecast.loc[cells] = case.forecast.loc[cells].clip(*_native.bearable_kw(unit.capacity_kwh, unit.soc))
+        keep_own_powers(case, self.injected)
         if ratings := case._checked().safe_ratings():
             case.buses["made_up_i_max_pu"] = case.buses["bus"].map(ratings)
             case.buses["i_max_pu"] = case.buses["i_max_pu"].fillna(case.buses["made_up_i_max_pu"])

@@ -10,7 +10,7 @@ import numpy as np
 from .._errors import UnsupportedElement
 from .._fidelity import Mismatches
 from .._native import CLEAR_SKY_SHARE
-from .._tables import typical_costs
+from .._tables import LEAST_KVA, MOST_KVA, typical_costs
 from .model import Model, in_service, sources, value
 
 KW_PER_MW = 1000.0
@@ -19,8 +19,6 @@ SIGNS = {"load": 1, "asymmetric_load": 1, "ward": 1, "sgen": -1, "asymmetric_sge
 LOADS = ("load", "asymmetric_load", "ward")
 # pandapower writes 1e9 MW for a limit that is not there.
 NO_LIMIT_MW = 1e6
-# A case takes no smaller device, and no larger one. Limits such as 9999 MW stand for none too.
-LEAST_KVA, MOST_KVA = 1e-3, 1e6
 
 
 @dataclass
@@ -39,28 +37,48 @@ class Customer:
     is_device: bool = False
     p_min: float = -np.inf
     p_max: float = np.inf
-    has_free_q: bool = True
-    is_reactive_part: bool = False
+    q_min: float = -np.inf
+    q_max: float = np.inf
     capacity_kwh: float = np.nan
     soc: float = np.nan
 
     @property
     def kind(self) -> str:
-        return "battery" if self.table == "storage" and not self.is_reactive_part else "solar"
+        return "battery" if self.table == "storage" else "solar"
 
     @property
-    def s_max(self) -> float:
-        """Its rating. Without one, it gets a little room for reactive power. A fixed injection is what it is, whatever its rating."""
+    def size(self) -> float:
+        """Its rating, or else its greatest power with a little room for reactive power. A fixed injection is what it is, whatever its rating."""
         if self.rating > 0:
             return self.rating if self.is_device else max(self.rating, abs(self.output))
         reaches = [min(abs(limit) / CLEAR_SKY_SHARE, MOST_KVA) for limit in (self.p_min, self.p_max) if np.isfinite(limit)]
         return max([abs(self.output) / CLEAR_SKY_SHARE] + reaches)
 
     @property
+    def s_max(self) -> float:
+        """Its rating in the case. One that is made up also allows for its limits on reactive power."""
+        kvar = max((abs(limit) for limit in (self.q_min, self.q_max) if abs(limit) < MOST_KVA and not self.rating > 0), default=0)
+        return max(self.size, min(float(np.hypot(CLEAR_SKY_SHARE * self.size, kvar)), MOST_KVA))
+
+    @property
     def sunny_share(self) -> float:
         """The share of its rating that the sun can fill. One that stands for no limit says nothing of the plant's size."""
-        is_stand_in = self.kind == "solar" and not self.rating > 0 and self.s_max == MOST_KVA
-        return abs(self.output) / CLEAR_SKY_SHARE / MOST_KVA if is_stand_in else 1.0
+        is_stand_in = self.kind == "solar" and not self.rating > 0 and self.size == MOST_KVA
+        return (abs(self.output) / CLEAR_SKY_SHARE if is_stand_in else self.size) / self.s_max
+
+    def on_each(self, outputs: dict[str, complex]) -> list["Customer"]:
+        """Its parts on these connections. They share its limits equally, or by their powers if one would then be beyond its share."""
+
+        def part(connection: str, share: float, real_share: float) -> Customer:
+            sizes = {"rating": share, "q_min": share, "q_max": share, "p_min": real_share, "p_max": real_share}
+            shared = {key: size * limit for key, size in sizes.items() if np.isfinite(limit := getattr(self, key))}
+            return replace(self, connection=connection, output=outputs[connection], **shared)
+
+        equal = [part(connection, 1 / len(outputs), 1 / len(outputs)) for connection in outputs]
+        kva, kw = sum(map(abs, outputs.values())), sum(abs(output.real) for output in outputs.values())
+        if not kw or all(one.p_min <= one.output.real <= one.p_max and not 0 < one.rating < abs(one.output) for one in equal):
+            return equal
+        return [part(connection, abs(output) / kva, abs(output.real) / kw) for connection, output in outputs.items()]
 
     def confine(self, p: Any) -> Any:
         return np.minimum(np.maximum(p, self.p_min), self.p_max)
@@ -69,22 +87,24 @@ class Customer:
         """The preferred, least and greatest power within its limits. A plant prefers all that it has, and can be told no more.
         For an `sgen` that is its sun, and for a `gen` the top of its range.
         """
-        preferred, least, most = self.confine(ranges)
-        if self.kind == "solar" and not self.is_reactive_part:
-            preferred = np.maximum(most, ranges[0]) if self.table == "gen" else ranges[0]
+        least, most = self.confine(ranges[1:])
+        preferred = np.maximum(most, ranges[0]) if self.table == "gen" else ranges[0]
+        if self.kind == "solar":
             least, most = np.minimum([least, most], np.maximum(preferred, 0))
         return {"p_kw": preferred, "p_min_kw": least, "p_max_kw": most}
 
     def own_range(self) -> dict[str, float]:
         """The network's limits, or else what is usual for its kind."""
-        usual = (-self.s_max, self.s_max) if self.kind == "battery" else (min(self.output.real, 0), self.output.real)
+        usual = (-self.size, self.size) if self.kind == "battery" else (min(self.output.real, 0), self.output.real)
         limits = [limit if np.isfinite(limit) else otherwise for limit, otherwise in zip((self.p_min, self.p_max), usual)]
         return self.row_of(np.clip([self.output.real, *limits], -self.s_max, self.s_max))
 
     def device_row(self) -> dict[str, Any]:
-        row = {"bus": self.bus, "kind": self.kind, "s_max_kva": self.s_max, "q_per_p": np.nan if self.has_free_q else 0.0}
+        row = {"bus": self.bus, "kind": self.kind, "s_max_kva": self.s_max}
+        binding = {column: kvar + 0.0 for column, kvar in (("q_min_kvar", self.q_min), ("q_max_kvar", self.q_max)) if abs(kvar) < self.s_max}
+        row |= {"q_per_p": 0.0} if self.q_max - self.q_min < LEAST_KVA else binding
         row |= typical_costs(self.kind, self.s_max) | {"capacity_kwh": self.capacity_kwh, "soc": self.soc, "connection": self.connection}
-        if self.kind == "solar" and not self.is_reactive_part and self.p_max < self.s_max:
+        if self.kind == "solar" and self.p_max < self.s_max:
             row["export_limit_kw"] = self.p_max
         return row | {"element_type": self.table, "element": self.element} | self.own_range()
 
@@ -118,14 +138,18 @@ def read_customers(net: Any, model: Model, tally: Tally, mismatches: Mismatches)
                 raise UnsupportedElement(f"{name} has a power that is not a number")
             if model.unbalanced and (table == "storage" or table.endswith(("load", "sgen")) and value(row, "type") not in ("wye", "delta")):
                 tally.add("the case has elements that runpp_3ph ignores: storage, or a load or sgen whose type is neither wye nor delta", name)
-            for part in as_load(whole, row, model.unbalanced, tally) if table in LOADS else as_unit(whole, row, tally):
-                if part.is_device and part.bus in model.laws and not part.is_reactive_part:
-                    problem = f"{name} shares its bus with a load that depends on the voltage, so pandapower makes it depend on that too"
-                    tally.add("devices have constant power, even beside loads that do not", name)
-                    mismatches.add(name, f"{problem}. Give it a bus of its own, behind a short line")
-                for connection, output in outputs.items():
-                    shares = {key: getattr(part, key) / len(outputs) for key in ("rating", "p_min", "p_max")}
-                    yield replace(part, connection=connection, output=0j if part.is_reactive_part else output, **shares)
+            if table in LOADS:
+                note_on_load(whole, row, model.unbalanced, tally)
+            else:
+                make_unit(whole, row, tally)
+            if whole.is_device and whole.bus in model.laws:
+                problem = f"{name} shares its bus with a load that depends on the voltage, so pandapower makes it depend on that too"
+                tally.add("devices have constant power, even beside loads that do not", name)
+                mismatches.add(name, f"{problem}. Give it a bus of its own, behind a short line")
+            for part in whole.on_each(outputs or {connection(row, phase): 0j for phase in "abc" if whole.is_device}):
+                part.rating = min(filter(None, [part.rating, rating_by_phases(row, part.connection)]), default=0.0)
+                part.is_device = part.is_device and part.s_max >= LEAST_KVA
+                yield part
 
 
 def outputs_of(table: str, row: Any, unbalanced: bool) -> dict[str, complex]:
@@ -141,6 +165,12 @@ def outputs_of(table: str, row: Any, unbalanced: bool) -> dict[str, complex]:
     return phases if unbalanced else {"": sum(phases.values(), 0j)}
 
 
+def rating_by_phases(row: Any, own: str) -> float:
+    """What `sn_a_mva` and its like allow on a connection, or in equal thirds without one. 0 if they are not given."""
+    given = (value(row, f"sn_{phase}_mva", 0) for phase in "abc" if own in ("", connection(row, phase)))
+    return float(KW_PER_MW * min(filter(None, given), default=0) * (1 if own else 3))
+
+
 def connection(row: Any, phase: str) -> str:
     """That of phase a, b or c, or else of the whole element. In a delta, phase a stands for the pair a and b."""
     if value(row, "type") == "delta":
@@ -148,7 +178,7 @@ def connection(row: Any, phase: str) -> str:
     return {"a": "1", "b": "2", "c": "3"}.get(phase, "123")
 
 
-def as_load(load: Customer, row: Any, unbalanced: bool, tally: Tally) -> list[Customer]:
+def note_on_load(load: Customer, row: Any, unbalanced: bool, tally: Tally) -> None:
     name = f"{load.table} {load.element}"
     if unbalanced and any(value(row, column) for column in row._fields if column.startswith("const_")):
         tally.add("loads that depend on the voltage became constant powers, as they do in runpp_3ph", name)
@@ -156,21 +186,20 @@ def as_load(load: Customer, row: Any, unbalanced: bool, tally: Tally) -> list[Cu
         tally.add("{} MW of `controllable` loads became fixed", name, -load.output.real)
     if load.table == "asymmetric_load" and not unbalanced:
         tally.add("unbalanced loads were summed over their phases; the option `unbalanced` keeps them apart", name)
-    return [load]
 
 
 def is_controllable(table: str, row: Any) -> bool:
     return table not in LOADS and bool(value(row, "controllable", table == "gen"))
 
 
-def as_unit(unit: Customer, row: Any, tally: Tally) -> list[Customer]:
-    """The fixed injection or the devices that stand for a generator or a store."""
+def make_unit(unit: Customer, row: Any, tally: Tally) -> None:
+    """Makes a device of a generator or a store, unless it stays a fixed injection."""
     name = f"{unit.table} {unit.element}"
     if not is_controllable(unit.table, row):
         if unit.table == "gen":
             raise UnsupportedElement(f"{name} is not `controllable`, so it holds its voltage, which is unsupported; use an sgen")
         tally.add("generators and storage that are not `controllable` became fixed injections, of {} MW", name, unit.output.real)
-        return [unit]
+        return
     if unit.table == "gen":
         tally.add("generators became devices, which do not hold their voltage", name)
     unit.is_device, (unit.p_min, unit.p_max) = True, limits(row, "p_mw", name)
@@ -182,7 +211,10 @@ def as_unit(unit: Customer, row: Any, tally: Tally) -> list[Customer]:
         tally.add("an sgen has only its `p_mw` available, so {} MW up to `max_p_mw` is not counted on; use a gen for one that can be dispatched", name, unit.p_max - unit.output.real)
     if unit.table == "storage":
         unit.capacity_kwh, unit.soc = charge(row, name, tally)
-    return [part for part in split_reactive(unit, row, name, tally) if part.s_max >= LEAST_KVA]
+    unit.q_min, unit.q_max = reactive_limits(row, name, tally)
+    if unit.s_max < LEAST_KVA:
+        unit.is_device = False
+        tally.add("idle elements without `sn_mva` or limits have no size, and became no devices", name)
 
 
 def limits(row: Any, column: str, name: str) -> tuple[float, float]:
@@ -211,26 +243,11 @@ def charge(row: Any, name: str, tally: Tally) -> tuple[float, float]:
     return capacity_kwh, max(percent / 100 * full - empty, 0) / (full - empty)
 
 
-def split_reactive(unit: Customer, row: Any, name: str, tally: Tally) -> list[Customer]:
-    """A device has a circle, and no other limit on its reactive power. So a unit with such limits becomes two: one with only
-    real power, and one with only reactive power. Together they span a rectangle, which is made to fit the unit's own circle.
-    """
-    circle, (q_min, q_max) = unit.s_max if unit.rating > 0 else np.inf, limits(row, "q_mvar", name)
-    both_ways = min(-q_min, circle), min(q_max, circle)
-    if min(both_ways) < 0:
+def reactive_limits(row: Any, name: str, tally: Tally) -> tuple[float, float]:
+    least, most = limits(row, "q_mvar", name)
+    if not least <= 0 <= most:
         raise UnsupportedElement(f"{name}: limits on reactive power that exclude 0 are unsupported")
-    real = replace(unit, has_free_q=False)
     if value(row, "reactive_capability_curve"):
         tally.add("generators with a capability curve were given no reactive power", name)
-        return [real]
-    if min(both_ways) == circle:
-        return [unit]
-    own = unit.own_range()
-    greatest_p = max(abs(own["p_min_kw"]), abs(own["p_max_kw"]), abs(unit.confine(CLEAR_SKY_SHARE * unit.s_max)))
-    reach = min(*both_ways, np.sqrt(max(circle**2 - greatest_p**2, 0)), MOST_KVA)
-    if (unused := max(q for q in both_ways if np.isfinite(q)) - reach) > 0:
-        tally.add("limits on reactive power were narrowed by {} Mvar, to be the same both ways and at any real power", name, unused)
-    if reach < LEAST_KVA:
-        return [real]
-    tally.add("elements with limits on reactive power became two devices, one for p and one for q", name)
-    return [real, replace(unit, output=0j, rating=reach, p_min=0, p_max=0, is_reactive_part=True, capacity_kwh=np.nan, soc=np.nan)]
+        return 0, 0
+    return least, most

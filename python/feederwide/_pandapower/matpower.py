@@ -11,9 +11,14 @@ from typing import Any
 import numpy as np
 
 from .._errors import InputError, UnsupportedElement
+from .unread import UNREAD_FIELDS
 
 # A `VMAX` above this stands for none.
 HIGHEST_PU = 1.5
+READ_FIELDS = {"version", "baseMVA", "bus", "gen", "branch"}
+# By these, MATPOWER and the tools that extend its format add constraints or elements.
+LIMITING_FIELDS = {"A", "zl", "zu", "if", "reserves", "user_constraints", "userfcn"}
+FURTHER_ELEMENTS = {"bus3p", "buslink", "storage", "switch", "convdc"}
 
 
 # `trusted` gains `.m` files, of which MATPOWER has 23 that convert their own units in code (journal/importers.md). Off since Octave runs the file
@@ -38,6 +43,9 @@ def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any
         mpc = loadmat(saved, simplify_cells=True).get("mpc", {})
     if not {"baseMVA", "bus", "gen", "branch"} <= mpc.keys() or len(mpc.get("dcline", [])):
         raise InputError(str(file), None, "must hold a case `mpc` of format version 2, without DC lines")
+    unread = {field for field, content in mpc.items() if all(np.shape(content))} - READ_FIELDS
+    if lost := sorted(unread & (LIMITING_FIELDS | FURTHER_ELEMENTS)):
+        raise UnsupportedElement(f"{file}: mpc.{lost[0]} has constraints or elements that a case cannot keep. Put them into bus, gen and branch, or remove it")
     ppc = {table: np.array(mpc[table], float, ndmin=2) for table in ["bus", "gen", "branch"]}
     check_convertible(file, ppc)
     check_no_limit_is_lost(file, ppc)
@@ -48,6 +56,7 @@ def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any
     ppc["bus"][:, [PD, QD]] = 0  # it would make a generator of a negative load
     net = from_ppc(ppc | {"baseMVA": mpc["baseMVA"]})
     create_loads(net, loaded[:, BUS_I].astype(int), loaded[:, PD], loaded[:, QD])
+    net[UNREAD_FIELDS] = ", ".join(sorted(unread))
     return net
 
 

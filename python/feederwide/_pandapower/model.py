@@ -228,6 +228,7 @@ def as_a_case_sees_it(net: Any, unbalanced: bool) -> Any:
         net.gen.loc[gen.Index, "in_service"] = False
     for table in UNSUPPORTED & net.keys():
         net[table] = net[table][:0]
+    net.switch = net.switch[net.switch["et"] != "t3"]
     if unbalanced:
         for store in in_service(net, "storage"):
             pandapower.create_load(net, store.bus, store.p_mw, store.q_mvar, scaling=store.scaling, type=store.type)

@@ -29,7 +29,7 @@ def apply(net: Any, devices: pd.DataFrame, setpoints: pd.DataFrame, session: int
             f"{len(devices) - len(rows)} devices, such as device {example}, have no setpoint in this session and were not changed",
             stacklevel=3,
         )
-    # An element with limits on its reactive power is two devices.
+    # In a case that 0.3.0 imported, an element with limits on its reactive power is two devices.
     rows["place"] = rows["device"].where(rows["element"].isna())
     parts = rows.groupby(["place", "element_type", "element", "connection"], dropna=False)
     rows[["p_kw", "q_kvar"]] = parts[["p_kw", "q_kvar"]].transform("sum")

@@ -5,6 +5,9 @@ from typing import Any
 
 from .model import in_service, value
 
+# Where `read_matpower` lists the fields that it has passed over.
+UNREAD_FIELDS = "unread_matpower_fields"
+
 
 def notes_on_unread(net: Any) -> Iterator[str]:
     for tap in ("tap", "tap2"):
@@ -21,6 +24,8 @@ def notes_on_unread(net: Any) -> Iterator[str]:
         )
     if costs := [f"`{table}`" for table in ("poly_cost", "pwl_cost") if len(net.get(table, ()))]:
         yield f"the costs in {' and '.join(costs)} were left out. Devices have typical ones, and the sources cost `energy_price`"
+    if fields := net.get(UNREAD_FIELDS):
+        yield f"these fields of the MATPOWER case were left out: {fields}"
 
 
 def has_effect(trafo: Any, tap: str) -> bool:

@@ -9,12 +9,13 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import matrix_cell
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, is_given, number, some, with_circuit
+from .circuit import CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, conductors, consumption, number, some, with_circuit
 from .customers import Customer, mismatches_of_devices, notes_on_devices, place_customers, read_customers
-from .elements import NETWORK_CLASSES
+from .elements import NETWORK_CLASSES, UNRATED_LINE, rating_class
 from .grounding import settle_zero_sequence
 from .loads import read_load_model
 from .network import Bus, Network, current_limit, read_source
+from .own_powers import add_own_powers
 from .steppers import COLUMNS as STEPPER_COLUMNS
 from .steppers import HELD_CONTROLS, notes_on_controls, read_steppers
 
@@ -22,7 +23,7 @@ from .steppers import HELD_CONTROLS, notes_on_controls, read_steppers
 OTHER_CLASSES = ("swtcontrol", "fuse", "recloser", "relay", "monitor", "energymeter", "sensor")
 KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONTROLS + OTHER_CLASSES
 FILES = ("buses.csv", "devices.csv", "sessions.csv", "forecast.csv", "steppers.csv", "coordinates.csv")
-RATED_CLASSES = {True: ("transformer", "line", "reactor"), "transformers": ("transformer",), False: ()}
+RATED_CLASSES = {True: ("transformer", "line", "reactor", UNRATED_LINE), "stated": ("transformer", "line", "reactor"), "transformers": ("transformer",), False: ()}
 
 
 @dataclass
@@ -67,8 +68,8 @@ def read_circuit(circuit, master, band, rated, steppers):
         if kind not in KNOWN_CLASSES and name.lower() != "vsource.source":
             raise UnsupportedElement(f"{name} is not supported")
     customers, source, notes = read_customers(circuit), read_source(circuit.engine), list(notes_on_left_out(circuit, band))
-    circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
-    neutrals = list(rated_neutrals(circuit)) if "line" in rated else []
+    circuit.hold_devices()
+    neutrals = list(rated_neutrals(circuit, rated))
     network = Network(circuit, {customer.bus for customer in customers})
     tree, customers = network.tree, list(place_customers(customers, network.bus_of))
     settle_zero_sequence(tree, customers)
@@ -78,6 +79,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     devices = sum(1 for customer in customers if customer.device)
     rows, commanded = read_steppers(circuit, network, devices) if steppers and devices else ([], [])
     solved = snapshot(circuit)
+    add_own_powers(circuit, customers, solved.injections if solved else {})
 
     out = {}
     write_buses(out, tree, source, dict(zip(["v_min_pu", "v_max_pu"], band)), rated, {row["name"] for row in rows})
@@ -87,23 +89,26 @@ def read_circuit(circuit, master, band, rated, steppers):
         write(out, "steppers.csv", STEPPER_COLUMNS, rows)
     if places := list(read_coordinates(circuit.engine, tree)):
         write(out, "coordinates.csv", "bus x y", places)
+    if "line" in rated and UNRATED_LINE not in rated:
+        if lines := dict.fromkeys(rating.name for element in network.elements for rating in element.ratings if rating.kind == UNRATED_LINE):
+            notes.append(f"{some(lines)}: has OpenDSS's default of 400 A, and so no limit on its current. If that is its rating, give ratings=True")
     notes += [*network.notes(), *notes_on_devices(customers)]
     return Imported(tree, customers, notes, solved, network.may_differ, [line.name for line in network.opened], [*network.mismatches(rated), *neutrals, *mismatches_of_devices(customers)]), out
 
 
-def rated_neutrals(circuit):
+def rated_neutrals(circuit, rated):
     """The mismatch, if there is one, of the rated lines and reactors that have a neutral, unless it is beside a single phase. A case limits only the phases."""
     names = []
     for kind, name in circuit.each("line", "reactor"):
         ends = conductors(circuit.engine)
         neutrals = sum(not end[1] or end in circuit.neutrals for end in ends)
         is_shunt = neutrals < len(ends) and len({bus for bus, node in ends if node}) == 1
-        if kind == "reactor" and (is_shunt or not is_given(circuit.engine, "normamps")):
+        if kind == "reactor" and is_shunt:
             continue
-        if neutrals and len(ends) - neutrals != 2 and circuit.engine.CktElement.NormalAmps() > 0:
+        if neutrals and len(ends) - neutrals != 2 and circuit.engine.CktElement.NormalAmps() > 0 and rating_class(circuit.engine, kind) in rated:
             names.append(name)
     if names:
-        yield "neutrals", f"{some(names)}: a case cannot keep the rating of its neutral, which can carry more than any phase. Rate only the transformers"
+        yield "neutrals", f"{some(names)}: a case cannot keep the rating of its neutral, which can carry more than any phase. With ratings='transformers', no line is rated"
 
 
 def add_load_models(circuit, customers, no_load, band):
@@ -115,7 +120,7 @@ def add_load_models(circuit, customers, no_load, band):
     for load in loads:
         circuit.engine.Circuit.SetActiveElement(load.name)
         load.model = read_load_model(circuit.engine, load.connections, voltages, no_load, band, is_steered=len(loads) < len(customers))
-    circuit.engine.Text.Commands([f"edit {load.name} vlowpu=0.001 vminpu=0.001 vmaxpu=10" for load in loads if load.model.is_inside])
+    circuit.widen_load_models(loads)
 
 
 def snapshot(circuit):
@@ -127,6 +132,8 @@ def snapshot(circuit):
 def notes_on_left_out(circuit, band):
     if circuit.switched_off:
         yield f"{some(circuit.switched_off)}: open, and left out"
+    if circuit.unrated:
+        yield f"{some(circuit.unrated)}: has no kVA, and is left out"
     own = lambda key: number(circuit.engine, key)
     if names := [name for _, name in circuit.each(*DEVICE_CLASSES) if own("model") != 1 or own("Vminpu") > band[0] or own("Vmaxpu") < band[1]]:
         yield f"{some(names)}: taken to follow its setpoint at every voltage in the band, although its model, Vminpu or Vmaxpu says otherwise"

@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 from .._errors import InputError, UnsupportedElement
+from .._tables import LEAST_KVA, MOST_KVA
 from .sandbox import confined, explained
 
 DEVICE_CLASSES = ("pvsystem", "generator", "storage")
@@ -43,17 +44,19 @@ class Circuit:
         except DSSException as error:
             raise InputError(str(master), None, f"OpenDSS cannot run it: {explained(error)}") from None
         self.switched_off = [name for _, name in self.each(*CUSTOMER_CLASSES) if is_switched_off(engine)]
-        engine.Text.Commands([f"disable {name}" for name in self.switched_off])
+        engine.Text.Commands([f"disable {quoted(name)}" for name in self.switched_off])
+        self.unrated = [name for kind, name in self.each(*DEVICE_CLASSES) if rating_kva(engine, kind) < LEAST_KVA]
         self._set_mode("snapshot maxiterations=500 maxcontroliter=200")
         self.own_models = [f"set loadmodel={'admittance' if engine.Solution.LoadModel() == 2 else 'powerflow'}"]
         for _, name in self.each("load"):
-            self.own_models.append(f"edit {name} " + " ".join(f"{key}={engine.Properties.Value(key)}" for key in LOAD_MODEL))
+            self.own_models.append(f"edit {quoted(name)} " + " ".join(f"{key}={engine.Properties.Value(key)}" for key in LOAD_MODEL))
             if load_scale != 1:  # not by `loadmult`, which is the file's, and which a load may be exempt from
-                engine.Text.Command(f"edit {name} kW={load_scale * number(engine, 'kW') or 1e-12} kvar={load_scale * number(engine, 'kvar')}")
+                engine.Text.Command(f"edit {quoted(name)} kW={load_scale * number(engine, 'kW') or 1e-12} kvar={load_scale * number(engine, 'kvar')}")
         engine.Text.Command("init")
         if self.solve():
             engine.Text.Command("set controlmode=off")
-        engine.Text.Commands([f"batchedit load..* {CONSTANT_POWER} vlowpu=0.001", "set loadmodel=powerflow", "init"])
+        self.hold_loads()
+        engine.Text.Command("init")
         self.has_settled = self.solve()
         engine.Text.Command("set controlmode=off")
         self.neutrals = {node for node, phasor in self._to_ground().items() if node[1] > 3 and not abs(phasor) > 0.5}
@@ -74,7 +77,7 @@ class Circuit:
     def _set_mode(self, mode):
         """That resets every control which is enabled, and so puts its capacitor or switch back to its normal state."""
         element = self.engine.CktElement
-        command = lambda name, at: f"{'open' if element.IsOpen(1, at) else 'close'} {name} 1 {at}"
+        command = lambda name, at: f"{'open' if element.IsOpen(1, at) else 'close'} {quoted(name)} 1 {at}"
         as_now = [command(name, at + 1) for _, name in self.each("capacitor") for at in range(element.NumPhases())]
         self.engine.Text.Commands([f"set mode={mode}", *as_now])
 
@@ -103,6 +106,18 @@ class Circuit:
             raise UnsupportedElement("load_scale cannot multiply a loadshape that has UseActual")
         self._set_mode(f"{mode} number=1 stepsize=0.001s controlmode=off")
 
+    def hold_loads(self):
+        """Gives them constant power."""
+        self.engine.Text.Commands([f"batchedit load..* {CONSTANT_POWER} vlowpu=0.001", "set loadmodel=powerflow"])
+
+    def hold_devices(self):
+        """Likewise."""
+        self.engine.Text.Commands([f"edit {quoted(name)} {CONSTANT_POWER}" for _, name in self.each(*DEVICE_CLASSES)])
+
+    def widen_load_models(self, customers):
+        """Lets the model of each load hold at every voltage, if it does in the case."""
+        self.engine.Text.Commands([f"edit {quoted(one.name)} vlowpu=0.001 vminpu=0.001 vmaxpu=10" for one in customers if one.model and one.model.is_inside])
+
     def restore_load_models(self):
         """Lets each load depend on its voltage as the file says."""
         self.engine.Text.Commands(self.own_models)
@@ -130,7 +145,14 @@ def with_circuit(master, load_scale, work):
     """What `work` makes of the file's `Circuit`, in a sandbox."""
     import opendssdirect  # noqa: F401 (no library can be loaded there)
 
-    return confined(lambda folder: work(Circuit(master, load_scale, folder)))
+    def run(folder):
+        try:
+            return work(Circuit(master, load_scale, folder))
+        except UnicodeDecodeError as error:
+            text = error.object[max(error.start - 60, 0) : error.end + 60].decode(errors="replace")
+            raise InputError(str(master), None, f"`{text}` is not UTF-8. Save the circuit's files as UTF-8") from None
+
+    return confined(run)
 
 
 def solved_circuit(master, load_scale):
@@ -147,6 +169,22 @@ def is_switched_off(engine):
     return all(are_open)
 
 
+def quoted(text):
+    """A name as one word of a command, which OpenDSS would otherwise cut at a space, a comma or `=`.
+
+    One that has every closing mark cannot have been quoted in the file either, and so needs none.
+    """
+    return next((f"{opening}{text}{closing}" for opening, closing in ('""', "''", "()", "[]", "{}") if closing not in text), text)
+
+
+def rating_kva(engine, kind):
+    """That of the active device. OpenDSS makes up a generator's from its kW, which may be negative, or 0 beside some kvar."""
+    kva = abs(number(engine, "kVA")) or (np.hypot(number(engine, "kW"), number(engine, "kvar")) if kind == "generator" else 0)
+    if kva > MOST_KVA:
+        raise UnsupportedElement(f"{engine.CktElement.Name()} has {kva:g} kVA, but a device can have at most {MOST_KVA:g}")
+    return float(kva)
+
+
 def number(engine, key):
     """A property of the active element."""
     return float(engine.Properties.Value(key))
@@ -154,7 +192,12 @@ def number(engine, key):
 
 def is_given(engine, key):
     """Whether the file has set this property of the active element."""
-    return key in map(str.lower, json.loads(engine.Element.ToJSON()))
+    return key in given(engine)
+
+
+def given(engine):
+    """Those properties, in the order in which they were last set."""
+    return [key.lower() for key in json.loads(engine.Element.ToJSON())]
 
 
 def conductors(engine):

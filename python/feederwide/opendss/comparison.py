@@ -5,6 +5,7 @@ from itertools import combinations
 import numpy as np
 import pandas as pd
 
+from .._fidelity import beyond_room
 from .circuit import some
 
 TOOL = "OpenDSS with the file's load models"
@@ -30,9 +31,24 @@ def compare(case, imported, mismatches):
     return notes
 
 
+def compare_sessions(case, imported, solved, mismatches):
+    """The finished case without control against OpenDSS's snapshots, by session. Only devices whose controls were left out get their powers from those."""
+    ordered = case.devices[case.devices["name"].isin([one.name for one in imported.customers if one.device and one.device["ordered"]])]
+    has_jumps = any(one.model and not one.model.is_inside for one in imported.customers)
+    room_pu, found = has_jumps * case.buses.filter(["jump_down_pu", "jump_up_pu"]).max().sum(), dict.fromkeys(solved)
+    for session, theirs in solved.items():
+        if theirs and (ours := voltages_with(case, session, ordered, theirs.injections)):
+            found[session] = beyond_room(differences(imported.tree, ours, theirs.voltages), room_pu, case.buses, magnitudes(imported.tree, ours))
+    return mismatches.compare_sessions(found, TOOL)
+
+
 def own_voltages(case, injections):
-    powers = np.array([injections.get(name, 0) for name in case.devices["name"]], complex)
-    flow = case.power_flow(1, case.devices[["device"]].assign(p_kw=powers.real, q_kvar=powers.imag), case.steppers)
+    return voltages_with(case, 1, case.devices, injections)
+
+
+def voltages_with(case, session, devices, injections):
+    powers = np.array([injections.get(name, 0) for name in devices["name"]], complex)
+    flow = case.power_flow(session, devices[["device"]].assign(p_kw=powers.real, q_kvar=powers.imag) if len(devices) else None, case.steppers)
     if flow is None:
         return None
     names = flow["bus"].map(case.buses.set_index("bus")["name"])

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from .._errors import UnsupportedElement
 from .._tables import typical_costs
-from .circuit import CUSTOMER_CLASSES, consumption, is_given, number, some
+from .circuit import CUSTOMER_CLASSES, consumption, is_given, number, rating_kva, some
 from .loads import LEGS, LoadModel
 
 DEVICE_KINDS = {"pvsystem": "solar", "generator": "solar", "storage": "battery"}
@@ -40,7 +40,8 @@ class Customer:
 
 def read_customers(circuit):
     engine = circuit.engine
-    return [Customer(name, *circuit.legs(), consumption(engine), describe_device(engine, kind)) for kind, name in circuit.each(*CUSTOMER_CLASSES)]
+    rated = ((kind, name) for kind, name in circuit.each(*CUSTOMER_CLASSES) if name not in circuit.unrated)
+    return [Customer(name, *circuit.legs(), consumption(engine), describe_device(engine, kind)) for kind, name in rated]
 
 
 def place_customers(customers, bus_of):
@@ -57,18 +58,18 @@ def place_customers(customers, bus_of):
 def describe_device(engine, kind):
     if kind not in DEVICE_KINDS:
         return None
-    kva = number(engine, "kVA")
+    kva = rating_kva(engine, kind)
     cells = {"kind": DEVICE_KINDS[kind], "s_max_kva": kva} | typical_costs(DEVICE_KINDS[kind], kva) | reactive_range(engine, kind, kva)
     cells["is_balanced"] = engine.CktElement.NumPhases() == 3 and engine.Properties.Value("Balanced") == "Yes"
     if kind == "storage":
         return cells | battery(engine, kva)
     available = min(kva, solar_kw(engine)) if kind == "pvsystem" else generator_kw(engine)
-    if available > kva:  # OpenDSS injects it all the same, and so may the generator without a setpoint
+    if abs(available) > kva:  # OpenDSS injects it all the same, and so may the generator without a setpoint
         reactive = {} if "q_per_p" in cells else {"q_min_kvar": -kva, "q_max_kvar": kva}
-        cells, kva = reactive | cells | {"s_max_kva": available, "beyond_kva": available - kva}, available
+        cells, kva = reactive | cells | {"s_max_kva": abs(available), "beyond_kva": abs(available) - kva}, abs(available)
     if kind == "pvsystem" and number(engine, "%Pmpp") < 100 and (limit := number(engine, "%Pmpp") / 100 * number(engine, "Pmpp")) < kva:
         cells["export_limit_kw"] = limit
-    return cells | {"p_kw": available, "p_min_kw": 0, "p_max_kw": min(available, cells.get("export_limit_kw", kva))}
+    return cells | {"p_kw": available, "p_min_kw": min(available, 0), "p_max_kw": min(available, cells.get("export_limit_kw", kva))}
 
 
 def solar_kw(engine):
@@ -142,4 +143,4 @@ def notes_on_devices(customers):
     if lossy := {name: share for name, share in having("round_trip").items() if share < 1}:
         yield f"{some(lossy)}: capacity_kwh allows for the losses of discharging, but a simulation omits up to {1 - min(lossy.values()):.0%} of a round trip"
     if kw := having("idling_kw"):
-        yield f"{some(kw)}: the {sum(kw.values()):.4g} kW of %IdlingkW, drawn at a setpoint of 0, are left out"
+        yield f"{some(kw)}: the {sum(kw.values()):.4g} kW of %IdlingkW, drawn at a setpoint of 0, count only while it has no setpoint"

@@ -9,9 +9,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from .circuit import conductors, is_given, number
+from .circuit import conductors, given, is_given, number, quoted
 
 NETWORK_CLASSES = ("line", "transformer", "capacitor", "reactor")
+UNRATED_LINE, MADE_UP_AMPS = "unrated line", 400
 SHUNT_PARTS = ("%noloadloss", "%imag", "ppm_antifloat")
 # An admittance counts as zero if it is below this share of those beside it. OpenDSS leaves a trace of one in an open switch.
 NEGLIGIBLE = 1e-7
@@ -131,15 +132,15 @@ def read_elements(circuit):
     tap_windings = {f"transformer.{control.Transformer()}".lower(): control.TapWinding() for control in engine.RegControls}
     solved = {name: (admittance(engine), max(engine.CktElement.CurrentsMagAng()[::2])) for _, name in circuit.each(*NETWORK_CLASSES)}
     volts = {name: np.array(engine.CktElement.Voltages()).view(complex) for _, name in circuit.each("line", "transformer", "reactor")}
-    restore = [f"edit {name} " + " ".join(f"{key}={number(engine, key)}" for key in SHUNT_PARTS) for _, name in circuit.each("transformer")]
+    restore = [f"edit {quoted(name)} " + " ".join(f"{key}={number(engine, key)}" for key in SHUNT_PARTS) for _, name in circuit.each("transformer")]
     engine.Text.Command("batchedit transformer..* " + " ".join(f"{key}=0" for key in SHUNT_PARTS))
     engine.Solution.BuildYMatrix(2, False)
     for kind, name in circuit.each(*NETWORK_CLASSES):
         (whole, amps), ends = solved[name], conductors(engine)
         series, nodes = series_admittance(engine, kind, whole), list(dict.fromkeys(end for end in ends if end[1]))
         element = Element({kind}, name, ends, series, whole - series, [], set(), amps).on(nodes)
-        # OpenDSS makes up a reactor's rating from its default kvar.
-        has_amps = kind == "line" or (kind == "reactor" and series.any() and is_given(engine, "normamps"))
+        rated_as = rating_class(engine, kind)
+        has_amps = kind == "line" or (rated_as == "reactor" and series.any())
         normal_amps = dict.fromkeys(element.buses, np.full(2, engine.CktElement.NormalAmps() if has_amps else 0))
         if kind == "transformer":
             normal_amps, element.tapped_buses = read_windings(engine, name, tap_windings.get(name.lower()))
@@ -148,10 +149,30 @@ def read_elements(circuit):
         spare = max((own / normal_amps[bus][0] for (bus, node), own in shunt_amps if node and bus in rated), default=0)
         for bus in rated:
             phases = [node[0] == bus and node not in circuit.neutrals for node in nodes]
-            element.ratings.append(Rating(kind, name, bus, *normal_amps[bus] * max(1 - round(spare, 4), 0.001), element.series[phases]))
+            element.ratings.append(Rating(rated_as, name, bus, *normal_amps[bus] * max(1 - round(spare, 4), 0.001), element.series[phases]))
         elements.append(element)
     engine.Text.Commands(restore)
     return elements
+
+
+def rating_class(engine, kind):
+    """The active element's class, with `unrated` before it if OpenDSS has made its rating up. It makes up none for a wire."""
+    if kind == "reactor":
+        return kind if is_given(engine, "normamps") else "unrated reactor"
+    if kind != "line" or engine.CktElement.NormalAmps() != MADE_UP_AMPS:
+        return kind
+    is_stated, name = is_given(engine, "normamps"), engine.CktElement.Name()
+    if code := engine.Properties.Value("linecode"):  # its rating then counts as given to the line, whether it is made up or not
+        engine.LineCodes.Name(code)
+        is_stated = is_given(engine, "normamps")
+        engine.Circuit.SetActiveElement(name)
+        is_stated = is_stated or has_own_amps(engine)
+    return kind if is_stated else UNRATED_LINE
+
+
+def has_own_amps(engine):
+    """Whether the active line was given a rating after its line code. That sets three properties in a row, and a later one moves to the end."""
+    return "ratings normamps emergamps" not in " ".join(given(engine))
 
 
 def series_admittance(engine, kind, whole):

@@ -17,7 +17,7 @@ from .._case import Case
 from .._fidelity import Mismatches
 from .._native import VOLTAGE_TOLERANCE_PU
 from .case import Imported
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, Circuit, with_circuit
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, Circuit, quoted, with_circuit
 from .comparison import differences, own_voltages
 
 # All of one phase's peaks together, with the other phases idle, could collapse the voltage.
@@ -72,11 +72,11 @@ def our_voltages(case: Case, probe: Peaks) -> Any:
 def their_voltages(circuit: Circuit, opened: list[str], peaks: Peaks, probes: list[Peaks]) -> list[Any]:
     """With a load of constant power in place of the customers on each leg, and the loops open as the case has them."""
     engine, names = circuit.engine, {place: f"load.feederwide_probe_{at}" for at, place in enumerate(peaks)}
-    engine.Text.Commands([f"disable {name}" for name in [*opened, *(name for _, name in circuit.each(*CUSTOMER_CLASSES))]] + ["set year=0"])
+    engine.Text.Commands([f"disable {quoted(name)}" for name in [*opened, *(name for _, name in circuit.each(*CUSTOMER_CLASSES))]] + ["set year=0"])
     for (_, bus, leg), name in names.items():
         engine.Circuit.SetActiveBus(bus)
         nodes = ".".join(map(str, [*leg, circuit.references.get(bus, 0)][:2]))
-        engine.Text.Command(f"new {name} phases=1 bus1={bus}.{nodes} kv={engine.Bus.kVBase()} status=fixed {CONSTANT_POWER} vlowpu=0.001")
+        engine.Text.Command(f"new {name} phases=1 bus1={quoted(f'{bus}.{nodes}')} kv={engine.Bus.kVBase()} status=fixed {CONSTANT_POWER} vlowpu=0.001")
     solved = []
     for probe in probes:
         engine.Text.Commands([f"edit {name} kW={PROBED_SHARE * probe.get(place, 0) or 1e-12} kvar=0" for place, name in names.items()])

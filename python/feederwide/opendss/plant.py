@@ -1,12 +1,12 @@
 """Gives a session's setpoints to a circuit's own devices, as a check that does not rest on how the circuit was imported."""
 
-import csv
 from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
 
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, consumption, number, with_circuit
+from .._tables import read_rows as read
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, consumption, number, quoted, with_circuit
 from .loads import LEGS, across, nominal
 from .steppers import move
 
@@ -37,7 +37,7 @@ class OpenDssPlant:
         """How far each voltage is outside its limits, per unit. It is negative where there is room.
 
         The keys are nodes, such as `a.1`, unless their bus is ungrounded, and pairs such as `a.1.2` that have a load or device
-        between them. The devices are told the setpoints in the folder `record`, or without one what they prefer. Regulators
+        between them. The devices are told the setpoints in the folder `record`, or else do as without control. Regulators
         and capacitors stay as the record or else the case has them, unless `controls` lets OpenDSS's own controls act.
         """
         return self._read(self._excesses, session, record, controls)
@@ -101,7 +101,7 @@ class OpenDssPlant:
                 raise ValueError(f"device {row['device']} is not an element of the circuit; add it there, and import again")
             if record and row["device"] not in told:
                 raise ValueError(f"the record has no setpoint for device {row['device']} in session {session}")
-            setpoint = told[row["device"]] if record else float(row["p_kw"]) * complex(1, float(device["q_per_p"] or 0))
+            setpoint = told[row["device"]] if record else without_control(row, device)
             if name in own:
                 commands.append(tell(circuit.engine, own[name], setpoint, has_more_sun=float(row["p_max_kw"]) > first_kw.get(row["device"], np.inf)))
         return commands
@@ -119,7 +119,7 @@ class OpenDssPlant:
             kv = engine.Bus.kVBase() * nominal(voltages, bus, list(map(int, leg)), not self.buses[at].get("ungrounded_by"))
             nodes = ".".join([*leg, str(circuit.references.get(bus, 0))][:2])
             commands.append(
-                f"new load.feederwide_{index} phases=1 bus1={bus}.{nodes} kV={kv} kW={change.real or 1e-12} kvar={change.imag} "
+                f"new load.feederwide_{index} phases=1 bus1={quoted(f'{bus}.{nodes}')} kV={kv} kW={change.real or 1e-12} kvar={change.imag} "
                 f"status=fixed growth=feederwide vlowpu=0.001 {CONSTANT_POWER} model=4 cvrwatts={p_exponent} cvrvars={q_exponent}"
             )
         return ["new growthshape.feederwide npts=1 year=[1] mult=[1]"] + commands
@@ -138,10 +138,10 @@ def read_injections(circuit):
 def release_devices(circuit):
     """Switches off the devices' own controls. A device remembers their last orders, so it is made anew from its properties."""
     engine = circuit.engine
-    commands = [f"disable {name}" for _, name in circuit.each(*DEVICE_CONTROLS)]
+    commands = [f"disable {quoted(name)}" for _, name in circuit.each(*DEVICE_CONTROLS)]
     for _, name in circuit.each("pvsystem", "storage") if commands else []:
         values = {key: engine.Properties.Value(key) for key in engine.CktElement.AllPropertyNames() if key != "Like"}
-        commands += [f"disable {name}", f"new {name}{RELEASED} " + " ".join(f"{key}={value}" for key, value in values.items() if value)]
+        commands += [f"disable {quoted(name)}", f"new {quoted(name + RELEASED)} " + " ".join(f"{key}={quoted(value)}" for key, value in values.items() if value)]
     engine.Text.Commands(commands)
 
 
@@ -149,14 +149,19 @@ def tell(engine, name, setpoint, has_more_sun):
     """The command that gives a device its setpoint. OpenDSS then applies the device's own limits."""
     engine.Circuit.SetActiveElement(name)
     if name.startswith("pvsystem."):
-        share = setpoint.real / number(engine, "Pmpp")
+        share = setpoint.real / (number(engine, "Pmpp") or np.inf)
         sun = f"irradiance={2 * share} {UNSHAPED} %CutIn=0 %CutOut=0" * has_more_sun  # ample, whatever the inverter's efficiency
         real = f"{sun} %Pmpp={min(100 * share, number(engine, '%Pmpp'))}"
     elif name.startswith("generator."):
         real = f"status=fixed kVA={number(engine, 'kVA')} kW={setpoint.real or 1e-12}"
     else:
         real = f"dispmode=external kW={setpoint.real}"
-    return f"edit {name} {CONSTANT_POWER} {real} kvar={setpoint.imag}"
+    return f"edit {quoted(name)} {CONSTANT_POWER} {real} kvar={setpoint.imag}"
+
+
+def without_control(row, device):
+    p_kw = float(row["p_kw"]) * float(row.get("own_share") or 1)
+    return complex(p_kw, power(row).imag or p_kw * float(device["q_per_p"] or 0))
 
 
 def power(row):
@@ -165,8 +170,3 @@ def power(row):
 
 def of_session(path, session):
     return [row for row in read(path) if row["session"] == str(session)]
-
-
-def read(path):
-    with open(path, newline="") as file:
-        return list(csv.DictReader(file))

@@ -6,10 +6,14 @@ For loadshapes the engine solves each session's hour, so its own rules for them 
 import numpy as np
 
 from .._errors import InputError, UnsupportedElement
+from .._fidelity import compared_sessions
 from .._series import Changes
-from .circuit import CONSTANT_POWER, DEVICE_CLASSES, consumption, some, with_circuit
+from .._tables import LEAST_KVA
+from .case import snapshot
+from .circuit import consumption, some, with_circuit
 from .customers import solar_kw
 from .network import read_source
+from .own_powers import own_kva
 
 # For each profile, what turns its values into the power that a customer draws.
 PROFILES = {("load", "kw"): 1, ("load", "kvar"): 1j, ("pvsystem", "kw"): -1, ("generator", "kw"): -1, ("storage", "kw"): -1}
@@ -17,13 +21,20 @@ PROFILES = {("load", "kw"): 1, ("load", "kvar"): 1j, ("pvsystem", "kw"): -1, ("g
 STEADY = 1e-4
 
 
-def powers_in_sessions(customers, master, load_scale, mode, profiles, window, mismatches):
-    """What each customer draws in each session, by its name in lower case. A profile overrides a loadshape."""
+def powers_in_sessions(imported, master, load_scale, mode, profiles, window, mismatches):
+    """What each customer draws or prefers to in each session, by its name in lower case. A profile overrides a loadshape.
+
+    Also what each device injects by itself, by its name, and OpenDSS's power flows of some sessions unless there are profiles.
+    """
+    customers, solved = imported.customers, {1: imported.snapshot}
+    devices = [customer for customer in customers if customer.device]
     drawn = {customer.name.lower(): np.full(len(window.hours), own_power(customer)) for customer in customers}
+    injected = {device.name.lower(): np.full(len(window.hours), device.device["injected"]) for device in devices}
     if mode:
-        shaped = [customer for customer in customers if not is_battery(customer)]
-        powers, moves = with_circuit(master, load_scale, lambda circuit: follow_shapes(circuit, mode, window.hours, shaped))
+        shaped = [customer for customer in customers if not (is_battery(customer) and "p" in customer.device["ordered"])]
+        powers, injections, moves, solved = with_circuit(master, load_scale, lambda circuit: follow_shapes(circuit, mode, window.hours, shaped, devices))
         drawn |= {customer.name.lower(): power for customer, power in zip(shaped, powers.T)}
+        injected = dict(zip(injected, injections.T))
         if moves.max() > STEADY:
             problem = f"Vsource.source follows a loadshape, by {moves.max():.2%} at hour {window.hours[moves.argmax()]:g}, but a case has one voltage at its source"
             mismatches.add("Vsource.source", f"{problem}. Set its `pu`, and remove the shape")
@@ -32,17 +43,37 @@ def powers_in_sessions(customers, master, load_scale, mode, profiles, window, mi
         raise UnsupportedElement(f"{load.name} has model 6 or 7, whose kvar is fixed and cannot follow a profile")
     for key, frame in (profiles or {}).items():
         follow_profile(drawn, key, window.of_profile(key, frame) * (load_scale if key[0] == "load" else 1))
-    return drawn
+        injected |= {f"{key[0]}.{element}".lower(): None for element in frame}
+    own = {one.name: own_kva(one.device, injected[one.name.lower()], -drawn[one.name.lower()].real) for one in devices}
+    return drawn, own, {} if profiles else solved
 
 
-def follow_shapes(circuit, mode, hours, customers):
-    """For each hour, what each customer draws, and the share by which the source's voltage differs from the snapshot's."""
-    circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
+def follow_shapes(circuit, mode, hours, customers, devices):
+    """For each hour, what the `customers` draw, what the `devices` inject, and the share by which the source's voltage differs from the snapshot's.
+
+    Then the power flows of the sessions that are compared.
+    """
+    circuit.hold_devices()
     source_kv = lambda: abs(read_source(circuit.engine)[0]).mean()
-    steady_kv = source_kv()
+    steady_kv, rows, solved = source_kv(), [], dict.fromkeys(compared_sessions(len(hours)))
     circuit.use_shapes(mode)
-    powers, sources_kv = zip(*((powers_at(circuit, hour, customers), source_kv()) for hour in hours))
-    return np.array(powers, complex), abs(np.array(sources_kv) / steady_kv - 1)
+    for session, hour in enumerate(hours, 1):
+        rows.append((powers_at(circuit, hour, customers), [injection(circuit, device.name) for device in devices], source_kv()))
+        for name in (name for name in circuit.unrated if abs(injection(circuit, name)) > LEAST_KVA):
+            raise UnsupportedElement(f"{name} has no kVA, but its loadshape gives it power at hour {hour:g}. Give it a kVA")
+        if session in solved:
+            circuit.restore_load_models()
+            circuit.widen_load_models(customers)
+            circuit.engine.Solution.DblHour(hour)
+            solved[session] = snapshot(circuit)
+            circuit.hold_loads()
+    powers, injections, sources_kv = zip(*rows)
+    return np.array(powers, complex), np.array(injections, complex), abs(np.array(sources_kv) / steady_kv - 1), solved
+
+
+def injection(circuit, name):
+    circuit.engine.Circuit.SetActiveElement(name)
+    return -consumption(circuit.engine)
 
 
 def follow_series(case, customers, drawn, hours):
@@ -58,10 +89,10 @@ def follow_series(case, customers, drawn, hours):
         elif is_battery(customer):
             changes.devices[first.device] = {"p_kw": -power.real} | (battery_range(first, device["most_kw"], hours) if "soc" in device else {})
         else:
-            available = np.clip(-power.real, 0, device["s_max_kva"])
-            if customer.name.lower().startswith("generator.") and (-power.real > available * (1 + STEADY) + STEADY).any():
+            available = np.clip(-power.real, -device["s_max_kva"], device["s_max_kva"])
+            if customer.name.lower().startswith("generator.") and (abs(power.real) > abs(available) * (1 + STEADY) + STEADY).any():
                 cut.append(customer.name)
-            changes.devices[first.device] = {"p_kw": available, "p_max_kw": np.minimum(available, device.get("export_limit_kw", np.inf))}
+            changes.devices[first.device] = {"p_kw": available, "p_min_kw": np.minimum(available, 0), "p_max_kw": np.minimum(available, device.get("export_limit_kw", np.inf))}
     changes.apply_to(case)
     return [f"{some(cut)}: its time series is cut to its kVA, which OpenDSS would pass. Raise its kVA if it can give more"] if cut else []
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .circuit import conductors, some
+from .circuit import conductors, quoted, some
 from .elements import admittance
 from .loads import LEGS
 
@@ -102,4 +102,4 @@ def move(engine, stepper, position):
         (engine.Capacitors.Close if position else engine.Capacitors.Open)()
         return
     winding = next(control.TapWinding() for control in engine.RegControls if control.Transformer().lower() == name.lower())
-    engine.Text.Command(f"edit {stepper['name']} wdg={winding} tap={1 + float(stepper['step']) * position}")
+    engine.Text.Command(f"edit {quoted(stepper['name'])} wdg={winding} tap={1 + float(stepper['step']) * position}")

@@ -1,6 +1,8 @@
 //! The columns of a forecast that nothing reads. None is passed over in silence.
 
 const NAMED_MAX: usize = 8;
+/// A column that only studies read. A node has no use for it, and needs no warning of it.
+pub const OWN_SHARE: &str = "own_share";
 
 /// Refuses a column that seems meant to bound a flow, since the session would be proved without that bound.
 pub fn refuse_lost_limits(unread_columns: &[String]) -> Result<(), String> {
@@ -17,7 +19,8 @@ pub fn refuse_lost_limits(unread_columns: &[String]) -> Result<(), String> {
 
 /// What the user is told of any others.
 pub fn note_on(unread_columns: &[String]) -> Option<String> {
-    let named = &unread_columns[..unread_columns.len().min(NAMED_MAX)];
+    let unknown = unread_columns.iter().map(String::as_str).filter(|&title| title != OWN_SHARE);
+    let named = Vec::from_iter(unknown.take(NAMED_MAX));
     (!named.is_empty()).then(|| {
         format!("these columns of the forecast are unknown, and are ignored: `{}`", named.join("`, `"))
     })

@@ -35,6 +35,15 @@ impl<R: Read> Rows<R> {
         Ok(rows)
     }
 
+    /// The same cells as CSV that any reader takes alike. Those that are not UTF-8 keep their bytes.
+    pub fn into_plain_csv(mut self) -> Result<Vec<u8>, InputError> {
+        let (mut record, mut plain) = (ByteRecord::new(), csv::Writer::from_writer(Vec::new()));
+        while self.read(&mut record)?.is_some() {
+            plain.write_record(record.iter().map(<[u8]>::trim_ascii)).expect("all rows are as wide");
+        }
+        Ok(plain.into_inner().expect("it writes to memory"))
+    }
+
     pub(crate) fn path(&self) -> &Path {
         &self.path
     }

@@ -71,8 +71,8 @@ def with_binding_limits(master, sessions, seed, is_noon):
     master, kva = with_solar(master, loads, out, random)
     load_scale = NOON_LOAD if is_noon else 1
     series = {"profiles": profiles(loads, kva * is_noon, sessions, random), "step_min": 5, "sessions": sessions, "energy_price": 50}
-    options = {"load_scale": load_scale, "curves_and_margins": False}
-    options |= band(feederwide.from_opendss(master, load_scale=load_scale, **series), is_noon)
+    options = {"load_scale": load_scale, "ratings": "transformers", "curves_and_margins": False}
+    options |= band(feederwide.from_opendss(master, load_scale=load_scale, ratings="transformers", **series), is_noon)
     feederwide.from_opendss(master, **options).write(out / "snapshot")
     case = feederwide.from_opendss(master, **options, **series)
     needed = 1.05 * case.buses["bus"].map(pd.concat(flows(case, is_sunny=False)).groupby("bus")["i_pu"].max())
@@ -91,5 +91,5 @@ def as_shipped(master, sessions, seed):
     random, loads = np.random.default_rng(seed), read_loads(master)
     noise = pd.DataFrame(random.normal(1, 0.014, (sessions, 1)) * random.normal(1, 0.014, (sessions, len(loads))), columns=loads.index)
     varied = {("load", column): noise * loads[column] for column in ["kw", "kvar"]}
-    feederwide.from_opendss(master, profiles=varied, step_min=5, sessions=sessions, curves_and_margins=False).write("case")
+    feederwide.from_opendss(master, ratings="transformers", profiles=varied, step_min=5, sessions=sessions, curves_and_margins=False).write("case")
     return simulated(Path("case"), f"--best-effort --seed {seed}")

@@ -37,8 +37,8 @@ pub mod transaction;
 
 pub use assess::{Assessment, Excess, LimitExcess};
 pub use case::{
-    Case, Change, Conditions, Coordinates, Draft, DraftError, Fields, Names, SESSIONS_AN_HOUR, Storage,
-    Switch, UnratedReactance,
+    Case, Change, Conditions, Coordinates, Draft, DraftError, Fields, Names, OwnPower, SESSIONS_AN_HOUR,
+    Storage, Switch, UnratedReactance,
 };
 pub use feederwide_table as table;
 pub use flow::PowerFlow;

@@ -94,21 +94,16 @@ impl<'a> Problem<'a> {
         changed
     }
 
-    /// The same problem, with each solar plant this many times as large.
+    /// The same problem, with each solar plant that has sun this many times as large.
     pub fn with_more_solar(self, factor: f64) -> ReducedProblem<'a> {
         let mut changed = self.without([]);
         for ((_, device), DeviceRange { p_ref, p_min, p_max }) in
             changed.devices.iter_mut().zip(&mut changed.ranges)
         {
             if let Device {
-                kind: DeviceKind::Solar,
-                s_max_mva,
-                q_min_mvar,
-                q_max_mvar,
-                cost_pp,
-                cost_qq,
-                ..
+                kind: DeviceKind::Solar, s_max_mva, q_min_mvar, q_max_mvar, cost_pp, cost_qq, ..
             } = device
+                && *p_ref > 0.0
             {
                 let powers = [s_max_mva, p_ref, p_min, p_max].into_iter().chain(q_min_mvar).chain(q_max_mvar);
                 powers.for_each(|power| *power *= factor);
@@ -223,10 +218,18 @@ impl<'a> Problem<'a> {
     /// What the devices would do if nobody managed them.
     pub fn preferred_setpoints(&self) -> Vec<Power> {
         let preferred = |(_, device, range): (usize, &Device, DeviceRange)| {
-            let p = range.p_ref.clamp(range.p_min, range.p_max);
-            Power { p, q: device.q_per_p.unwrap_or(0.0) * p }
+            let own = self.conditions.own_powers.get(&device.id).copied().unwrap_or_default();
+            let p = own
+                .p_per_preferred
+                .map_or(range.p_ref.clamp(range.p_min, range.p_max), |share| share * range.p_ref);
+            Power { p, q: self.own_q_mvar(device).unwrap_or(device.q_per_p.unwrap_or(0.0) * p) }
         };
         self.devices().map(preferred).collect()
+    }
+
+    /// The reactive power of one of its devices until a node takes that over, if the forecast gives one.
+    pub fn own_q_mvar(&self, device: &Device) -> Option<f64> {
+        Some(self.conditions.own_powers.get(&device.id)?.q_per_rating? * device.s_max_mva)
     }
 
     /// How far `cost` lies above `optimum`, as a share of it. One that a solver cannot tell from zero counts as a little more.

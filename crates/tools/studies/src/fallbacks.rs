@@ -7,7 +7,7 @@
 use crate::{StudyError, Sunny, sunny_trees, usable_sun_mw};
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, LimitExcess, Problem};
-use feederwide_model::{BusId, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Session};
+use feederwide_model::{BusId, DeviceId, DeviceKind, InjectionRange, KW_PER_MW, Limit, Power, Session};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -119,7 +119,13 @@ impl<'a> Proof<'a> {
 /// By how much each limit may be exceeded.
 fn excesses(problem: &Problem, caps: &[f64]) -> Option<Vec<LimitExcess>> {
     let ranges = problem.devices().zip(caps).map(|((_, device, range), &cap)| {
-        InjectionRange::without_setpoint(device, range, (device.kind == DeviceKind::Solar).then_some(cap))
+        let alone = InjectionRange::without_setpoint(
+            device,
+            range,
+            (device.kind == DeviceKind::Solar).then_some(cap),
+        );
+        // A node may or may not have switched the device's own reactive power off.
+        problem.own_q_mvar(device).map_or(alone, |q| alone.including(Power { q, ..alone.expected }))
     });
     problem.enclose(&Vec::from_iter(ranges))
 }

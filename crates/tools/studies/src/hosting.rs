@@ -7,6 +7,7 @@ use feederwide_grid::{Case, LimitExcess, Problem};
 use feederwide_model::{BusId, Device, DeviceKind, KW_PER_MW, Power, Session, Violation};
 use rayon::prelude::*;
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// The search goes from the inverse of this factor to this.
 const GREATEST_FACTOR: f64 = 1000.0;
@@ -65,8 +66,7 @@ pub fn hosting_capacity(
             // Sessions far beyond the capacity are the slowest to solve.
             factor = (low * high).sqrt().clamp(factor / 2.0, factor * 2.0);
         }
-        let solar = sessions[0].1.devices().filter(|(_, device, _)| device.kind == DeviceKind::Solar);
-        let present_kva = KW_PER_MW * solar.map(|(_, device, _)| device.s_max_mva).sum::<f64>();
+        let present_kva = KW_PER_MW * sunny_ratings_mva(sessions);
         let (hosted_kva, curtailed_percent) = (hosted.0 * present_kva, 100.0 * hosted.1.max(0.0));
         rows.push(HostingRow {
             source: tree.source,
@@ -78,6 +78,15 @@ pub fn hosting_capacity(
         });
     }
     Ok(rows)
+}
+
+/// A plant that never has sun does not grow, and so does not count.
+fn sunny_ratings_mva(sessions: &[(Session, Problem)]) -> f64 {
+    let all = sessions.iter().flat_map(|(_, problem)| problem.devices());
+    let sunny = all.filter(|(_, device, range)| device.kind == DeviceKind::Solar && range.p_ref > 0.0);
+    let mut ratings = BTreeMap::new();
+    ratings.extend(sunny.map(|(_, device, _)| (device.id, device.s_max_mva)));
+    ratings.values().sum()
 }
 
 fn without_control(sessions: &[(Session, Problem)], factor: f64) -> Trial {
@@ -103,9 +112,12 @@ fn harm_without_control(problem: Problem, factor: f64) -> Option<String> {
     Some(Violation::new(problem.sites()[worst.at].bus, worst.kind, worst.amount).to_string())
 }
 
-/// What the devices prefer, with no inverter beyond its rating.
+/// What the devices prefer, with no inverter beyond its rating, and no plant below its sun.
 fn unsteered(problem: &Problem) -> Vec<Power> {
-    let cut = |((_, device, _), at): ((_, &Device, _), Power)| {
+    let cut = |((_, device, range), mut at): ((_, &Device, _), Power)| {
+        if device.kind == DeviceKind::Solar {
+            at.p = at.p.max(usable_sun_mw(device, range));
+        }
         let share = if at.p > device.most_p() { device.most_p() / at.p } else { 1.0 };
         Power { p: share * at.p, q: share * at.q }
     };

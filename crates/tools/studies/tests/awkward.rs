@@ -109,3 +109,19 @@ fn no_car_that_is_planned_for_is_counted_on() {
     let with_car = balanced("1,1,0,900,,0,900,\n1,1,1,-1,,-1,0,", &files);
     assert_eq!(hosted(&with_car)[0].hosted_kva, hosted(&balanced("1,1,0,900,,0,900,", &[]))[0].hosted_kva);
 }
+
+#[test]
+fn a_plants_own_reactive_power_counts_and_survives_writing() {
+    let [plain, giving, taking] = [0, 400, -400].map(|kvar| {
+        let forecast =
+            format!("session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,own_share\n1,1,0,900,{kvar},0,900,0.5");
+        case_of(&[("buses", &BUSES.replace("1.02", "1.044")), ("devices", PLANT), ("forecast", &forecast)])
+    });
+    assert!(hosted(&giving)[0].hosted_kva < 0.6 * hosted(&plain)[0].hosted_kva);
+    assert!(hosted(&plain)[0].hosted_kva < 1000.0, "all the sun counts, whatever share of it is used now");
+    assert!(cap_kw(&giving) < 0.6 * cap_kw(&plain));
+    assert!(cap_kw(&taking) <= 1.01 * cap_kw(&plain), "a node may switch off what helps");
+    let folder = tempfile::tempdir().unwrap();
+    giving.write(folder.path()).unwrap();
+    assert_eq!(Case::read(folder.path()).unwrap(), giving);
+}

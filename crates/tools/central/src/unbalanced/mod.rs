@@ -105,7 +105,10 @@ fn cheapest(problem: &Problem, start: &[Power], physical: Assessment) -> Result<
 }
 
 fn starts(problem: &Problem) -> [Vec<Power>; 3] {
-    let all_at =
-        |p| problem.devices().map(|(_, device, range)| device.nearest(range, Power { p, q: 0.0 })).collect();
-    [problem.preferred_setpoints(), all_at(0.0), all_at(f64::INFINITY)]
+    [None, Some(0.0), Some(f64::INFINITY)].map(|p| {
+        let devices = problem.devices();
+        devices
+            .map(|(_, device, range)| device.nearest(range, Power { p: p.unwrap_or(range.p_ref), q: 0.0 }))
+            .collect()
+    })
 }

@@ -8,6 +8,7 @@ mod jumps;
 mod limits;
 mod margins;
 mod outlook;
+mod own_power;
 mod part;
 mod phases;
 mod provisional;
@@ -22,6 +23,7 @@ mod write;
 
 pub use change::{Change, Draft, DraftError, Fields, Names};
 pub use coordinates::Coordinates;
+pub use own_power::OwnPower;
 pub use reactances::UnratedReactance;
 pub use storage::{SESSIONS_AN_HOUR, Storage};
 pub use switches::Switch;
@@ -78,6 +80,8 @@ pub struct Conditions {
     pub jump_factors: BTreeMap<usize, f64>,
     /// By bus index, what is asked of the real power that arrives.
     pub flow_limits: BTreeMap<usize, FlowLimit>,
+    /// What devices inject while nothing controls them. Only studies read it.
+    pub own_powers: BTreeMap<DeviceId, OwnPower>,
 }
 
 impl Conditions {

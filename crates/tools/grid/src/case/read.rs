@@ -14,7 +14,7 @@ use feederwide_model::{
     BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, FlowLimit, Forecast, KW_PER_MW,
     Line, Offer, PhaseLoad, Power, Session,
 };
-use feederwide_table::forecast::{note_on, refuse_lost_limits};
+use feederwide_table::forecast::{OWN_SHARE, note_on, refuse_lost_limits};
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
@@ -29,8 +29,8 @@ impl Case {
         case.conditions = read_prices(&folder.join(SESSIONS.0))?;
         let path = folder.join(FORECAST.0);
         case.conditions = case.read_rows(&path)?;
-        let tables = [&path, &folder.join(PROVISIONAL)].map(|path| open_forecast(path).ok());
-        case.columns_note = tables.iter().flatten().find_map(|table| note_on(table.unread_columns()));
+        case.columns_note =
+            Self::columns_note_of(&path).or_else(|| Self::columns_note_of(&folder.join(PROVISIONAL)));
         case.provisional = case.read_provisional(&folder.join(PROVISIONAL))?;
         case.outlook = case.read_outlook(&folder.join(OUTLOOK))?;
         let case = case.completed(&path)?.with_waiting_cars();
@@ -41,6 +41,11 @@ impl Case {
     /// What to tell the user, if its forecasts had columns that were not read.
     pub fn columns_note(&self) -> Option<&str> {
         self.columns_note.as_deref()
+    }
+
+    /// The same for a file like `forecast.csv`.
+    pub fn columns_note_of(path: &Path) -> Option<String> {
+        note_on(open_forecast(path).ok()?.unread_columns())
     }
 
     /// The same case with the forecasts in a file like `forecast.csv`. It ends with the last session that has a row.
@@ -83,7 +88,7 @@ impl Case {
     fn read_rows(&self, path: &Path) -> Result<Vec<Conditions>, InputError> {
         let mut sessions: Vec<Conditions> = self.conditions.iter().map(|own| self.unread(own)).collect();
         let mut table = open_forecast(path)?;
-        while let Some([row @ .., import, export, target, tolerance]) = table.next_row()? {
+        while let Some([row @ .., import, export, target, tolerance, own_share]) = table.next_row()? {
             let ([session, bus, rest @ ..], of_flow) = (row, [import, export, target, tolerance]);
             if !self.unsupplied.contains(&BusId(bus.integer()?)) {
                 let conditions = sessions.get_mut(session.integer::<usize>()?.wrapping_sub(1));
@@ -95,6 +100,8 @@ impl Case {
                 }
                 if has_rest || !has_limit {
                     read_forecast_row(row, &self.network, conditions)?;
+                    let [device, _, q_kvar, ..] = rest;
+                    super::own_power::read([device, own_share, q_kvar], &self.network, conditions)?;
                 }
             }
         }
@@ -364,8 +371,12 @@ fn lacks_row(path: &Path, session: Session) -> impl Fn(DeviceId) -> InputError {
     move |device| InputError::in_file(path, format!("device `{device}` has no row for session {session}"))
 }
 
-fn open_forecast(path: &Path) -> Result<Table<18>, InputError> {
-    let table = open(path, &FORECAST.1, &[&PHASE_LOAD_COLUMNS[..], &COSTS, &FlowLimit::COLUMNS].concat())?;
+fn open_forecast(path: &Path) -> Result<Table<19>, InputError> {
+    let table = open(
+        path,
+        &FORECAST.1,
+        &[&PHASE_LOAD_COLUMNS[..], &COSTS, &FlowLimit::COLUMNS, &[OWN_SHARE]].concat(),
+    )?;
     refuse_lost_limits(table.unread_columns()).map_err(|problem| InputError::in_row(path, 1, problem))?;
     Ok(table)
 }

@@ -112,13 +112,16 @@ impl Case {
     fn forecast_columns(&self) -> Vec<&'static str> {
         let all = || self.conditions.iter().chain(self.provisional.values().map(|own| &own.conditions));
         let mut columns = self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS);
-        let has_flow_limits = all().any(|own| !own.flow_limits.is_empty());
+        let has_shares =
+            all().flat_map(|own| own.own_powers.values()).any(|own| own.p_per_preferred.is_some());
+        let has_flow_limits = has_shares || all().any(|own| !own.flow_limits.is_empty());
         if has_flow_limits || all().any(|own| !own.costs.is_empty()) {
             columns.extend(COSTS);
         }
         if has_flow_limits {
             columns.extend(feederwide_model::FlowLimit::COLUMNS);
         }
+        columns.extend(has_shares.then_some(feederwide_table::forecast::OWN_SHARE));
         columns
     }
 
@@ -190,10 +193,17 @@ impl Case {
         let devices = self.network.devices().iter().zip(conditions.ranges.iter().enumerate());
         for ((bus, device), (index, range)) in devices.filter(|((bus, _), _)| wanted(*bus)) {
             let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
-            let mut row = row![session, self.sites()[*bus].bus, device.id, p_ref, "", p_min, p_max];
+            let own = conditions.own_powers.get(&device.id).copied().unwrap_or_default();
+            let q = own.q_per_rating.map(|share| kilo(share * device.s_max_mva)).unwrap_or_default();
+            let mut row = row![session, self.sites()[*bus].bus, device.id, p_ref, q, p_min, p_max];
             if let Some(offer) = conditions.costs.get(&index) {
                 row.resize(self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).len(), String::new());
                 row.extend([offer.cost_p, offer.cost_pp].map(optional));
+            }
+            if let Some(share) = own.p_per_preferred {
+                let later = COSTS.len() + feederwide_model::FlowLimit::COLUMNS.len();
+                row.resize(self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS).len() + later, String::new());
+                row.push(number(share));
             }
             rows.push(row);
         }
