@@ -5,7 +5,7 @@ use crate::inbound::Status;
 use crate::mirrors::Mirrors;
 use crate::nameplate::{Dialect, Nameplate, Scale};
 use crate::schedule::{Schedule, seconds};
-use crate::{Offer, Report};
+use crate::{Offer, Purpose, Report};
 use feederwide_host::Now;
 use feederwide_model::timings::CLOCK_ERROR;
 use feederwide_model::{Curve, Device, DeviceKind, DeviceTiming, Instant, Power, Setpoint, Terminals};
@@ -79,11 +79,13 @@ pub struct EndDevice {
     answers_from: Option<Instant>,
     holder: Claim,
     handover: Handover,
-    /// The limit of the default control.
+    /// The limit of the default control. For a battery or a load, 0 parks it and any other leaves it free.
     pub(crate) default_mw: f64,
     /// The one that the client has been sent, and the one that it was sent before its last poll.
     sent_default_mw: Option<f64>,
     fetched_default_mw: Option<f64>,
+    /// Whether the last attempt to send it was a notification that has not been accepted.
+    is_default_in_doubt: bool,
     /// What the device is told by all that, and since when.
     told: ((Option<Power>, Option<f64>), i64),
 }
@@ -110,6 +112,7 @@ impl EndDevice {
             default_mw: setup.device.s_max_mva,
             sent_default_mw: None,
             fetched_default_mw: None,
+            is_default_in_doubt: false,
             told: Default::default(),
         }
     }
@@ -141,6 +144,15 @@ impl EndDevice {
         let fallback_mw = self.fallback_mw(restraint);
         // A lower limit cannot void a proof, so it does not wait until the client is in reach.
         self.default_mw = self.default_mw.min(fallback_mw);
+        // Nor can a control be replaced until then, and the client would get it as it returns.
+        let cap = restraint.and_then(Restraint::cap).unwrap_or_default();
+        let is_beyond = |offer: Offer| {
+            offer.purpose != Purpose::Cover && offer.cancelled_s.is_none() && !cap.allows(offer.power.p)
+        };
+        if self.attendance.absence(now.instant).is_some() && self.schedule.open(now.instant).any(is_beyond) {
+            self.schedule.withdraw(now);
+            self.handover = Handover::Done;
+        }
         self.review(now);
         let fail = |cause| Failure { cause, writes: Writes::None };
         let dialect = self.check_in_reach(now.instant).map_err(|problem| fail(Cause::Faulty(problem)))?;
@@ -168,16 +180,20 @@ impl EndDevice {
 
     fn fallback_mw(&self, restraint: Option<Restraint>) -> f64 {
         let device = &self.setup.device;
+        if device.kind != DeviceKind::Solar {
+            return if restraint.is_some_and(Restraint::has_bound) { 0.0 } else { device.s_max_mva };
+        }
         let own_mw = device.fallback_mw.filter(|_| restraint != Some(Restraint::HandBack));
         let ordered_mw = restraint.and_then(Restraint::cap).and_then(|cap| cap.export_mw);
         own_mw.into_iter().chain(ordered_mw).fold(device.s_max_mva, f64::min)
     }
 
-    /// What a default control with this limit tells the device. Only solar has one.
+    /// The real power that a default control with this limit tells the device.
     pub(crate) fn cap(&self, limit_mw: f64) -> Option<f64> {
         const ROUNDING: f64 = 1e-6;
         let step = self.real_scale().levels().step;
-        (self.setup.device.kind == DeviceKind::Solar).then(|| (limit_mw / step + ROUNDING).floor() * step)
+        (self.setup.device.kind == DeviceKind::Solar || limit_mw == 0.0)
+            .then(|| (limit_mw / step + ROUNDING).floor() * step)
     }
 
     fn check_in_reach(&self, now: Instant) -> Result<Dialect, String> {
@@ -213,25 +229,32 @@ impl EndDevice {
             Change::Claim(holder) => self.holder = holder,
             Change::Hold(session, setpoint, shed_mw) => {
                 let power = expressed(setpoint, shed_mw, dialect)?;
-                self.schedule.publish(Some((session, setpoint)), power, end_s, now);
+                self.schedule.publish(Purpose::Setpoint(session, setpoint), power, end_s, now);
             }
-            Change::Shed(setpoint, shed_mw) => {
-                let Offer { order, end_s, .. } = wanted.ok_or(Cause::Outdated)?;
-                self.schedule.publish(order, expressed(setpoint, shed_mw, dialect)?, end_s, now);
+            Change::Park(power) => {
+                self.schedule.publish(Purpose::Parking, expressed(power.into(), None, dialect)?, end_s, now)
+            }
+            Change::Adjust(p) => {
+                let Offer { purpose, power, end_s, .. } = wanted.ok_or(Cause::Outdated)?;
+                if p != power.p {
+                    self.schedule.publish(purpose, expressed(power.into(), Some(p), dialect)?, end_s, now);
+                }
             }
             Change::Renew => {
-                let Offer { order, power, .. } = wanted.ok_or(Cause::Outdated)?;
-                self.schedule.publish(order, power, end_s, now);
+                let Offer { purpose, power, .. } = wanted.ok_or(Cause::Outdated)?;
+                self.schedule.publish(purpose, power, end_s, now);
             }
             Change::Release | Change::Bridge(_) => {
                 self.schedule.release(Power { p: self.cap(fallback_mw).unwrap_or(0.0), q: 0.0 }, now)
             }
             Change::Fallback | Change::Rehearse(_) => {}
         }
-        if matches!(change, Change::Hold(..) | Change::Release | Change::Fallback) {
+        let needs_client =
+            matches!(change, Change::Hold(..) | Change::Park(_) | Change::Adjust(_) | Change::Release);
+        if needs_client || change == Change::Fallback {
             self.default_mw = fallback_mw;
         }
-        if matches!(change, Change::Hold(..) | Change::Release | Change::Shed(..)) {
+        if needs_client {
             self.handover = Handover::Pending { change, since: now.instant };
         }
         Ok(())
@@ -245,7 +268,7 @@ impl EndDevice {
         if told != self.told.0 || (followed.is_none() && self.schedule.may_hold(now)) {
             self.told = (told, seconds(now));
         }
-        let meaning = |offer: Offer| (offer.order, offer.power);
+        let meaning = |offer: Offer| (offer.purpose, offer.power);
         let patience = self.attendance.longest_gap + SUPERVISOR_TIME;
         match self.handover {
             Handover::Pending { change: Change::Release, .. }
@@ -275,7 +298,7 @@ impl EndDevice {
 
     fn reading(&self, dialect: Dialect, fallback_mw: f64, now: Now) -> Reading {
         let Self { setup: Setup { timing, .. }, schedule, holder, .. } = self;
-        let followed = schedule.followed(now).filter(|offer| offer.order.is_some());
+        let followed = schedule.followed(now).filter(|offer| offer.purpose != Purpose::Cover);
         let Power { p, q } = followed.map(|offer| offer.power).unwrap_or_default();
         let contents = Contents {
             holder: *holder,
@@ -289,10 +312,12 @@ impl EndDevice {
             is_whole: followed.is_some(),
             ..Contents::default()
         };
-        let covers = schedule.open(now.instant).filter(|offer| offer.order.is_none());
+        let covers = schedule.open(now.instant).filter(|offer| offer.purpose == Purpose::Cover);
         let limits_mw =
             covers.map(|offer| offer.power.p).chain(self.sent_default_mw).chain([self.default_mw]);
         let cap_mw = self.fetched_default_mw.and_then(|mw| self.cap(limits_mw.fold(mw, f64::max)));
+        let is_solar = self.setup.device.kind == DeviceKind::Solar;
+        let by_default = || self.fetched_default_mw.and_then(|mw| self.cap(mw));
         let measured =
             self.mirrors.terminals(self.told.1, self.attendance.longest_gap, dialect.nominal_v, now.instant);
         let may_run_longer = schedule.time_left(now.instant) > timing.longest_hold();
@@ -303,7 +328,12 @@ impl EndDevice {
             resolution: dialect.resolution(),
             lacks_fallback: lacks_cap,
             lacks_cap,
-            cap_mw,
+            cap_mw: cap_mw.filter(|_| is_solar),
+            rests_idle: !is_solar && cap_mw.is_some(),
+            owes_fallback: self.is_default_in_doubt || self.fetched_default_mw != Some(self.default_mw),
+            held_mw: schedule.followed(now).map(|offer| offer.power.p).or_else(by_default),
+            unconfirmed_mw: schedule.unconfirmed(now).map(|offer| offer.power.p).collect(),
+            may_follow_session: schedule.may_follow_session(now),
             terminals: measured.map(|(terminals, _)| plausible(terminals, &self.setup.device)),
             lacks_q_meter: measured.is_some_and(|(_, lacks_q)| lacks_q),
             service: self.status.service(),
@@ -339,10 +369,17 @@ impl EndDevice {
 
     /// The limit of the default control, for a client that is sent it. No report confirms that, so its next poll does.
     pub fn fetch_default(&mut self) -> Option<f64> {
-        let cap_mw = self.cap(self.default_mw);
-        let former_mw = std::mem::replace(&mut self.sent_default_mw, cap_mw);
+        self.is_default_in_doubt = false;
+        let former_mw = self.sent_default_mw.replace(self.default_mw);
         self.fetched_default_mw = self.fetched_default_mw.zip(former_mw).map(|(one, other)| one.max(other));
-        cap_mw
+        self.cap(self.default_mw)
+    }
+
+    /// The same for a notification, which may or may not arrive. So only a higher limit counts.
+    pub(crate) fn announce_default(&mut self) -> Option<f64> {
+        self.sent_default_mw = self.sent_default_mw.map(|mw| mw.max(self.default_mw));
+        self.is_default_in_doubt = true;
+        self.cap(self.default_mw)
     }
 
     /// Takes what the client says of the control `id`, at `dated_s` by its own clock.

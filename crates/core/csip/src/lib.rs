@@ -32,6 +32,6 @@ mod subscriptions;
 pub use attendance::LONGEST_POLL;
 pub use end_device::{EndDevice, Setup, UNVISITED};
 pub use lfdi::Lfdi;
-pub use schedule::{Offer, Report};
+pub use schedule::{Offer, Purpose, Report};
 pub use server::{BODY_BYTES_MAX, MEDIA_TYPE, Server};
 pub use subscriptions::Notification;

@@ -285,7 +285,10 @@ impl Resources {
 
     /// Its identifier changes with its limit, since a client may look no further.
     pub fn default_control(&self, cap_mw: Option<f64>) -> DefaultDERControl {
-        let steps = cap_mw.map_or(0, |cap_mw| self.real.count(cap_mw).cast_unsigned());
+        let steps = match cap_mw {
+            Some(cap_mw) if self.kind == DeviceKind::Solar => self.real.count(cap_mw).cast_unsigned(),
+            parking => parking.is_some().into(),
+        };
         let is_share = matches!(self.real, Scale::ShareOf(_));
         DefaultDERControl {
             href: Some(self.topic_path(Topic::DefaultControl)),

@@ -25,8 +25,8 @@ const OPEN_MAX: usize = 64;
 pub struct Offer {
     /// What the client's reports call it. It is drawn from the microseconds of the time, so another server's differ.
     pub id: u64,
-    /// The setpoint that it stands for, unless it is a cover.
-    pub order: Option<(Session, Setpoint)>,
+    /// What it stands for.
+    pub purpose: Purpose,
     /// What the device is told. For solar, the real power is a limit.
     pub power: Power,
     /// Of two that overlap, the one that was created later holds. Times are seconds since 1970.
@@ -37,6 +37,17 @@ pub struct Offer {
     pub end_s: i64,
     /// When it was cancelled.
     pub cancelled_s: Option<i64>,
+}
+
+/// What a control stands for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose {
+    /// A session's setpoint.
+    Setpoint(Session, Setpoint),
+    /// An operator's cap on a device without a setpoint.
+    Parking,
+    /// The fallback, in place of a former server's control.
+    Cover,
 }
 
 /// What a client says of a control.
@@ -112,14 +123,14 @@ impl Schedule {
     }
 
     /// Publishes a control that lasts until `end_s`, in place of any that the client has not fetched.
-    pub fn publish(&mut self, order: Option<(Session, Setpoint)>, power: Power, end_s: i64, now: Now) {
+    pub fn publish(&mut self, purpose: Purpose, power: Power, end_s: i64, now: Now) {
         self.tidy(now.instant);
         self.last_id = now.wall.as_micros().cast_unsigned().max(self.last_id.wrapping_add(1));
         let (id, start_s) = (self.last_id, seconds(now));
         let created_s = start_s.max(self.newest_s + 1);
         let revert = Duration::from_secs((end_s - start_s).try_into().unwrap_or(0));
         self.controls.push(Control {
-            offer: Offer { id, order, power, created_s, start_s, end_s, cancelled_s: None },
+            offer: Offer { id, purpose, power, created_s, start_s, end_s, cancelled_s: None },
             progress: Progress::Unsent,
             until: now.instant + DeviceTiming { revert, ..DeviceTiming::NONE }.longest_hold(),
         });
@@ -143,7 +154,7 @@ impl Schedule {
     /// Cancels every setpoint.
     pub fn withdraw(&mut self, now: Now) {
         self.tidy(now.instant);
-        for control in self.controls.iter_mut().filter(|control| control.offer.order.is_some()) {
+        for control in self.controls.iter_mut().filter(|control| control.offer.purpose != Purpose::Cover) {
             control.offer.cancelled_s.get_or_insert(seconds(now));
         }
     }
@@ -153,7 +164,7 @@ impl Schedule {
         self.withdraw(now);
         if self.may_hold_unknown(now) {
             let left = self.doubt_until - now.instant + CLOCK_ERROR;
-            self.publish(None, fallback, seconds(now) + left.as_secs().cast_signed(), now);
+            self.publish(Purpose::Cover, fallback, seconds(now) + left.as_secs().cast_signed(), now);
         }
     }
 
@@ -207,7 +218,7 @@ impl Schedule {
     /// A setpoint is cancelled too, so that no client resumes it. A cover does no harm then.
     fn supersede(control: &mut Control, now: Now) {
         control.progress = Progress::Over(now.instant);
-        if control.offer.order.is_some() {
+        if control.offer.purpose != Purpose::Cover {
             control.offer.cancelled_s.get_or_insert(seconds(now));
         }
     }
@@ -217,10 +228,10 @@ impl Schedule {
         self.controls.iter().rfind(|control| control.is_followed(now)).map(|control| control.offer)
     }
 
-    /// The one that it is meant to, if that is a setpoint.
+    /// The one that it is meant to, unless that is a cover.
     pub fn wanted(&self, now: Now) -> Option<Offer> {
         let newest = self.controls.last()?.offer;
-        (newest.order.is_some() && newest.cancelled_s.is_none() && seconds(now) < newest.end_s)
+        (newest.purpose != Purpose::Cover && newest.cancelled_s.is_none() && seconds(now) < newest.end_s)
             .then_some(newest)
     }
 
@@ -229,19 +240,33 @@ impl Schedule {
         self.controls.iter().filter(move |control| control.may_be_followed(now)).map(|control| control.offer)
     }
 
-    /// Whether it may follow any setpoint.
+    /// Those of them that it may have begun since the one that it says it follows.
+    pub fn unconfirmed(&self, now: Now) -> impl Iterator<Item = Offer> {
+        let followed = self.followed(now).map(|offer| offer.id);
+        self.open(now.instant).filter(move |offer| Some(offer.id) > followed)
+    }
+
+    /// Whether it may follow any session's setpoint. Parking covers a former server's, if it lasts as long.
+    pub fn may_follow_session(&self, now: Now) -> bool {
+        let covers = |control: &Control| control.is_followed(now) && control.until >= self.doubt_until;
+        (self.may_hold_unknown(now) && !self.controls.iter().any(covers))
+            || self.open(now.instant).any(|offer| matches!(offer.purpose, Purpose::Setpoint(..)))
+    }
+
+    /// Whether it may follow anything but its fallback.
     pub fn may_hold(&self, now: Now) -> bool {
-        self.may_hold_unknown(now) || self.open(now.instant).any(|offer| offer.order.is_some())
+        self.may_hold_unknown(now) || self.open(now.instant).any(|offer| offer.purpose != Purpose::Cover)
     }
 
     fn may_hold_unknown(&self, now: Now) -> bool {
-        now.instant < self.doubt_until && self.followed(now).is_none_or(|offer| offer.order.is_some())
+        now.instant < self.doubt_until
+            && self.followed(now).is_none_or(|offer| offer.purpose != Purpose::Cover)
     }
 
     /// For how much longer any control can last.
     pub fn time_left(&self, now: Instant) -> Duration {
         let open = self.controls.iter().filter(|control| control.may_be_followed(now));
-        open.filter(|control| control.offer.order.is_some())
+        open.filter(|control| control.offer.purpose != Purpose::Cover)
             .map(|control| control.until)
             .fold(self.doubt_until, Instant::max)
             - now

@@ -268,7 +268,12 @@ impl Server {
         };
         // A client that subscribes again after a takeover does not fetch what it has missed.
         let known = (topic < Topic::DefaultControl).then(|| self.edition(topic));
-        let is_new = self.subscriptions.insert(topic, Subscription::new(request, from, known)?).is_none();
+        let mut subscription = Subscription::new(request, from, known)?;
+        // The first list must wait for the supervisor, like the answer to a poll.
+        if topic == Topic::Controls {
+            subscription.retry_at = self.device.answer_at(now);
+        }
+        let is_new = self.subscriptions.insert(topic, subscription).is_none();
         Ok(Reply::Stored { path: self.resources(now).subscription_path(topic), is_new })
     }
 
@@ -276,7 +281,7 @@ impl Server {
         let device = &self.device;
         match topic {
             Topic::Controls => device.schedule.edition,
-            Topic::DefaultControl => device.cap(device.default_mw).map_or(0, f64::to_bits),
+            Topic::DefaultControl => device.cap(device.default_mw).map_or(u64::MAX, f64::to_bits),
             Topic::EndDevices | Topic::Assignments | Topic::Programs => 0,
         }
     }
@@ -294,7 +299,7 @@ impl Server {
         let (Subscription { address, uri, limit, .. }, all) = (subscription.clone(), self.resources(now));
         let body = match topic {
             Topic::Controls => xml(&all.notification(topic, self.controls(Page::first(limit), now))),
-            _ => xml(&all.notification(topic, self.default_control(now))),
+            _ => xml(&all.notification(topic, all.default_control(self.device.announce_default()))),
         };
         Some(Notification { address, uri, body, topic, edition: self.edition(topic) })
     }
@@ -311,6 +316,8 @@ impl Server {
         subscription.known = Some(sent.edition);
         if sent.topic == Topic::Controls {
             self.device.answer_at(now);
+        } else if (sent.topic, sent.edition) == (Topic::DefaultControl, self.edition(Topic::DefaultControl)) {
+            self.device.fetch_default();
         }
     }
 }

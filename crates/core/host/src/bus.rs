@@ -130,6 +130,7 @@ impl Bus {
         let former_timing = site.equipment().next().is_none().then(|| self.former_timing.unwrap_or_default());
         if let Some(timing) = settings.devices.or(former_timing).filter(|_| is_needed) {
             let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
+            supervisor.allow_by_case(site);
             self.held_over.take().into_iter().for_each(|earlier| supervisor.follow(earlier, now));
             if has_lost_device {
                 supervisor.wait_for_removed(

@@ -10,7 +10,7 @@
 
 use crate::Fault;
 use crate::connection::Connection;
-use crate::control::{Control, ENABLED};
+use crate::control::Control;
 use crate::controls::Controls;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
@@ -32,10 +32,9 @@ pub(crate) struct Spares {
 
 impl Spares {
     /// An idle `limit`, set to keep a cap of 100%.
-    pub fn lifted(limit: Control) -> Option<Control> {
-        let ([value, enable], most) =
-            (limit.timer.and(limit.reversion)?, limit.counts_of(limit.levels.most).ok()?);
-        Some(Control { settings: vec![(value, most), (enable, ENABLED)], cap: Some(most), ..limit })
+    pub fn lifted(mut limit: Control) -> Option<Control> {
+        limit.revert_to(limit.counts_within(f64::MAX))?;
+        Some(limit)
     }
 
     /// Whether either holds part of a bridge.
@@ -134,6 +133,6 @@ impl Controls {
     /// Whether the setpoints go into the limit that keeps the fallback cap, and this one would limit nothing.
     fn is_lifted(&self, cap_mw: f64) -> bool {
         let Control { cap, levels, .. } = self.real;
-        cap.is_some() && cap_mw > levels.most.min(self.spares.rating_mw) - levels.step
+        cap.is_some() && self.real.is_limit() && cap_mw > levels.most.min(self.spares.rating_mw) - levels.step
     }
 }

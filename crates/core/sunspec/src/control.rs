@@ -30,8 +30,9 @@ pub(crate) struct Control {
     pub on: i32,
     /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
     /// off. It is released by going back to this value, as it does by itself when its timer runs out.
+    /// Under an operator's cap, the setpoint of a battery or a load has one of 0.
     pub cap: Option<i32>,
-    /// For a limit that could keep one: the value and the switch that it reverts to.
+    /// For a control that could keep one: the value and the switch that it reverts to.
     pub reversion: Option<[Register; 2]>,
 }
 
@@ -44,6 +45,8 @@ pub(crate) struct Found<T> {
     pub is_in_force: bool,
     /// Whether it is switched on, with the settings that we give it.
     pub is_set_up: bool,
+    /// The same, whatever it reverts to.
+    pub is_on: bool,
     /// Whether it rests at a cap, and is to keep none.
     pub has_former_cap: bool,
 }
@@ -92,6 +95,20 @@ impl Control {
         self.timer.is_some() || !device.has_timer()
     }
 
+    /// Whether the device may give less than its value.
+    pub fn is_limit(&self) -> bool {
+        self.levels.least == 0.0
+    }
+
+    /// Has it stay on at these `counts` when its timer runs out. Returns nothing if it cannot.
+    pub fn revert_to(&mut self, counts: i32) -> Option<()> {
+        let [value, enable] = self.timer.and(self.reversion)?;
+        self.settings.retain(|&(register, _)| register != enable);
+        self.settings.splice(..0, [(value, counts), (enable, ENABLED)]);
+        self.cap = Some(counts);
+        Some(())
+    }
+
     /// The register's value for this many MW or Mvar. Nothing is rounded, since the proof is about exactly these.
     pub fn counts_of(&self, quantity: f64) -> Result<i32, Fault> {
         let counts = self.levels.count(quantity).ok_or(Fault::inexpressible(self.value.name, quantity))?;
@@ -112,10 +129,13 @@ impl Control {
         }
         if self.cap.is_some() && writer.timer_s > 0 {
             // Its switch is on already, so the value takes effect at once. Writing the switch starts the timer.
-            if writer.device.read(self.enable).await? == DISABLED {
+            let is_off = writer.device.read(self.enable).await? == DISABLED;
+            if is_off && self.is_limit() {
                 self.release(writer).await?;
             }
-            self.enable(writer).await?;
+            if !is_off || self.is_limit() {
+                self.enable(writer).await?;
+            }
         }
         self.set_value(writer, counts).await
     }
@@ -144,8 +164,16 @@ impl Control {
         {
             self.move_cap(writer).await?;
         }
-        let (register, value) = self.cap.map_or((self.enable, DISABLED), |cap| (self.value, cap));
-        writer.set(register, value).await
+        if let Some(cap) = self.cap {
+            return writer.set(self.value, cap).await;
+        }
+        let afterwards = writer.device.snapshot(self.reversion.map(|[_, enable]| enable).as_slice()).await?;
+        writer.set(self.enable, DISABLED).await?;
+        // A timer that still runs would bring a former cap back.
+        match afterwards[..] {
+            [(enable, ENABLED)] => writer.set(enable, DISABLED).await,
+            _ => Ok(()),
+        }
     }
 
     /// Sees that a control with a cap, and with no setpoint in force, holds that cap and would revert to it.
@@ -177,12 +205,13 @@ impl Control {
         writer.try_span([self.value, reverted], cap, |quirks| &mut quirks.takes_pairs).await.map(drop)
     }
 
-    /// Whether it is to keep no cap, as under a `WMax` below that, and stands at one to which it would revert.
+    /// Whether it is to keep no cap, and stands at one to which it would revert.
     async fn rests_at_former_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
         let Some([value, enable]) = self.reversion.filter(|_| self.cap.is_none()) else { return Ok(false) };
         Ok(device.read(enable).await? == ENABLED
             && device.read(self.enable).await? != DISABLED
-            && device.read(value).await? == device.read(self.value).await?)
+            && device.read(value).await? == device.read(self.value).await?
+            && (self.is_limit() || device.read(value).await? == 0))
     }
 
     pub async fn read(&self, device: &mut Connection) -> Result<Found<f64>, Fault> {
@@ -191,6 +220,12 @@ impl Control {
             found.push(device.read(register).await?);
         }
         let has_settings = self.settings.iter().map(|(_, setting)| setting).eq(&found);
+        let is_reversion = |register| self.reversion.is_some_and(|pair| pair.contains(register));
+        let has_mode = self
+            .settings
+            .iter()
+            .zip(&found)
+            .all(|((register, set), found)| set == found || is_reversion(register));
         let timer_s =
             device.snapshot(self.timer.as_slice()).await?.first().map_or(0, |&(_, seconds)| seconds);
         let (counts, switch) = (device.read(self.value).await?, device.read(self.enable).await?);
@@ -207,6 +242,7 @@ impl Control {
             value,
             is_in_force: is_enabled && !is_at_cap && !has_former_cap,
             has_former_cap,
+            is_on: switch == self.on && has_mode && has_value,
             is_set_up: switch == self.on && has_settings && has_value,
         })
     }

@@ -11,9 +11,9 @@ use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
 use feederwide_model::{
-    Capability, Cone, Curve, HalfCircle, RELEASED_RAMP_SHARE, Resolution, Session, Setpoint,
+    Capability, Cone, Curve, Device, DeviceKind, HalfCircle, RELEASED_RAMP_SHARE, Resolution, Setpoint,
 };
-use feederwide_supervisor::{Change, Claim, Contents, Reading, Values};
+use feederwide_supervisor::{Cap, Change, Claim, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
 pub(crate) const FREE_RAMP: i32 = 100;
@@ -31,7 +31,9 @@ pub(crate) struct Controls {
     pub ramp: Option<Register>,
     /// The limit that keeps the fallback cap, unless `real` does that too. It is lifted while a setpoint is in force.
     pub separate_cap: Option<Control>,
-    /// An operator's cap on export. The separate limit is lifted no further, since the setpoint's timer may run out first.
+    /// An operator's cap.
+    pub order: Cap,
+    /// That on export, in a device with timers. The separate limit is lifted no further, since the setpoint's timer may run out first.
     pub ceiling_mw: Option<f64>,
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
@@ -62,9 +64,17 @@ pub(crate) enum CapProblem {
 }
 
 impl Controls {
+    /// Has the device keep to an operator's cap when its timers run out. An inverter has that as its fallback cap already.
+    pub fn keep_to(&mut self, order: Cap, device: &Device) {
+        (self.order, self.ceiling_mw) = (order, order.export_mw.filter(|_| device.has_timer()));
+        if order != Cap::default() && device.has_timer() && device.kind != DeviceKind::Solar {
+            self.real.revert_to(0);
+        }
+    }
+
     pub async fn read(&self, device: &mut Connection, mirroring: &mut Mirroring) -> Result<Reading, Fault> {
         let real = self.real.read(device).await?;
-        let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
+        let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_on, real.is_in_force);
         let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
         let (mut lacks_curve, mut has_reactive) = (false, false);
         let (mut timers_s, mut keeps_other_curve) = (Vec::new(), false);
@@ -94,12 +104,18 @@ impl Controls {
         if let Some(ramp) = self.ramp {
             is_whole &= device.read(ramp).await? == FREE_RAMP;
         }
-        let mut capping = real.is_set_up.then_some(&self.real);
+        let has_setpoint = is_whole && is_in_force && timers_s.iter().all(|&timer_s| timer_s == real.timer_s);
+        is_whole &= real.is_set_up;
+        let mut held_mw = Vec::from_iter(real.is_on.then_some(real.value));
+        let mut capping = (real.is_set_up && self.real.is_limit()).then_some(&self.real);
         if let Some(control) = &self.separate_cap {
             let found = control.read(device).await?;
             capping = found.is_set_up.then_some(control);
             let is_lifted = control.counts_of(found.value).ok() == Some(self.lifted(control));
-            is_whole &= found.is_set_up && is_lifted;
+            // Release 0.3.0 lifts it all the way under an order too.
+            is_whole &= found.is_set_up
+                && (is_lifted || found.value > control.levels.most - control.levels.step / 2.0);
+            held_mw.extend(found.is_on.then_some(found.value));
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             lacks_cap |= !found.is_set_up || (real.is_in_force && !is_lifted);
@@ -150,6 +166,11 @@ impl Controls {
             limit_mw,
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
             partial_claim,
+            is_whole_but_for_cap: has_setpoint && !has_rivals,
+            held_mw: held_mw.into_iter().chain(bridge.and_then(|bridge| bridge.cap_mw)).reduce(f64::min),
+            ceiling_mw: (self.ceiling_mw.and(self.separate_cap.as_ref()))
+                .map(|limit| f64::from(self.lifted(limit)) * limit.levels.step),
+            rests_idle: real.is_set_up && self.real.cap.is_some() && !self.real.is_limit(),
             is_half: has_reactive && !real.is_in_force,
             bridge,
             resolution: Resolution {
@@ -183,18 +204,22 @@ impl Controls {
                 }
                 Ok(())
             }
-            Change::Hold(session, setpoint, shed_mw) => self.hold(writer, session, setpoint, shed_mw).await,
-            Change::Shed(setpoint, shed_mw) => {
-                self.real
-                    .set_value(writer, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?)
-                    .await?;
-                // A limit that keeps the fallback cap is never off, since the node might die just then.
-                if writer.quirks.latch == Latch::Seen && self.real.cap.is_none() {
-                    self.real.release(writer).await?;
-                    self.real.enable(writer).await?;
+            Change::Hold(_, setpoint, shed_mw) => {
+                if self.real.rests_at_other_cap(writer.device).await?
+                    && !self.has_reactive(writer.device).await?
+                {
+                    self.real.move_cap(writer).await?;
                 }
-                Ok(())
+                let real_counts = self.clear_way(writer, setpoint, shed_mw).await?;
+                writer.confirm_lease().await?;
+                self.switch_on(writer, setpoint, real_counts).await
             }
+            Change::Park(power) => {
+                self.lower_limit(writer, power.p).await?;
+                let real_counts = self.clear_way(writer, power.into(), None).await?;
+                self.switch_on(writer, power.into(), real_counts).await
+            }
+            Change::Adjust(mw) => self.adjust(writer, mw).await,
             Change::Renew => {
                 // Never in one write, which would carry a value.
                 if let Some(volt_var) = &self.volt_var {
@@ -284,28 +309,27 @@ impl Controls {
         Ok(counts[0])
     }
 
-    /// Reactive power is what makes room for the real power. So unless one write can do both, it begins first and ends last.
-    async fn hold(
+    /// The same, and switches off the control whose place another has taken.
+    async fn clear_way(
         &self,
         writer: &mut Writer<'_>,
-        session: Session,
         setpoint: Setpoint,
         shed_mw: Option<f64>,
-    ) -> Result<(), Fault> {
-        if session == Session(0) {
-            self.lower_limit(writer, shed_mw.unwrap_or(setpoint.told_p())).await?;
-        } else if self.real.rests_at_other_cap(writer.device).await?
-            && !self.has_reactive(writer.device).await?
-        {
-            self.real.move_cap(writer).await?;
-        }
+    ) -> Result<i32, Fault> {
         let real_counts = self.prepare(writer, setpoint, shed_mw).await?;
         if let Some(control) = &self.displaced {
             writer.ensure(control.enable, DISABLED).await?;
         }
-        if session != Session(0) {
-            writer.confirm_lease().await?;
-        }
+        Ok(real_counts)
+    }
+
+    /// Reactive power is what makes room for the real power. So unless one write can do both, it begins first and ends last.
+    async fn switch_on(
+        &self,
+        writer: &mut Writer<'_>,
+        setpoint: Setpoint,
+        real_counts: i32,
+    ) -> Result<(), Fault> {
         writer.ensure_all(&self.rivals.switches).await?;
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;
@@ -334,10 +358,42 @@ impl Controls {
         writer.ensure_all(&self.leftovers).await
     }
 
+    async fn adjust(&self, writer: &mut Writer<'_>, mw: f64) -> Result<(), Fault> {
+        let (counts, real) = (self.real.counts_of(mw)?, self.real.read(writer.device).await?);
+        let mut unset_limit = None;
+        if let Some(limit) = &self.separate_cap {
+            let found = limit.read(writer.device).await?;
+            let is_lifted = limit.counts_of(found.value).ok() == Some(self.lifted(limit));
+            unset_limit = (!found.is_set_up || !is_lifted || found.timer_s != real.timer_s).then_some(limit);
+        }
+        if !real.is_set_up || !real.is_in_force {
+            self.lower_limit(writer, mw).await?;
+            // It stands where its timer would leave it, so that may have run out.
+            if real.has_former_cap {
+                self.real.enable(writer).await?;
+            }
+            self.real.prepare(writer, counts).await?;
+        } else {
+            self.real.set_value(writer, counts).await?;
+        }
+        if let Some(limit) = unset_limit {
+            limit.prepare(writer, self.lifted(limit)).await?;
+        }
+        // The node might die while it is off, so that must not be all that keeps a cap.
+        let keeps_fallback = self.real.cap.is_some() && self.real.is_limit();
+        let is_limited = self.ceiling_mw.is_some() && self.separate_cap.is_some();
+        let keeps_order = self.order != Cap::default() && self.order.allows(real.value) && !is_limited;
+        if writer.quirks.latch == Latch::Seen && !keeps_fallback && !keeps_order {
+            writer.set(self.real.enable, DISABLED).await?;
+            self.real.enable(writer).await?;
+        }
+        writer.ensure_all(&self.leftovers).await
+    }
+
     /// A limit that keeps the fallback cap is always on, and its timer is restarted before it gets a value. An order's value
     /// goes first, so that a request which stops there has kept no session's setpoint up.
     async fn lower_limit(&self, writer: &mut Writer<'_>, mw: f64) -> Result<(), Fault> {
-        if self.real.cap.is_some() && mw < self.real.read(writer.device).await?.value {
+        if self.real.cap.is_some() && mw.abs() < self.real.read(writer.device).await?.value.abs() {
             self.real.set_value(writer, self.real.counts_of(mw)?).await?;
         }
         Ok(())
@@ -383,7 +439,8 @@ impl Controls {
             if control.enable == self.real.enable && control.read(writer.device).await?.is_in_force {
                 outcome = outcome.and(self.switch_both(writer, DISABLED).await.map(drop));
             }
-            if control.read(writer.device).await?.is_in_force {
+            let found = control.read(writer.device).await?;
+            if found.is_in_force || (found.has_former_cap && !control.is_limit()) {
                 match control.release(writer).await {
                     Err(fault) if control.enable == self.real.enable => return outcome.and(Err(fault)),
                     released => outcome = outcome.and(released),

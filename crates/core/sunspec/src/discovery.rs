@@ -20,6 +20,7 @@ use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
 use crate::{Fault, Target};
 use feederwide_model::{ControlMode, Curve, Device, DeviceKind, KW_PER_MW, tolerance};
+use feederwide_supervisor::Cap;
 use sunspec::models::{model121::Model121, model123::Model123, model124::Model124};
 use sunspec::models::{model702::Model702, model704::Model704, model705::Model705};
 use sunspec::{EnumValue, ModelAddr};
@@ -89,7 +90,8 @@ async fn controls_704(
     let is_real_limit = limit().is_some_and(|limit| limit.enable == real.enable);
     let mut separate = limit().filter(|_| !is_real_limit);
     let capping = if is_real_limit { Some(&mut real) } else { separate.as_mut() };
-    let cap_problem = add_cap(capping, device).err();
+    let growth = (nameplate_w / full_w).max(1.0);
+    let cap_problem = add_cap(capping, device, growth).err();
     let separate_cap = separate.filter(|limit| limit.cap.is_some());
     let is_limit_idle = !is_real_limit && separate_cap.is_none();
 
@@ -122,6 +124,7 @@ async fn controls_704(
         volt_var,
         ramp: has_ramp.then(|| Register::of("WRmp", at, Model704::W_RMP)),
         separate_cap,
+        order: Cap::default(),
         ceiling_mw: None,
         cap_problem,
         spares: Spares { are_borrowed: !leftovers.is_empty(), ..spares },
@@ -130,7 +133,7 @@ async fn controls_704(
         capability,
         cone: older.cone,
         half_circle: ratings.as_ref().and_then(|model| ratings::half_circle(model, device, capability)),
-        growth: (nameplate_w / full_w).max(1.0),
+        growth,
         lasting_mw: ratings::lasting_mw(device, capability, ratings.as_ref()),
         power_limit: PowerLimit::of(model, at, full_w).filter(|_| device.has_timer() || is_limit_idle),
         is_limit_foreign: is_limit_idle && former_cap(model, at).is_empty(),
@@ -152,12 +155,13 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         let rates = models.read::<Model124>(unit).await?.and_then(|storage| rates_124(&storage, models.at()));
         choose(device, [rates], "model 704, and the rates of model 124. All but solar inverters need either")?
     };
-    let cap_problem = add_cap(is_solar.then_some(&mut real), device).err();
     let older = OlderRatings::read(unit, models, device).await?;
     let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?);
     let reactive = || choose(device, [vars()], "VArPct in model 123, and so needs a `q_per_p`");
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
+    let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));
+    let cap_problem = add_cap(is_solar.then_some(&mut real), device, growth).err();
     Ok(Controls {
         real,
         reactive: device.q_per_p.is_none().then(reactive).transpose()?,
@@ -165,6 +169,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         displaced: vars().filter(|_| had_free_q(device, vars_timer_s)),
         ramp: None,
         separate_cap: None,
+        order: Cap::default(),
         ceiling_mw: None,
         cap_problem,
         leftovers: Vec::new(),
@@ -173,7 +178,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         capability: older.capability,
         cone: older.cone,
         half_circle: None,
-        growth: older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0)),
+        growth,
         lasting_mw: ratings::lasting_mw(device, older.capability, None),
         power_limit: None,
         is_limit_foreign: false,
@@ -202,21 +207,24 @@ async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) 
 }
 
 /// Has `limit` keep any cap of the device. One that lies between two levels is rounded down, and is still a problem.
-fn add_cap(limit: Option<&mut Control>, device: &Device) -> Result<(), CapProblem> {
+///
+/// The cap is a share of `WMax`, which may grow by this factor. If that is below the cap, it is a share of the nameplate.
+fn add_cap(limit: Option<&mut Control>, device: &Device, growth: f64) -> Result<(), CapProblem> {
     let Some(cap_mw) = device.fallback_mw else { return Ok(()) };
     let limit = limit.filter(|limit| limit.suits(device)).ok_or(CapProblem::Unsupported)?;
-    let allowed_mw = cap_mw + tolerance::DEVICE_MW / 2.0;
-    if allowed_mw >= limit.levels.most {
+    let most = limit.counts_within(f64::MAX);
+    let is_derated = limit.counts_within(cap_mw) == most;
+    let counts = limit.counts_within(if is_derated { cap_mw / growth } else { cap_mw });
+    if counts == most {
         return Ok(());
     }
-    let counts = (allowed_mw / limit.levels.step).floor().max(0.0);
-    if device.has_timer() {
-        let [value, enable] = limit.reversion.ok_or(CapProblem::Unsupported)?;
-        limit.settings = vec![(value, counts as i32), (enable, ENABLED)];
+    if !device.has_timer() {
+        limit.cap = Some(counts);
+    } else if limit.revert_to(counts).is_none() && !is_derated {
+        return Err(CapProblem::Unsupported);
     }
-    limit.cap = Some(counts as i32);
-    let kept_mw = counts * limit.levels.step;
-    if (kept_mw - cap_mw).abs() <= tolerance::DEVICE_MW {
+    let kept_mw = f64::from(counts) * limit.levels.step;
+    if is_derated || (kept_mw - cap_mw).abs() <= tolerance::DEVICE_MW {
         Ok(())
     } else {
         Err(CapProblem::Inexact { kept_kw: kept_mw * KW_PER_MW })

@@ -12,12 +12,14 @@ use sunspec::{EnumValue, ModelAddr};
 
 pub(crate) fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
     let levels = absolute(model.w_set.and(model.w_set_sf)?)?;
-    real_704(model, at, WSetMod::Watts, Register::of("WSet", at, Model704::W_SET), levels)
+    let reverted = model.w_set_rvrt.map(|_| Register::of("WSetRvrt", at, Model704::W_SET_RVRT));
+    real_704(model, at, WSetMod::Watts, Register::of("WSet", at, Model704::W_SET), reverted, levels)
 }
 
 pub(crate) fn watts_pct_704(model: &Model704, at: ModelAddr<Model704>, w_max: f64) -> Option<Control> {
     let levels = per_cent(model.w_set_pct.and(model.w_set_pct_sf)?, w_max)?;
-    real_704(model, at, WSetMod::WMaxPct, Register::of("WSetPct", at, Model704::W_SET_PCT), levels)
+    let reverted = model.w_set_pct_rvrt.map(|_| Register::of("WSetPctRvrt", at, Model704::W_SET_PCT_RVRT));
+    real_704(model, at, WSetMod::WMaxPct, Register::of("WSetPct", at, Model704::W_SET_PCT), reverted, levels)
 }
 
 fn real_704(
@@ -25,6 +27,7 @@ fn real_704(
     at: ModelAddr<Model704>,
     mode: WSetMod,
     value: Register,
+    reverted: Option<Register>,
     levels: Levels,
 ) -> Option<Control> {
     model.w_set_ena.and(model.w_set_mod)?;
@@ -33,6 +36,7 @@ fn real_704(
     Some(Control {
         settings: [mode].into_iter().chain(model.w_set_ena_rvrt.and(Some(afterwards))).collect(),
         timer: model.w_set_rvrt_tms.map(|_| Register::of("WSetRvrtTms", at, Model704::W_SET_RVRT_TMS)),
+        reversion: model.w_set_ena_rvrt.and(reverted).map(|reverted| [reverted, afterwards.0]),
         ..Control::new(value, levels, Register::of("WSetEna", at, Model704::W_SET_ENA))
     })
 }

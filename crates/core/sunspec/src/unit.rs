@@ -33,12 +33,14 @@ impl Target {
         Self { device, fallback_curve: Curve::fallback(site, &device) }
     }
 
-    /// The same under an operator's orders. A cap becomes an inverter's fallback too, so that it outlasts the host. A device
+    /// The same under an operator's orders. A cap becomes an inverter's fallback too, so that it outlasts the timer. A device
     /// that is handed back has no cap or curve, so that those it keeps count as left over.
     fn under(mut self, restraint: Option<Restraint>) -> Self {
         let device = &mut self.device;
         match restraint {
-            Some(Restraint::Cap(cap) | Restraint::CapOnly(cap)) if device.kind == DeviceKind::Solar => {
+            Some(Restraint::Cap(cap) | Restraint::CapOnly(cap))
+                if device.kind == DeviceKind::Solar && device.has_timer() =>
+            {
                 device.fallback_mw = device.fallback_mw.into_iter().chain(cap.export_mw).reduce(f64::min);
             }
             Some(Restraint::HandBack) => {
@@ -110,8 +112,7 @@ impl Unit {
         let serial = models.identify(&mut connection, serial).await?;
         let mut controls =
             discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
-        let cap = self.restraint.and_then(Restraint::cap).filter(|_| self.target.device.has_timer());
-        controls.ceiling_mw = cap.and_then(|cap| cap.export_mw);
+        controls.keep_to(self.restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), serial })
     }
 

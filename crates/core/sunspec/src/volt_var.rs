@@ -69,6 +69,7 @@ impl VoltVar {
             device.holds(&[self.reversion()]).await? && device.holds(&self.fallback_in(FALLBACK)).await?;
         let found = Found {
             has_former_cap: false,
+            is_on: is_enabled,
             timer_s: device.read(self.timer).await?,
             value: Curve(std::array::from_fn(corner)),
             is_in_force: is_enabled && !is_at_fallback,

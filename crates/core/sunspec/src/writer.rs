@@ -85,9 +85,10 @@ impl Writer<'_> {
         }
         let word = |address| first.word_at(address);
         let mut span = self.device.snapshot(&Vec::from_iter((first.address..last.end()).map(word))).await?;
-        span.iter_mut()
-            .filter(|(word, _)| ends.iter().any(|end| end.address == word.address))
-            .for_each(|end| end.1 = value);
+        for end in ends {
+            let words = span[usize::from(end.address - first.address)..].iter_mut();
+            words.zip(end.encode(value)).for_each(|(word, new)| word.1 = new.cast_signed().into());
+        }
         // Only the write itself is to be judged, and not the check before it.
         self.device.holds(self.expected).await?;
         let sent = self.send(&span).await;

@@ -13,9 +13,9 @@
 //! Some limits are only *presumed*: those of a sleeping inverter, and the directions that a device which gave nothing was
 //! not told. They are dropped when a session cannot be solved, since the limits of the network are then broken anyway.
 
+use crate::Service;
 use crate::delivery::{Measured, Miss, SETTLING};
 use crate::fitness::next_rest;
-use crate::{Reading, Service};
 use feederwide_model::{ACCURACY_SHARE, Capability, Device, DeviceKind, Instant, Power};
 use std::time::Duration;
 
@@ -67,14 +67,20 @@ pub(crate) struct Unordered {
 }
 
 impl Unordered {
-    pub fn note(&mut self, device: &Device, reading: &Reading, at: Option<Measured>, now: Instant) {
-        if reading.contents.is_in_force {
+    pub fn note(
+        &mut self,
+        device: &Device,
+        is_driven: bool,
+        cap_mw: Option<f64>,
+        at: Option<Measured>,
+        now: Instant,
+    ) {
+        if is_driven {
             self.settled_at = now + SETTLING;
         }
         let tolerance = ACCURACY_SHARE * device.s_max_mva;
         let power = at.filter(|_| self.settled_at <= now).map(Measured::power);
-        self.ignores_cap =
-            power.zip(reading.cap_mw).is_some_and(|(power, cap_mw)| power.p > cap_mw + tolerance);
+        self.ignores_cap = power.zip(cap_mw).is_some_and(|(power, cap_mw)| power.p > cap_mw + tolerance);
         // It wavers, and a commit is void once the device is beyond what that was proved for.
         self.power = power.map(|power| unforeseen(device, power)).map(|power| {
             self.power

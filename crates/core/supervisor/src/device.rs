@@ -4,6 +4,9 @@ mod bridging;
 mod halves;
 mod restraint;
 mod unclaimed;
+mod wanted;
+
+pub(crate) use wanted::Goal;
 
 use crate::ability::Ability;
 use crate::delivery::{Judge, Measured, Miss, Told};
@@ -19,9 +22,11 @@ use crate::{
 };
 use feederwide_controller::{DeviceCondition, Lingering};
 use feederwide_model::{
-    ControlMode, Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint,
+    Capability, ControlMode, Device, DeviceKind, DeviceTiming, Instant, KW_PER_MW, Levels, Power, Resolution,
+    tolerance,
 };
 use std::time::Duration;
+use wanted::Wanted;
 
 /// A write can land later than the write delay allows for, and a paused host can wake with one in hand. So while there
 /// is cause to expect one the device is read every second, and then after this share of the time since.
@@ -47,19 +52,47 @@ const CUT: &str = "its writes keep being cut short, as when it answers too slowl
 const CHANGED: &str =
     "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
 const DERATED: &str = "it is out of service, or now publishes a limit that the setpoint is beyond";
+const RESTEPPED: &str = "its steps have changed, so it holds the nearest one below its setpoint";
 const NO_LEASE: &str =
     "this node may not change it, since no other node confirms that it has not been replaced";
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Goal {
-    /// Find what a former incarnation left in force. The device knows that better than a disk that may be old.
-    Adopt,
-    /// Renew what was found, for as long as the device holds it. It is never written, since it may be stale.
-    Keep(Values),
-    /// There is nothing to keep, and no order yet.
-    Leave,
-    Hold(Session, Setpoint),
-    Release,
+/// By what right a write is made.
+#[derive(Clone, Copy)]
+enum Right {
+    Lease,
+    /// That of a renewal, until then.
+    Renewal(Instant),
+    /// An operator's order, until then. It renews no setpoint, so the end of a holdover does not cut it short.
+    Order(Instant),
+}
+
+/// What the last reading showed. [`Reading`] explains most of it.
+#[derive(Clone, Debug, Default)]
+struct Found {
+    resolution: Resolution,
+    /// Whether it may hold part of a setpoint or of a bridge. Parking is neither, nor is what its owner has put in.
+    is_driven: bool,
+    /// Whether it holds the goal's setpoint under our claim.
+    is_following: bool,
+    lacks_cap: bool,
+    cap_mw: Option<f64>,
+    held_mw: Option<f64>,
+    ceiling_mw: Option<f64>,
+    rests_idle: bool,
+    is_polled: bool,
+    is_pending: bool,
+    conflict: Option<String>,
+    reading_time: Duration,
+}
+
+/// The real power that stands in place of the setpoint's, for shedding or for a cap.
+#[derive(Clone, Copy, Debug, Default)]
+struct Adjusted {
+    /// As it was last read back and as it was last written. Either may be in the device.
+    read: Option<f64>,
+    written: Option<f64>,
+    /// Whether the orders or its steps have changed under the setpoint, and the device has yet to show all of that.
+    is_due: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +121,7 @@ pub(crate) struct DeviceVisits {
     timing: DeviceTiming,
     /// By the terms of the last poll.
     rank: Option<usize>,
-    goal: Goal,
+    ordered: Goal,
     progress: Progress,
     stage: Stage,
     answer: Option<Answer>,
@@ -139,12 +172,7 @@ pub(crate) struct DeviceVisits {
     fitness: Fitness,
     judge: Judge,
     pub ability: Ability,
-    resolution: Resolution,
-    conflict: Option<String>,
-    /// Between two visits.
-    longest_rest: Duration,
-    /// Whether the last reading found its cap not set up, so that any write may change it.
-    lacks_cap: bool,
+    found: Found,
     pub shedding: Shedding,
     restrained: restraint::Restrained,
     attempt: unclaimed::Attempt,
@@ -153,11 +181,9 @@ pub(crate) struct DeviceVisits {
     bridged_at: Option<Instant>,
     /// Whether it has failed to take one. It then gets only the simplest.
     has_refused_bridge: bool,
-    /// By the last reading.
-    reading_time: Duration,
-    /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
-    shed_read: Option<f64>,
-    shed_written: Option<f64>,
+    adjusted: Adjusted,
+    /// Whether the last write was to park it, or to keep it so.
+    is_parking: bool,
     pub reporter: Reporter,
     /// When its cap was last read back, or else the start and how old that reading was then.
     read_at: Instant,
@@ -173,7 +199,7 @@ impl DeviceVisits {
             device: *device,
             timing,
             rank: None,
-            goal: Goal::Adopt,
+            ordered: Goal::Adopt,
             progress: Progress::Unmet,
             stage: Stage::Resting { until: now },
             answer: None,
@@ -203,19 +229,15 @@ impl DeviceVisits {
             fitness: Fitness::default(),
             judge: Judge::default(),
             ability: Ability::default(),
-            resolution: Resolution::default(),
-            conflict: None,
-            longest_rest: timing.visit_interval(),
-            lacks_cap: false,
+            found: Found::default(),
             shedding: Shedding::new(device),
             restrained: Default::default(),
             attempt: Default::default(),
             bridging: None,
             bridged_at: device.has_timer().then_some(now),
             has_refused_bridge: false,
-            reading_time: Duration::ZERO,
-            shed_read: None,
-            shed_written: None,
+            adjusted: Adjusted::default(),
+            is_parking: false,
             reporter: Reporter::new(position, device.id, now),
             read_at: now,
             recalled_age: Duration::ZERO,
@@ -254,10 +276,24 @@ impl DeviceVisits {
         self.is_moved = false;
     }
 
-    pub fn assign(&mut self, goal: Goal, is_met: bool) {
+    /// What is left of the controller's order, under the operator's and on the device's steps.
+    fn goal(&self) -> Goal {
+        self.ordered.under(self.restrained.wanted, self.found.resolution)
+    }
+
+    fn wanted(&self) -> Wanted {
+        Wanted::of(&self.device, self.ordered, self.restrained.wanted, &self.shedding, self.found.resolution)
+    }
+
+    pub fn assign(&mut self, ordered: Goal, is_met: bool) {
+        if std::mem::replace(&mut self.ordered, ordered) != ordered {
+            // What was shed from another setpoint may be above this one.
+            (self.adjusted, self.found.is_following) = (Adjusted::default(), false);
+            (self.judge, self.reporter.status.delivery) = (Judge::default(), None);
+        }
         // A hand-back meets a goal too, but says nothing of what the device holds.
-        let is_released = is_met && goal == Goal::Release;
-        let (goal, is_met) = self.restrained.admit(goal, is_met);
+        let (goal, is_released) = (self.goal(), is_met && ordered == Goal::Release);
+        let is_met = is_met || (goal == Goal::Release && ordered != goal);
         self.is_moved &= goal == Goal::Release && !is_met;
         if self.is_moved {
             (self.reporter.status.state, self.must_recount) = (DeviceState::Unconfirmed, true);
@@ -278,12 +314,7 @@ impl DeviceVisits {
             }
             self.may_hold = Some(Lingering::Ordered);
         }
-        if goal != self.goal {
-            // What was shed from another setpoint may be above this one.
-            (self.shed_read, self.shed_written) = (None, None);
-            (self.judge, self.reporter.status.delivery) = (Judge::default(), None);
-        }
-        (self.goal, self.needs_reading, self.bridging) = (goal, true, None);
+        (self.needs_reading, self.bridging) = (true, None);
         self.reporter.status.was_found_following = false;
     }
 
@@ -324,14 +355,18 @@ impl DeviceVisits {
     }
 
     pub fn status(&self, now: Instant) -> DeviceStatus {
-        let shed_mw = self.shed_read.filter(|_| self.reporter.status.state == DeviceState::Following);
+        let shed_mw = self.adjusted.read.filter(|_| self.reporter.status.state == DeviceState::Following);
         let shed_kw = shed_mw.map(|cap_mw| cap_mw * KW_PER_MW);
-        let mut status = DeviceStatus { shed_kw, order: self.order_status(now), ..self.reporter.status(now) };
-        if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal) {
+        let held_mw = self.found.held_mw.filter(|_| !self.reporter.record.is_handed_back);
+        let held_kw = held_mw.map(|mw| mw * KW_PER_MW);
+        let mut status =
+            DeviceStatus { shed_kw, held_kw, order: self.order_status(now), ..self.reporter.status(now) };
+        if let (DeviceState::Following, Goal::Keep(values)) = (status.state, self.goal()) {
             status.kept_kw = Some(values.p * KW_PER_MW);
         }
         if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
-            let cap_mw = self.bridge().and_then(|bridge| bridge.cap_mw).or(self.reporter.record.cap_mw);
+            let kept_mw = self.reporter.record.cap_mw.map(|saved_mw| self.found.cap_mw.unwrap_or(saved_mw));
+            let cap_mw = self.bridge().and_then(|bridge| bridge.cap_mw).or(kept_mw);
             let cap_mw = cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
             status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);
         }
@@ -360,7 +395,7 @@ impl DeviceVisits {
         }
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
             match answer {
-                Ok(reading) => self.take_reading(reading, since, change, turn),
+                Ok(reading) => self.take_reading(&reading, since, change, turn),
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
         }
@@ -377,7 +412,8 @@ impl DeviceVisits {
         self.extend_write(turn);
         // A request can take many round trips. Only a timer of our own tells that from a stall.
         let next_tick = now + DeviceTiming::ANSWER_TIME;
-        if let (Stage::Resting { until }, Goal::Hold(..)) = (&mut self.stage, self.goal) {
+        let to_shed = self.goal().to_shed(&self.device);
+        if let (Stage::Resting { until }, Some(_)) = (&mut self.stage, to_shed) {
             *until = self.shedding.due(now).map_or(*until, |due| due.min(*until));
         }
         let is_unblocked = self.blocked_since.is_some() && self.permit.allows_change(terms, now);
@@ -411,46 +447,41 @@ impl DeviceVisits {
 
     /// When a visit can next lead to a write, if ever. Any other would only take the device's gateway from a successor.
     fn next_use_in_holdover(&self, now: Instant, terms: Terms) -> Option<Instant> {
-        let is_capping = self.restrained.can_cap_unclaimed(terms);
+        let is_capping = self.can_cap_unclaimed(terms);
         if self.may_be_left_with_half(now) || (is_capping && terms.is_unheld) {
             return Some(now);
         }
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
-        let can_wait = has_own_marks(self.timing, self.rank) && !self.is_order_open(now);
+        let can_wait =
+            has_own_marks(self.timing, self.rank) && !self.is_order_open(now) && !self.adjusted.is_due;
         let renewal =
             (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now });
         renewal.into_iter().chain(is_capping.then_some(now + CLOSEST_WATCH)).min()
     }
 
-    fn take_reading(
-        &mut self,
-        mut reading: Reading,
-        asked: Instant,
-        change: Option<Change>,
-        turn: &mut Turn,
-    ) {
-        self.read_restraint(&mut reading);
-        let contents = reading.contents;
+    fn take_reading(&mut self, reading: &Reading, asked: Instant, change: Option<Change>, turn: &mut Turn) {
+        self.note_found(reading);
+        let (contents, is_driven) = (reading.contents, self.found.is_driven);
         if let Some(change) = change {
             self.note_writes(change, Writes::Settled, turn);
-            if self.permitted_until.take().is_some() && self.is_effect_of(change, &reading) {
+            if self.permitted_until.take().is_some() && self.is_effect_of(change, reading) {
                 self.permit.left(contents);
             }
-            if matches!(change, Change::Hold(..) | Change::Renew | Change::Bridge(_)) {
+            if matches!(change, Change::Hold(..) | Change::Park(_) | Change::Renew | Change::Bridge(_)) {
                 // It may have been parked under another host's claim.
-                let lasts = if self.restrained.is_parking { contents.lasts } else { self.lasts };
-                self.renewals.schedule(asked, lasts.unwrap_or_default(), &reading, self.timing);
+                let lasts = if self.is_parking { contents.lasts } else { self.lasts };
+                self.renewals.schedule(asked, lasts.unwrap_or_default(), reading, self.timing);
                 self.lapse.set_untimed(contents.lasts.is_none());
             }
         }
         // A device that restarts may keep its setpoint, and forget its timer. That is started again as soon as it is marked.
-        if contents.is_in_force
+        if is_driven
             && contents.lasts.is_none()
             && self.own.is_some_and(|(_, values)| reading.has_values(values))
         {
             self.lapse.set_untimed(true);
-            self.renewals.schedule(asked, Duration::ZERO, &reading, self.timing);
+            self.renewals.schedule(asked, Duration::ZERO, reading, self.timing);
         }
         if change == Some(Change::Claim(contents.holder)) {
             self.marked_at = Some(Instant::default());
@@ -466,46 +497,39 @@ impl DeviceVisits {
         if matches!(change, Some(Change::Rehearse(_))) {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
-        if contents.is_in_force {
+        if is_driven {
             self.lapse.note_in_force(asked, contents.lasts, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
             }
         }
-        self.recognise(&reading, turn);
-        self.note_finished(&reading, change);
-        (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
-        self.reading_time = reading.reading_time;
-        self.bridged_at.take_if(|_| contents.is_whole || !contents.is_in_force);
+        self.recognise(reading, turn);
+        self.note_finished(reading, change);
+        self.bridged_at.take_if(|_| contents.is_whole || !is_driven);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
-            self.reporter.status.set_measured(Some(&reading));
+            self.reporter.status.set_measured(Some(reading));
             let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
-            self.reporter.unordered.note(&self.device, &reading, measured, turn.now);
-        } else if contents.is_in_force {
-            self.reporter.unordered.note(&self.device, &reading, None, turn.now);
+            self.reporter.unordered.note(&self.device, is_driven, reading.cap_mw, measured, turn.now);
+        } else if is_driven {
+            self.reporter.unordered.note(&self.device, is_driven, reading.cap_mw, None, turn.now);
         }
-        self.conflict.clone_from(&reading.conflict);
-        self.longest_rest = match reading.pending {
-            Some(_) => PENDING_REST,
-            None if reading.is_polled => DeviceTiming::RETRY_AFTER.min(self.timing.visit_interval()),
-            None => self.timing.visit_interval(),
-        };
-        let limits = Some(self.counted_on().capability);
+        let limits = Some(self.own_limits());
+        // An order may be lifted at any time, and its cap then gives way to the case's.
+        let least_mw = self.device.fallback_mw.unwrap_or(self.device.s_max_mva);
+        let may_rise =
+            self.device.kind == DeviceKind::Solar && (self.restrained.cap().is_some() || reading.lacks_cap);
+        let cap_mw = reading.cap_mw.map(|mw| if may_rise { mw.max(least_mw) } else { mw });
         let record = &mut self.reporter.record;
         (record.make, record.limits) = (Some((self.device.kind, self.device.s_max_mva)), limits);
-        (record.cap_mw, record.cap_age_s) = (reading.cap_mw, 0);
-        record.has_foreign_curve = reading.resolution.has_foreign_curve;
+        (record.cap_mw, record.cap_age_s) = (cap_mw, 0);
         record.memo = reading.memo.clone();
         record.is_untimed = !self.device.has_timer();
         record.serial = reading.serial.clone().or(record.serial.take());
         (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
-        if let Goal::Hold(_, setpoint) = self.goal {
-            if reading.holds(Values::of(setpoint, self.shed_written, reading.resolution)) {
-                self.shed_read = self.shed_written;
-            }
+        if let Some(setpoint) = self.goal().to_shed(&self.device) {
             // Only the first reading of a visit moves the cap, so that every visit ends.
             if change.is_none() {
                 self.shedding.step(setpoint, self.counted_on().capability, reading.terminals, turn.now);
@@ -516,20 +540,57 @@ impl DeviceVisits {
             self.stage = Stage::Resting { until: turn.now };
             return;
         }
-        if !self.enforce(&reading, asked, change, turn) {
-            self.pursue_goal(&reading, asked, change, turn);
+        let for_orders = self.write_for_orders(reading, asked, change, turn);
+        match for_orders.or_else(|| self.write_for_goal(reading, change, turn)) {
+            None => self.rest_at(reading, asked, turn),
+            Some((next, right)) if Some(next) != change => {
+                self.is_parking = for_orders.is_some() && matches!(next, Change::Park(_) | Change::Renew);
+                self.write(next, right, reading, turn)
+            }
+            Some(_) if for_orders.is_some() => {
+                self.fail_at(None, "it does not keep the order that is written to it".into(), asked, turn)
+            }
+            Some(_) => self.fail_at(change, "it does not keep what is written to it".into(), asked, turn),
         }
+    }
+
+    fn note_found(&mut self, reading: &Reading) {
+        let counts = |levels: Option<Levels>, mw: f64| levels.map(|levels| (mw / levels.step).round());
+        let (before, now, mw) = (self.found.resolution.p, reading.resolution.p, reading.contents.values.p);
+        let is_as_before =
+            self.permit.contents().is_some_and(|last| counts(before, last.values.p) == counts(now, mw));
+        // The same share of another `WMax` is still our setpoint.
+        if self.found.is_following && before != now && is_as_before {
+            self.adjusted = Adjusted { read: Some(mw), written: Some(mw), is_due: true };
+        }
+        self.found = Found {
+            resolution: reading.resolution,
+            lacks_cap: reading.lacks_cap,
+            cap_mw: reading.cap_mw,
+            held_mw: reading.held_mw,
+            ceiling_mw: reading.ceiling_mw,
+            rests_idle: reading.rests_idle,
+            is_polled: reading.is_polled,
+            is_pending: reading.pending.is_some(),
+            conflict: reading.conflict.clone(),
+            reading_time: reading.reading_time,
+            ..Found::default()
+        };
+        self.note_compliance(reading);
+        let is_only_parked = self.is_parked(reading) && !reading.may_follow_session;
+        self.found.is_driven =
+            reading.contents.is_in_force && !is_only_parked && !self.reporter.record.is_handed_back;
     }
 
     /// Whether a write has done what it should, and nothing else has happened to the device meanwhile.
     fn is_effect_of(&self, change: Change, reading: &Reading) -> bool {
         let (Some(before), after) = (self.permit.contents(), reading.contents) else { return false };
+        let holds = |values| after.holder == before.holder && reading.holds(values);
         match change {
             Change::Claim(holder) => after == Contents { holder, lasts: after.lasts, ..before },
-            Change::Hold(_, setpoint, shed_mw) | Change::Shed(setpoint, shed_mw) => {
-                after.holder == before.holder
-                    && reading.holds(Values::of(setpoint, shed_mw, reading.resolution))
-            }
+            Change::Hold(_, setpoint, shed_mw) => holds(Values::of(setpoint, shed_mw, reading.resolution)),
+            Change::Park(power) => holds(Values::of(power.into(), None, reading.resolution)),
+            Change::Adjust(p) => holds(Values { p, ..before.values }),
             Change::Release | Change::Fallback | Change::Rehearse(_) => {
                 after.holder == before.holder && !after.is_in_force
             }
@@ -542,11 +603,12 @@ impl DeviceVisits {
 
     /// Notes whose setpoint the device holds.
     fn recognise(&mut self, reading: &Reading, turn: &mut Turn) {
-        let Contents { holder, lasts, values, is_in_force, is_whole, .. } = reading.contents;
-        if self.goal == Goal::Adopt
+        let Contents { holder, lasts, values, is_whole, .. } = reading.contents;
+        let is_in_force = self.found.is_driven;
+        if self.goal() == Goal::Adopt
             && (holder != Claim::default() || (is_whole && is_in_force && !self.device.has_timer()))
         {
-            (self.goal, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
+            (self.ordered, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
         }
         if self.mark == Some(holder) && self.holder != holder {
             (self.holder, self.lasts) = (holder, lasts);
@@ -564,30 +626,38 @@ impl DeviceVisits {
             .marked_at
             .is_some_and(|at| at < turn.terms.confirmed_at || has_own_marks(self.timing, self.rank));
         let is_unbroken = turn.now < self.own_until && (is_ours || self.own == Some((holder, values)));
-        let is_own = self.follows(reading) && (is_unbroken || (is_marked && !turn.terms.is_holdover));
+        self.found.is_following = self.follows(reading);
+        self.note_adjusted(reading);
+        let is_own = self.found.is_following && (is_unbroken || (is_marked && !turn.terms.is_holdover));
         self.own = (is_own && (is_ours || is_unbroken)).then_some((holder, values));
         // A device that polls could not show a successor's mark, so its setpoint is not held over.
         self.own_until = if is_own && !reading.is_polled { turn.now + self.timing.revert } else { turn.now };
-        let is_met = self.follows(reading) || (self.goal == Goal::Release && !has_setpoint);
+        let is_met = self.found.is_following || (self.goal() == Goal::Release && !has_setpoint);
         if is_in_force && !is_met && (self.progress == Progress::Held || self.may_hold.is_none()) {
             self.may_hold = Some(Lingering::Unknown);
         }
-        match self.goal {
+        match self.goal() {
             Goal::Keep(_) if is_met && self.mark == Some(holder) => self.progress = Progress::Held,
             _ if is_met => {}
             // It has changed under our mark, so this is a late write. No order may come to put that right.
             Goal::Keep(_) | Goal::Leave if is_in_force && self.progress == Progress::Held => {
-                (self.goal, self.progress) = (Goal::Release, Progress::Met)
+                (self.ordered, self.progress) = (Goal::Release, Progress::Met)
             }
             Goal::Keep(_) | Goal::Leave if !is_in_force && self.mark == Some(holder) => {
-                (self.goal, self.progress) = (Goal::Leave, Progress::Held)
+                (self.ordered, self.progress) = (Goal::Leave, Progress::Held)
             }
             // Our mark may yet make it whole, if its timers are unequal. It is judged, and renewed, only then.
             Goal::Keep(_) if is_in_force && !is_whole && self.mark != Some(holder) => {}
             Goal::Keep(_) if reading.is_half && is_marked => {
-                (self.goal, self.progress) = (Goal::Release, Progress::Met)
+                (self.ordered, self.progress) = (Goal::Release, Progress::Met)
             }
-            Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
+            // No timer ends what a former incarnation has left unfinished.
+            Goal::Adopt | Goal::Leave
+                if !self.device.has_timer() && (reading.is_half || reading.is_whole_but_for_cap) =>
+            {
+                (self.ordered, self.progress) = (Goal::Release, Progress::Met)
+            }
+            Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.ordered = Goal::Leave,
             Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
                 self.progress = Progress::Met;
                 let may_be_successor = turn.terms.is_holdover && (is_in_force || !is_marked);
@@ -598,27 +668,43 @@ impl DeviceVisits {
     }
 
     fn follows(&self, reading: &Reading) -> bool {
-        let holds_goal = match self.goal {
-            Goal::Keep(values) => {
-                // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
-                let is_half_marked = reading.partial_claim
-                    == Some(mark_after(self.holder, self.timing, self.rank))
-                    && self.mark != Some(self.holder);
-                reading.holds(values) || (is_half_marked && reading.has_values(values))
-            }
-            Goal::Hold(_, setpoint) => [self.shed_read, self.shed_written]
-                .iter()
-                .any(|&shed_mw| reading.holds(Values::of(setpoint, shed_mw, reading.resolution))),
-            Goal::Adopt | Goal::Leave | Goal::Release => false,
-        };
-        holds_goal && reading.contents.holder == self.holder
+        let goal = self.goal();
+        // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
+        let is_half_marked = matches!(goal, Goal::Keep(_))
+            && reading.partial_claim == Some(mark_after(self.holder, self.timing, self.rank))
+            && self.mark != Some(self.holder);
+        let is_whole = reading.contents.is_whole
+            || is_half_marked
+            || (self.adjusted.is_due && reading.is_whole_but_for_cap);
+        let has = |mw| goal.values(mw, reading.resolution).is_some_and(|values| reading.has_values(values));
+        is_whole
+            && (has(self.adjusted.read) || has(self.adjusted.written))
+            && reading.contents.holder == self.holder
+            && !self.has_own_parking(reading)
+    }
+
+    fn note_adjusted(&mut self, reading: &Reading) {
+        let holds =
+            |mw| self.goal().values(mw, reading.resolution).is_some_and(|values| reading.holds(values));
+        let (has_written, has_wanted) = (holds(self.adjusted.written), holds(self.lowered()));
+        if has_written {
+            self.adjusted.read = self.adjusted.written;
+        }
+        self.adjusted.is_due &=
+            self.found.is_following && (self.needs_reading || !has_wanted || reading.lacks_cap);
+    }
+
+    /// The real power that is wanted in place of the setpoint's own.
+    fn lowered(&self) -> Option<f64> {
+        let Wanted::Setpoint(wanted) = self.wanted() else { return None };
+        (self.goal().values(None, self.found.resolution)?.p != wanted.p).then_some(wanted.p)
     }
 
     /// The first of the changes that the device needs. Only what is in force is released, so a device that refuses
     /// writes meets a release once it has reverted.
     fn needed_change(&self, reading: &Reading) -> Option<Change> {
-        let Contents { holder, is_in_force, .. } = reading.contents;
-        match self.goal {
+        let (holder, is_in_force) = (reading.contents.holder, self.found.is_driven);
+        match self.goal() {
             _ if self.bridging.is_some() => None,
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark != Some(holder) => {
@@ -626,65 +712,76 @@ impl DeviceVisits {
                 let own = self.mark.filter(|_| !self.is_marked_over);
                 Some(Change::Claim(own.unwrap_or(mark_after(holder, self.timing, self.rank))))
             }
-            Goal::Hold(session, setpoint) if !self.follows(reading) => {
-                Some(Change::Hold(session, setpoint, self.lowered(setpoint)))
+            Goal::Hold(session, setpoint) if !self.found.is_following => {
+                Some(Change::Hold(session, setpoint, self.lowered()))
             }
             _ if is_in_force => None,
             _ if reading.lacks_fallback => Some(Change::Fallback),
             _ => self
                 .fitness
                 .rehearsal(self.polled_at)
-                .filter(|_| self.goal == Goal::Release)
+                .filter(|_| self.goal() == Goal::Release)
                 .map(Change::Rehearse),
         }
     }
 
     /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` it only sheds less.
-    /// That goes back towards what was committed, and needs no more than a renewal does.
-    fn needed_shedding(&self, is_permitted: bool) -> Option<Change> {
-        let Goal::Hold(_, setpoint) = self.goal else { return None };
-        let shed_mw = self.lowered(setpoint);
-        let [from_mw, to_mw] = [self.shed_read, shed_mw].map(|mw| mw.unwrap_or(setpoint.told_p()));
-        let goes_back = self.shedding.gives_way(to_mw, from_mw);
-        (shed_mw != self.shed_read && (goes_back || is_permitted)).then_some(Change::Shed(setpoint, shed_mw))
+    /// That goes back towards what was committed, and needs no more than a renewal does. Nor does what an order has made due.
+    fn needed_adjustment(
+        &self,
+        reading: &Reading,
+        done: Option<Change>,
+        is_permitted: bool,
+    ) -> Option<Change> {
+        let (Wanted::Setpoint(wanted), true) = (self.wanted(), self.found.is_following) else { return None };
+        let from_mw = self.goal().values(self.adjusted.read, reading.resolution)?.p;
+        let sheds = from_mw != wanted.p && (is_permitted || self.shedding.gives_way(wanted.p, from_mw));
+        let is_needed =
+            self.adjusted.is_due || (done.is_none() && (sheds || (reading.lacks_cap && is_permitted)));
+        (is_needed && reading.pending.is_none()).then_some(Change::Adjust(wanted.p))
     }
 
-    /// Writes, or ends the visit. `done` is the write that `reading` came from.
-    fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
+    /// The write that the goal needs, if any may be made. `done` is the one that `reading` came from.
+    fn write_for_goal(
+        &mut self,
+        reading: &Reading,
+        done: Option<Change>,
+        turn: &Turn,
+    ) -> Option<(Change, Right)> {
         let (now, terms) = (turn.now, turn.terms);
         let needed = self.keep_bridging(reading, done, turn).or_else(|| self.needed_change(reading));
-        let needed = needed.filter(|&change| self.orders_allow(change) && !reading.awaits(change));
-        let follows = self.follows(reading);
+        let needed = needed.filter(|&change| self.orders_allow(change) && reading.pending != Some(change));
+        let follows = self.found.is_following;
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = self.renew_own_until(now, terms);
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
-        let shedding = self.needed_shedding(is_permitted).filter(|_| follows && done.is_none());
-        match needed.or(shedding.filter(|&change| !reading.awaits(change))) {
-            Some(change) if Some(change) == done => {
-                self.fail_at(Some(change), "it does not keep what is written to it".into(), asked, turn)
-            }
-            Some(change) if is_permitted => {
-                self.permitted_until = Some(terms.change_until);
-                self.write(change, reading, terms.change_until, turn)
-            }
-            Some(change @ Change::Shed(..)) if may_renew => self.write(change, reading, renew_until, turn),
+        let renewal = Right::Renewal(renew_until);
+        Some(match needed.or_else(|| self.needed_adjustment(reading, done, is_permitted)) {
+            // One that has had no effect is not made again, but reported.
+            Some(change) if is_permitted || Some(change) == done => (change, Right::Lease),
+            Some(change @ Change::Adjust(_)) if may_renew => (change, renewal),
             Some(Change::Release) if may_renew && self.permit.allows_release_without_lease(terms) => {
-                self.write(Change::Release, reading, renew_until, turn)
+                (Change::Release, renewal)
             }
             _ if !follows && done != Some(Change::Release) && self.may_release_half(reading, turn) => {
-                self.write(Change::Release, reading, self.renew_until(now, terms), turn)
+                (Change::Release, Right::Renewal(self.renew_until(now, terms)))
             }
             _ if follows && done != Some(Change::Renew) && self.renewals.due(terms) <= now && may_renew => {
-                self.write(Change::Renew, reading, renew_until, turn)
+                (Change::Renew, renewal)
             }
-            _ if follows => self.rest(DeviceState::Following, asked, turn),
-            _ if !reading.contents.is_in_force || self.is_on_bridge(reading) => {
-                let state = self.state_when_released(asked, terms);
-                self.rest(state, asked, turn)
-            }
-            _ => self.rest(DeviceState::Unconfirmed, asked, turn),
-        }
+            _ => return None,
+        })
+    }
+
+    /// Ends a visit that has nothing to write.
+    fn rest_at(&mut self, reading: &Reading, asked: Instant, turn: &mut Turn) {
+        let state = match self.found {
+            Found { is_following: true, .. } => DeviceState::Following,
+            Found { is_driven: true, .. } if !self.is_on_bridge(reading) => DeviceState::Unconfirmed,
+            _ => self.state_when_released(asked, turn.terms),
+        };
+        self.rest(state, asked, turn)
     }
 
     /// Until when a write may be made that needs no lease. That rests on the mark, which a device without a timer lacks.
@@ -702,22 +799,23 @@ impl DeviceVisits {
             Some(_) => self.lapse.is_settled(asked, terms),
             None => self.lapse.note_released(asked, terms),
         };
-        match self.goal {
+        match self.goal() {
             Goal::Hold(..) => DeviceState::Unconfirmed,
             Goal::Release if !is_settled => DeviceState::Unconfirmed,
             _ => DeviceState::Released,
         }
     }
 
-    fn write(&mut self, change: Change, reading: &Reading, until: Instant, turn: &mut Turn) {
-        self.note_write(change);
+    fn write(&mut self, change: Change, right: Right, reading: &Reading, turn: &mut Turn) {
         match change {
             Change::Claim(holder) if self.mark == Some(holder) => {}
-            Change::Claim(holder) => {
-                (self.mark, self.is_mark_blind) = (Some(holder), !reading.contents.is_in_force)
+            Change::Claim(holder) => (self.mark, self.is_mark_blind) = (Some(holder), !self.found.is_driven),
+            Change::Hold(_, _, mw) => {
+                (self.adjusted, self.restrained.parked_at) =
+                    (Adjusted { read: mw, written: mw, is_due: false }, None)
             }
-            Change::Hold(_, _, shed_mw) => (self.shed_read, self.shed_written) = (shed_mw, shed_mw),
-            Change::Shed(_, shed_mw) => self.shed_written = shed_mw,
+            Change::Adjust(_) => (self.adjusted.written, self.restrained.parked_at) = (self.lowered(), None),
+            Change::Park(power) => self.restrained.parked_at = Some(power),
             Change::Renew | Change::Release | Change::Bridge(_) | Change::Fallback | Change::Rehearse(_) => {}
         }
         // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
@@ -728,7 +826,12 @@ impl DeviceVisits {
             }
         }
         self.stage = Stage::Asking { since: turn.now, change: Some(change) };
-        self.renewing_until = (change == Change::Renew).then_some(until);
+        let until = match right {
+            Right::Lease => turn.terms.change_until,
+            Right::Renewal(until) | Right::Order(until) => until,
+        };
+        self.permitted_until = matches!(right, Right::Lease).then_some(until);
+        self.renewing_until = matches!((change, right), (Change::Renew, Right::Renewal(_))).then_some(until);
         let request = Request::Write { change, holder: reading.contents.holder, until };
         turn.out.push(Output::Request(self.reporter.position, request));
     }
@@ -749,7 +852,7 @@ impl DeviceVisits {
             self.lapse.note_timer_started(turn.now);
             let delay = if writes == Writes::InDoubt { self.timing.write_delay } else { Duration::ZERO };
             // Parking keeps no setpoint up, and may go on for ever.
-            if !self.restrained.is_parking {
+            if !self.is_parking {
                 self.renewals.count(self.timer().longest_hold() + delay, turn.now, turn.terms);
             }
         }
@@ -762,7 +865,7 @@ impl DeviceVisits {
 
     /// Such a write puts nothing in force, however late it lands.
     fn is_mark_of_released(&self, change: Change) -> bool {
-        let was_released = self.permit.contents().is_some_and(|contents| !contents.is_in_force);
+        let was_released = self.permit.contents().is_some() && !self.found.is_driven;
         matches!(change, Change::Claim(_)) && was_released
     }
 
@@ -775,7 +878,7 @@ impl DeviceVisits {
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
             self.note_unfinished(change, failure.writes, turn.now);
-            if self.lacks_cap && failure.writes == Writes::InDoubt {
+            if self.found.lacks_cap && failure.writes == Writes::InDoubt {
                 self.reporter.record.cap_mw = None;
             }
             if self.is_mark_of_released(change) {
@@ -823,7 +926,7 @@ impl DeviceVisits {
                 }
                 if change.is_none() {
                     self.reporter.status.set_measured(None);
-                    self.reporter.status.delivery = None;
+                    (self.reporter.status.delivery, self.found.held_mw) = (None, None);
                     self.reporter.record.set_age(self.recalled_age + (turn.now - self.read_at));
                     self.reporter.unordered.note_lost();
                     self.lapse.note_missed(asked);
@@ -856,7 +959,7 @@ impl DeviceVisits {
         if has_lapsed {
             self.lapse.forget_timer();
         }
-        let is_met = self.has_met_goal() || (has_lapsed && self.goal == Goal::Release);
+        let is_met = self.has_met_goal() || (has_lapsed && self.goal() == Goal::Release);
         self.progress = if is_met { Progress::Met } else { Progress::Unmet };
         (self.stage, self.blocked_since) =
             (Stage::Retrying { at: turn.now + DeviceTiming::RETRY_AFTER }, None);
@@ -869,19 +972,19 @@ impl DeviceVisits {
         let now = turn.now;
         self.is_failing = false;
         if matches!(
-            (self.goal, state),
+            (self.goal(), state),
             (Goal::Hold(..), DeviceState::Following) | (Goal::Release, DeviceState::Released)
         ) {
             self.progress = Progress::Held;
         }
         let is_stuck = state == DeviceState::Unconfirmed
-            && matches!(self.goal, Goal::Hold(..) | Goal::Release)
+            && matches!(self.goal(), Goal::Hold(..) | Goal::Release)
             && self.blocked_since.is_some_and(|since| since + LEASE_WAIT <= now);
         if state == DeviceState::Following {
             self.fitness.note_taken();
         }
         let miss = self.judge_delivery(state, now);
-        self.reporter.record.limits = Some(self.counted_on().capability);
+        self.reporter.record.limits = Some(self.own_limits());
         let unfit = self.fitness.problem();
         let condition =
             if unfit.is_some() || self.ability.learnt.seen.is_some() || self.restrained.bars_setpoints() {
@@ -890,18 +993,24 @@ impl DeviceVisits {
                 DeviceCondition::Ready(self.counted_on())
             };
         self.tell(condition, turn);
-        let capability = self.ability.in_service(&self.device, self.resolution.capability);
-        let able = Resolution { capability, ..self.resolution };
-        let problem = match (state, self.goal) {
-            (DeviceState::Following, Goal::Hold(_, Setpoint { p, q, .. })) => {
-                (!able.allows(Power { p, q })).then(|| DERATED.into())
+        let capability = self.ability.in_service(&self.device, self.found.resolution.capability);
+        let able = Resolution { capability, ..self.found.resolution };
+        let problem = match (state, self.goal()) {
+            (DeviceState::Following, Goal::Hold(_, held)) if let Goal::Hold(_, proved) = self.ordered => {
+                let is_off = (proved.p.abs() - held.told_p().abs()).max((proved.q - held.q).abs())
+                    > tolerance::DEVICE_MW;
+                (!able.allows(proved.power()))
+                    .then_some(DERATED)
+                    .or(is_off.then_some(RESTEPPED))
+                    .map(String::from)
             }
             // Its real power may be a lifted cap, which need not fit the circle.
             (DeviceState::Following, Goal::Keep(Values { p, curve })) => {
                 self.reporter.status.was_found_following = true;
                 let parts =
                     [Power { p, q: 0.0 }, Power { p: 0.0, q: curve.map_or(0.0, |curve| curve.0[1].q) }];
-                parts.iter().any(|&part| !able.allows(part)).then(|| DERATED.into())
+                let derated = parts.iter().any(|&part| !able.allows(part)).then_some(DERATED);
+                derated.or((self.goal() != self.ordered).then_some(RESTEPPED)).map(String::from)
             }
             (DeviceState::Following, _) => None,
             _ => unfit,
@@ -913,7 +1022,12 @@ impl DeviceVisits {
             self.doubted_at = now;
         }
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
-        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.longest_rest);
+        let longest_rest = match self.found {
+            Found { is_pending: true, .. } => PENDING_REST,
+            Found { is_polled: true, .. } => DeviceTiming::RETRY_AFTER.min(self.timing.visit_interval()),
+            _ => self.timing.visit_interval(),
+        };
+        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(longest_rest);
         let renewal =
             Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
@@ -924,20 +1038,20 @@ impl DeviceVisits {
 
     /// Holds what this visit has measured against the setpoint. That of the visit which writes it begins the count.
     fn judge_delivery(&mut self, state: DeviceState, now: Instant) -> Option<Miss> {
-        let told = match self.goal {
+        let (goal, steps) = (self.goal(), self.found.resolution);
+        let proved_mw = match goal {
             _ if state != DeviceState::Following => None,
-            Goal::Hold(_, setpoint) => {
-                let values = Values::of(setpoint, self.capped(setpoint.told_p()), self.resolution);
-                let shed_mw = self.shed_read.filter(|&mw| self.shedding.gives_way(values.p, mw));
-                Some(Told { values, proved_mw: setpoint.p, shed_mw })
-            }
+            Goal::Hold(_, setpoint) => Some(setpoint.p),
             // Its real power may be a lifted cap.
-            Goal::Keep(values) if self.device.control == ControlMode::Curve => {
-                Some(Told { values, proved_mw: 0.0, shed_mw: None })
-            }
-            Goal::Keep(values) => Some(Told { values, proved_mw: values.p, shed_mw: None }),
+            Goal::Keep(_) if self.device.control == ControlMode::Curve => Some(0.0),
+            Goal::Keep(values) => Some(values.p),
             Goal::Adopt | Goal::Leave | Goal::Release => None,
         };
+        let told = proved_mw.zip(goal.values(None, steps)).map(|(proved_mw, own)| {
+            let p = self.restrained.cap().and_then(|cap| cap.replace(own.p, steps.p)).unwrap_or(own.p);
+            let shed_mw = self.adjusted.read.filter(|&mw| self.shedding.gives_way(p, mw));
+            Told { values: Values { p, ..own }, proved_mw, shed_mw }
+        });
         let (device, measured) = (&self.device, self.ability.measured);
         let had_missed = self.judge.delivery() == Delivery::Missed;
         let miss = self.judge.see(device, told, measured, now);
@@ -957,20 +1071,24 @@ impl DeviceVisits {
     /// A mode of its own counts only unless the measurements show it to be harmless.
     fn delivery_problem(&self, state: DeviceState, miss: Option<Miss>) -> Option<String> {
         let is_unverified = self.reporter.status.delivery == Some(Delivery::Unverified);
-        match (miss, self.conflict.clone()) {
+        match (miss, self.found.conflict.clone()) {
             (Some(miss), Some(conflict)) => Some(format!("{miss}: {conflict}")),
             (Some(miss), None) => Some(miss.to_string()),
             (None, conflict) => conflict.filter(|_| is_unverified && state == DeviceState::Following),
         }
     }
 
+    /// What it can do, whatever the orders are.
+    fn own_limits(&self) -> Capability {
+        self.ability.counted_on(&self.device, self.found.resolution.capability)
+    }
+
     fn counted_on(&self) -> Resolution {
-        let capability = self.ability.counted_on(&self.device, self.resolution.capability);
-        Resolution { capability: self.restrained.narrow(capability), ..self.resolution }
+        Resolution { capability: self.kept_cap().narrow(self.own_limits()), ..self.found.resolution }
     }
 
     fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {
-        let levels = self.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
+        let levels = self.found.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
         self.reporter.status.step_kw = levels.map(|levels| levels.step * KW_PER_MW);
         self.reporter.record.learnt = self.ability.learnt;
         self.reporter.tell(condition, turn.out);

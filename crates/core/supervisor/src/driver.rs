@@ -4,7 +4,7 @@
 //! The driver answers whose [`Claim`] the device has, and how long a setpoint [lasts](Contents::lasts) in it.
 
 use feederwide_model::{
-    Bridge, Corner, Curve, Instant, Levels, Position, Resolution, Session, Setpoint, Terminals,
+    Bridge, Corner, Curve, Instant, Levels, Position, Power, Resolution, Session, Setpoint, Terminals,
 };
 use serde::{Deserialize, Serialize};
 use std::iter::zip;
@@ -53,10 +53,11 @@ pub enum Change {
     /// Mark the device as this incarnation's. A setpoint that is in force stays so.
     Claim(Claim),
     /// Put this session's setpoint in force, under any cap that sheds, for as long as one [lasts](Contents::lasts).
-    /// Session 0 stands for an operator's order, which does not wait for the lease to be confirmed.
     Hold(Session, Setpoint, Option<f64>),
-    /// Hold the real power of this setpoint, which is in force, under another cap or under none. It lasts no longer for that.
-    Shed(Setpoint, Option<f64>),
+    /// The same for a power that keeps an operator's cap. It is of no session, and does not wait for the lease to be confirmed.
+    Park(Power),
+    /// Give the setpoint that is in force this real power, in MW, and set the fallback cap up beside it. That is no renewal.
+    Adjust(f64),
     /// Make the setpoint that is in force last from now.
     Renew,
     /// Go back to local control.
@@ -92,6 +93,21 @@ pub struct Reading {
     /// Whether that may be the cap, which a write would then change. A session's curve displaces only the fallback curve.
     #[serde(default)]
     pub lacks_cap: bool,
+    /// Whether a setpoint is in force, and is whole if the fallback cap is left aside.
+    #[serde(default)]
+    pub is_whole_but_for_cap: bool,
+    /// Whether it has yet to fetch the fallback that is set up for it.
+    #[serde(default)]
+    pub owes_fallback: bool,
+    /// The real power that the driver's controls hold it to or under, whether as a setpoint or as a cap.
+    #[serde(default)]
+    pub held_mw: Option<f64>,
+    /// An operator's cap on export, if a limit with other steps than its setpoints' keeps that.
+    #[serde(default)]
+    pub ceiling_mw: Option<f64>,
+    /// Whether it is a battery or a load that stays at no real power once nobody renews anything.
+    #[serde(default)]
+    pub rests_idle: bool,
     /// The most that it injects without a setpoint, as its registers show, if they show that.
     pub cap_mw: Option<f64>,
     /// The limit that it keeps to now, and also once nobody renews anything. Unlike that cap, it rises as a derating passes.
@@ -123,6 +139,12 @@ pub struct Reading {
     /// The change that such a device has yet to fetch or to confirm. Meanwhile the contents are in force, with the old values.
     #[serde(default)]
     pub pending: Option<Change>,
+    /// The real power of each control that such a device may have begun to follow since its last report.
+    #[serde(default)]
+    pub unconfirmed_mw: Vec<f64>,
+    /// Whether it may follow a session's setpoint, whatever values it has reported.
+    #[serde(default)]
+    pub may_follow_session: bool,
     /// What a later driver needs to know of it, and cannot ask it. It is kept in the device's record.
     #[serde(default)]
     pub memo: Option<Vec<u8>>,
@@ -172,6 +194,22 @@ impl Values {
     /// What registers must hold for `setpoint`, under any cap that sheds. Only the ends of its curve are rounded.
     pub fn of(setpoint: Setpoint, shed_mw: Option<f64>, resolution: Resolution) -> Self {
         Self { p: shed_mw.unwrap_or(setpoint.told_p()), curve: Some(resolution.round_ends(setpoint.curve())) }
+    }
+
+    /// Whether registers that hold these hold what is `wanted`.
+    pub(crate) fn are(self, wanted: Self, resolution: Resolution) -> bool {
+        let is_same = |levels: Option<Levels>, held: f64, wanted: f64| match levels {
+            Some(levels) => levels.count(wanted) == Some((held / levels.step).round()),
+            None => held == wanted,
+        };
+        let is_same_corner = |(held, wanted): (Corner, Corner)| {
+            (held.v_pu - wanted.v_pu).abs() < SAME_VOLTAGE_PU && is_same(resolution.q, held.q, wanted.q)
+        };
+        is_same(resolution.p, self.p, wanted.p)
+            && self
+                .curve
+                .zip(wanted.curve)
+                .is_none_or(|(held, wanted)| zip(held.0, wanted.0).all(is_same_corner))
     }
 }
 
@@ -233,11 +271,6 @@ impl Failure {
 }
 
 impl Reading {
-    /// Whether `change` is not to be written now, since the device has yet to take it. Caps that shed are written one at a time.
-    pub(crate) fn awaits(&self, change: Change) -> bool {
-        self.pending.is_some_and(|pending| pending == change || matches!(change, Change::Shed(..)))
-    }
-
     /// Whether all of `wanted` is in force.
     pub(crate) fn holds(&self, wanted: Values) -> bool {
         self.contents.is_whole && self.has_values(wanted)
@@ -245,18 +278,6 @@ impl Reading {
 
     /// Whether the registers have these values, in force or not.
     pub(crate) fn has_values(&self, wanted: Values) -> bool {
-        let is_same = |levels: Option<Levels>, held: f64, wanted: f64| match levels {
-            Some(levels) => levels.count(wanted) == Some((held / levels.step).round()),
-            None => held == wanted,
-        };
-        let is_same_corner = |(held, wanted): (Corner, Corner)| {
-            (held.v_pu - wanted.v_pu).abs() < SAME_VOLTAGE_PU && is_same(self.resolution.q, held.q, wanted.q)
-        };
-        let held = self.contents.values;
-        is_same(self.resolution.p, held.p, wanted.p)
-            && held
-                .curve
-                .zip(wanted.curve)
-                .is_none_or(|(held, wanted)| zip(held.0, wanted.0).all(is_same_corner))
+        self.contents.values.are(wanted, self.resolution)
     }
 }

@@ -46,7 +46,9 @@ pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
-use feederwide_model::{Device, DeviceTiming, Instant, Leeway, Overload, Setpoint, Stepper};
+use feederwide_model::{
+    Device, DeviceKind, DeviceTiming, Instant, Leeway, Overload, Setpoint, Site, Stepper, tolerance,
+};
 use lapse::Lapse;
 use std::time::Duration;
 use stepper::StepperVisits;
@@ -240,6 +242,13 @@ impl Supervisor {
             .iter_mut()
             .zip(leeways)
             .for_each(|(device, &leeway)| device.shedding.leeway = Some(leeway));
+    }
+
+    /// Takes the leeways that need no session, for the setpoints that it finds. Only a forecast says how little a load may draw.
+    pub fn allow_by_case(&mut self, site: &Site) {
+        let proved_pu = [site.v_min_pu - tolerance::VOLTAGE_PU, site.v_max_pu + tolerance::VOLTAGE_PU];
+        let most_mw = |device: &Device| if device.kind == DeviceKind::Flex { f64::MIN } else { 0.0 };
+        self.allow(&Vec::from_iter(site.devices.iter().map(|it| Leeway { proved_pu, most_mw: most_mw(it) })));
     }
 
     /// A session has found no setpoints that keep the limits, so the next may try what devices are only presumed to lack.

@@ -27,6 +27,11 @@ impl Restraint {
         }
     }
 
+    /// Whether the device gets no session's setpoint.
+    pub(crate) fn bars_setpoints(self) -> bool {
+        !matches!(self, Self::Cap(_))
+    }
+
     /// Whether it bounds the real power either way.
     pub fn has_bound(self) -> bool {
         self.cap().is_some_and(|cap| cap != Cap::default())
@@ -56,6 +61,11 @@ impl Cap {
             export_mw: least(self.export_mw, other.export_mw),
             import_mw: least(self.import_mw, other.import_mw),
         }
+    }
+
+    /// Whether this real power is within it.
+    pub fn allows(self, mw: f64) -> bool {
+        self.replace(mw, None).is_none()
     }
 
     fn clamp(self, mw: f64) -> f64 {

@@ -68,6 +68,10 @@ pub struct DeviceStatus {
     pub soc: Option<f64>,
     /// The real power that it is held to in place of its setpoint's, by shedding or by an order.
     pub shed_kw: Option<f64>,
+    /// The real power that its last reading showed it held to or under: by a setpoint, shedding, an order or its fallback cap.
+    /// It is absent if nothing of the node's holds it, or if it did not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_kw: Option<f64>,
     /// How it stands under an operator's orders, if it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<crate::OrderStatus>,
@@ -110,8 +114,6 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
-    /// While the cap in that is an order's: what it becomes as the order ends, which waits for no session.
-    pub lifted_cap_mw: Option<f64>,
     pub unordered: Unordered,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
@@ -128,7 +130,6 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             record: DeviceRecord::default(),
-            lifted_cap_mw: None,
             unordered: Unordered::default(),
             lingering: None,
             outlasts_wait: false,
@@ -148,7 +149,7 @@ impl Reporter {
         let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.unordered.ignores_cap);
         DeviceFacts {
             condition,
-            cap_mw: cap_mw.map(|mw| self.lifted_cap_mw.map_or(mw, |lifted_mw| lifted_mw.max(mw))),
+            cap_mw,
             limits,
             seen: seen.or(self.unordered.seen()),
             has_foreign_curve: self.record.has_foreign_curve,

@@ -16,7 +16,7 @@ pub struct Registers {
     /// It has been set up with its case's cap.
     pub cap_mw: Option<f64>,
     holder: Claim,
-    /// The last setpoint that was written, and the session that committed it.
+    /// The last setpoint that was written, and the session that committed it. Parking has 0.
     written: (Session, Setpoint),
     /// The real power that was written in place of the setpoint's.
     shed_mw: Option<f64>,
@@ -118,10 +118,8 @@ impl Registers {
                 (self.written, self.shed_mw, self.expiry) = ((session, setpoint), shed_mw, restarted)
             }
             // It is one register, which knows nothing of the setpoint that the writer takes to be in force.
-            Change::Shed(setpoint, shed_mw) => {
-                self.shed_mw =
-                    Some(shed_mw.unwrap_or(setpoint.told_p())).filter(|&p| p != self.written.1.told_p())
-            }
+            Change::Adjust(p) => self.shed_mw = Some(p).filter(|&p| p != self.written.1.told_p()),
+            Change::Park(power) => return self.write(now, Change::Hold(Session(0), power.into(), None)),
             Change::Renew => (self.bridge, self.expiry) = (None, restarted),
             Change::Release => (self.bridge, self.expiry) = (None, None),
             Change::Bridge(bridge) => (self.bridge, self.expiry) = (Some(bridge), restarted),

@@ -1,6 +1,7 @@
 //! A supervisor and a server in virtual time, with a client that is played in XML.
 
 mod changeover;
+mod orders;
 mod requests;
 
 use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
@@ -41,6 +42,8 @@ struct Rig {
     facts: DeviceFacts,
     memo: Option<Vec<u8>>,
     client_lag_s: i64,
+    /// How long the lease takes to be confirmed.
+    round_trip: Duration,
 }
 
 impl Rig {
@@ -70,6 +73,7 @@ impl Rig {
             facts: DeviceCondition::Unknown.into(),
             memo,
             client_lag_s: 0,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -187,7 +191,7 @@ impl Rig {
                 false => Terms {
                     change_until: now + seconds(5),
                     renew_until: now + seconds(5),
-                    confirmed_at: now,
+                    confirmed_at: Instant::default() + (now - Instant::default() - self.round_trip),
                     former_until: Some(Instant::default()),
                     ..Terms::RENEW_ONLY
                 },

@@ -20,7 +20,7 @@ fn mirror(mrid: u32, roles: &str, quantities: &[(u8, u8, u8, i64)]) -> String {
     )
 }
 
-fn subscription(resource: &str, uri: &str) -> String {
+pub fn subscription(resource: &str, uri: &str) -> String {
     format!(
         "<Subscription><subscribedResource>{resource}</subscribedResource><encoding>0</encoding><limit>9</limit>\
          <notificationURI>{uri}</notificationURI></Subscription>"

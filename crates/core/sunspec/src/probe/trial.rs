@@ -4,7 +4,7 @@ use super::{Dial, Findings, UNRATED_MVA, Verdict, Visit, kilo};
 use crate::Fault;
 use crate::connection::Snapshot;
 use crate::control::DISABLED;
-use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, DeviceTiming, Levels, Power, Session};
+use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, DeviceTiming, Levels, Power};
 use feederwide_supervisor::{Change, Claim, Reading, Request};
 use std::time::Duration;
 
@@ -85,7 +85,7 @@ async fn exercise(
     let told = setpoint(&device, before);
     let mut visit = Visit::begin(dial, device).await?;
     visit.write(Change::Claim(Claim(if device.has_timer() { 6 * RESPONSE_S } else { 0 }))).await?;
-    visit.write(Change::Hold(Session(0), told.into(), None)).await?;
+    visit.write(Change::Park(told)).await?;
     drop(visit);
     watch_response(dial, device, before, told, findings).await?;
     if device.has_timer() { let_run_out(dial, device, timer, findings).await } else { Ok(()) }

@@ -94,14 +94,14 @@ fn a_resting_cap_is_not_taken_for_a_setpoint_when_w_max_changes() {
 }
 
 #[test]
-#[should_panic(expected = "its cap is switched off")]
-fn known_issue_a_derating_below_the_cap_switches_that_off() {
+fn a_derating_below_the_cap_leaves_that_on_as_a_share_of_the_nameplate() {
     let rig = Rig::new();
     let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE });
     unit.visit(hold());
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 1000;
     unit.visit(Change::Fallback);
     assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 1, "its cap is switched off");
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT), 20);
 }
 
 /// One that refuses writes would be waited for without end.
@@ -116,9 +116,9 @@ fn a_resting_cap_is_not_taken_for_a_setpoint_under_a_deeper_derating() {
     rig.served().words[at(RATINGS, Model702::W_MAX)] = 1000;
     let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE });
     assert!(!unit.read().unwrap().contents.is_in_force, "it rests at its cap");
-    assert!(unit.read().unwrap().lacks_fallback);
+    assert!(!unit.read().unwrap().lacks_fallback);
     assert!(!unit.visit(Change::Fallback).lacks_fallback);
-    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 0);
+    assert_eq!([rig.word(Model704::W_MAX_LIM_PCT_ENA), rig.word(Model704::W_MAX_LIM_PCT)], [1, 20]);
 }
 
 /// The inverter refuses the new share, or is lost before it gets that.

@@ -1,24 +1,15 @@
 //! A supervisor and the driver together, at a device whose two timers run apart if a request stops between two writes.
 
+use crate::supervised::{Bench, TICK};
 use crate::*;
 use feederwide_controller::{Order, Ticket};
 use feederwide_model::DeviceTiming;
-use feederwide_supervisor::{Output, Supervisor, Terms};
+use feederwide_supervisor::Terms;
 
-const TICK: Duration = Duration::from_millis(50);
 const WRITE_TIME: Duration = Duration::from_millis(100);
-const LEASE: Duration = Duration::from_secs(5);
 
 /// A write that is under way, and then the release.
 const LONGEST_HALF: Duration = Duration::from_millis(350);
-
-struct Bench {
-    rig: Rig,
-    unit: Visits,
-    supervisor: Supervisor,
-    /// When the lease ends, and what the host may do from then on.
-    lease: (Instant, Terms),
-}
 
 /// Those of real and of reactive power.
 #[derive(Default)]
@@ -63,44 +54,13 @@ impl Bench {
         let (rig, read_only) = (Rig::new(), at(CONTROLS, Model704::W_SET_RVRT_REM));
         rig.served().rule = Box::new(move |span| takes_spans || !span.contains(&read_only));
         rig.served().timers = Some(Timers::default());
-        let mut bench = Self::starting_at(&rig);
+        let mut bench = Self::starting_at(&rig, DEVICE);
         let (session, setpoints) = (Session(1), vec![Some(setpoint())]);
         bench.supervisor.command(Ticket(0), &Order::Apply { session, setpoints, positions: Vec::new() }, &[]);
         bench.run(1.0);
         assert_eq!(rig.word(Model704::W_SET_ENA), 1);
         rig.served().write_time = WRITE_TIME;
         bench
-    }
-
-    fn starting_at(rig: &Rig) -> Self {
-        let supervisor = Supervisor::new(&[DEVICE], &[], DeviceTiming::default(), rig.now().instant);
-        Self {
-            rig: rig.clone(),
-            unit: rig.unit(DEVICE),
-            supervisor,
-            lease: (Instant::NEVER, Terms::RENEW_ONLY),
-        }
-    }
-
-    fn terms(&self, now: Instant) -> Terms {
-        let (end, afterwards) = self.lease;
-        if now >= end {
-            return afterwards;
-        }
-        let former_until = Some(Instant::default());
-        Terms { change_until: end.min(now + 2 * LEASE), confirmed_at: now, former_until, ..Terms::RENEW_ONLY }
-    }
-
-    fn run(&mut self, seconds: f64) {
-        let end = self.rig.now().instant + Duration::from_secs_f64(seconds);
-        while self.rig.now().instant < end {
-            let (now, mut outputs) = (self.rig.now().instant, Vec::new());
-            self.supervisor.poll(now, self.terms(now), &mut outputs);
-            match outputs.into_iter().find(|output| matches!(output, Output::Request(..))) {
-                Some(Output::Request(_, request)) => self.supervisor.on_answer(0, self.unit.answer(request)),
-                _ => self.rig.wait(TICK),
-            }
-        }
     }
 
     fn assert_no_half_lasts(mut self) {
@@ -115,7 +75,7 @@ fn a_renewal_in_which_the_other_timer_runs_out_is_taken_back_without_a_lease() {
     for down_ticks in 540..600 {
         let rig = Bench::following(true).rig;
         (0..down_ticks).for_each(|_| rig.wait(TICK));
-        Bench { lease: (Instant::default(), Terms::RENEW_ONLY), ..Bench::starting_at(&rig) }
+        Bench { lease: (Instant::default(), Terms::RENEW_ONLY), ..Bench::starting_at(&rig, DEVICE) }
             .assert_no_half_lasts();
     }
 }
@@ -144,7 +104,7 @@ fn a_successor_that_has_no_order_releases_the_half_that_it_finds() {
     let rig = Bench::following(true).rig;
     rig.put(CONTROLS, Model704::W_SET_ENA, 0);
     rig.served().write_time = Duration::ZERO;
-    Bench::starting_at(&rig).assert_no_half_lasts();
+    Bench::starting_at(&rig, DEVICE).assert_no_half_lasts();
 }
 
 #[test]
@@ -165,4 +125,13 @@ fn known_issue_real_power_outlasts_reactive_power_by_as_long_as_its_renewal_was_
     }
     bench.rig.wait(LONGEST_HALF);
     assert_eq!(bench.rig.word(Model704::W_SET_ENA), 0, "real power is left alone");
+}
+
+#[test]
+fn a_half_that_no_timer_ends_is_released_without_an_order() {
+    let rig = Rig::new();
+    rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 0);
+    rig.put(CONTROLS, Model704::VAR_SET_ENA, 1);
+    Bench::starting_at(&rig, Device { control: ControlMode::Untimed, ..DEVICE }).run(5.0);
+    assert_eq!(rig.word(Model704::VAR_SET_ENA), 0);
 }

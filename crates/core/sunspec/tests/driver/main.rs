@@ -12,6 +12,7 @@ mod orders;
 mod probe;
 mod rivals;
 mod states;
+mod supervised;
 mod writes;
 
 use feederwide_host::Now;

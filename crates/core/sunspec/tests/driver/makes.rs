@@ -169,7 +169,7 @@ fn a_limit_is_switched_off_and_on_only_for_an_inverter_that_does_not_heed_it() {
         rig.served().history.clear();
         for second in 0..10 {
             rig.put(measured, Model701::W, 9000 - second * fall_w);
-            assert!(unit.visit(Change::Shed(uncapped, Some(0.005))).contents.is_whole);
+            assert!(unit.visit(Change::Adjust(0.005)).contents.is_whole);
             rig.wait(Duration::from_secs(1));
         }
         let was_off =

@@ -1,7 +1,10 @@
 //! What an operator's cap does to a device's registers.
 
+use crate::supervised::Bench;
 use crate::*;
-use feederwide_supervisor::{Cap, Restraint};
+use feederwide_controller::{Order, Ticket};
+use feederwide_model::Overload;
+use feederwide_supervisor::{Cap, DeviceState, Restraint};
 
 pub fn export_cap(mw: f64) -> Option<Restraint> {
     Some(Restraint::Cap(Cap { export_mw: Some(mw), import_mw: None }))
@@ -18,5 +21,161 @@ fn the_limit_beside_a_setpoint_never_stands_above_an_order_s_cap() {
         assert!(reading.contents.is_whole && !reading.lacks_cap);
         assert_eq!([rig.word(Model704::W_MAX_LIM_PCT_ENA), rig.word(Model704::W_MAX_LIM_PCT)], [1, 40]);
         assert!(rig.served().history.iter().all(|words| words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] <= 40));
+    }
+}
+
+/// The least of `WSet` and the limit, in W, unless both are off.
+pub fn bound_w(words: &[u16]) -> Option<u16> {
+    let word = |point| words[point];
+    let set = (word(at(CONTROLS, Model704::W_SET_ENA)) == 1).then(|| word(at(CONTROLS, Model704::W_SET)));
+    let limit = word(at(CONTROLS, Model704::W_MAX_LIM_PCT)) * (word(at(RATINGS, Model702::W_MAX)) / 100);
+    set.into_iter().chain((word(at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)) == 1).then_some(limit)).min()
+}
+
+/// Of an inverter that is driven by `WSet`, or else by its limit.
+pub fn make(has_w_set: bool) -> Rig {
+    let rig = Rig::new();
+    rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 0);
+    rig.put(CONTROLS, Model704::W_SET_ENA, if has_w_set { 0 } else { ABSENT.into() });
+    rig
+}
+
+/// Every series of three of these, for every make: a session, a release, a tight and a loose cap, a hand-back, and a lifting.
+#[test]
+fn a_device_comes_to_what_is_wanted_and_then_gets_only_renewals() {
+    let capped = Device { fallback_mw: Some(0.003), ..DEVICE };
+    let others = [
+        Device { control: ControlMode::Untimed, ..DEVICE },
+        Device { control: ControlMode::Curve, ..capped },
+    ];
+    let inverters = [DEVICE, capped, Device { q_per_p: Some(0.0), ..capped }].into_iter().chain(others);
+    let makes = inverters.flat_map(|device| [(device, true), (device, false)]);
+    for (device, has_w_set) in
+        makes.chain([(BATTERY, true), (Device { q_per_p: Some(0.0), ..BATTERY }, true)])
+    {
+        for series in 0..6 * 6 * 6 {
+            let rig = make(has_w_set);
+            let mut bench = Bench::starting_at(&rig, device);
+            let (mut is_applied, mut cap_w, mut is_handed_back) = (false, None, false);
+            let steps = [series / 36, series / 6 % 6, series % 6];
+            for step in steps {
+                let former_w = cap_w;
+                rig.served().history.clear();
+                match step {
+                    0 => bench.apply(Power { p: 0.007, q: 0.001 }),
+                    1 => bench.supervisor.command(Ticket(0), &Order::Release, &[]),
+                    2 | 3 => (cap_w, is_handed_back) = (Some([2000, 5000][step - 2]), false),
+                    _ => (cap_w, is_handed_back) = (None, step == 4),
+                }
+                is_applied = step == 0 || (is_applied && step != 1);
+                let cap = cap_w.and_then(|watts: u16| export_cap(f64::from(watts) / 1e6));
+                bench.restrain(cap.or(is_handed_back.then_some(Restraint::HandBack)));
+                let unset_w = if device.kind == DeviceKind::Battery {
+                    cap_w.and(Some(0))
+                } else {
+                    device.fallback_mw.and(Some(3000))
+                };
+                let wanted_w = cap_w.into_iter().chain(if is_applied { Some(7000) } else { unset_w }).min();
+                let what = format!("{device:?}, {has_w_set}, {step} of {steps:?}: {:?}", bench.status());
+                assert_eq!(bound_w(&rig.served().words), wanted_w.filter(|_| !is_handed_back), "{what}");
+                if let Some(most_w) = former_w.zip(cap_w).map(|(former, new)| former.max(new)) {
+                    assert!(
+                        rig.served()
+                            .history
+                            .iter()
+                            .all(|words| bound_w(words).is_some_and(|watts| watts <= most_w)),
+                        "{what}"
+                    );
+                }
+                let settled = rig.served().words.clone();
+                rig.served().history.clear();
+                bench.run(9.0);
+                assert!(rig.served().history.iter().all(|words| *words == settled), "{what}");
+                assert_eq!(bench.status().failures, 0, "{what}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_battery_under_a_cap_reverts_to_no_power_until_the_cap_is_lifted() {
+    for (has_setpoint, is_restarted) in [(false, false), (false, true), (true, false)] {
+        let rig = Rig::new();
+        rig.put(CONTROLS, Model704::W_SET_RVRT, 900);
+        let mut bench = Bench::starting_at(&rig, BATTERY);
+        if has_setpoint {
+            bench.apply(setpoint());
+        }
+        bench.restrain(export_cap(0.0005));
+        assert_eq!([rig.word(Model704::W_SET_ENA_RVRT), rig.word(Model704::W_SET_RVRT)], [1, 0]);
+        assert!(bench.status().order.unwrap().is_lasting);
+        if is_restarted {
+            rig.put(CONTROLS, Model704::VAR_SET_ENA, 0);
+            bench = Bench::starting_at(&rig, BATTERY);
+        }
+        bench.restrain(None);
+        assert_eq!(
+            [rig.word(Model704::W_SET_ENA_RVRT), rig.word(Model704::W_SET_ENA)],
+            [0, has_setpoint.into()]
+        );
+    }
+}
+
+/// Tells it for a minute of a line that exports too much.
+fn overload(bench: &mut Bench) {
+    for _ in 0..60 {
+        let measured_at = bench.rig.now().instant;
+        let expires = measured_at + Duration::from_secs(5);
+        bench.supervisor.shed(Overload { share: 0.05, is_import: false, measured_at, expires });
+        bench.run(1.0);
+    }
+}
+
+#[test]
+fn shedding_never_switches_off_the_only_limit_that_keeps_an_order() {
+    let (rig, _, controls) = Rig::of_model_123();
+    rig.put(rig.add(701, 153), Model701::W, 9000);
+    let mut bench = Bench::starting_at(&rig, CURVED);
+    bench.restrain(export_cap(0.005));
+    bench.apply(Power { p: 0.005, q: 0.001 });
+    rig.served().history.clear();
+    overload(&mut bench);
+    assert_eq!(bench.status().shed_kw, Some(0.0));
+    assert!(rig.served().history.iter().all(|words| words[at(controls, Model123::W_MAX_LIM_ENA)] == 1));
+}
+
+#[test]
+fn a_setpoint_that_was_found_is_shed_or_capped_and_comes_back_no_higher() {
+    let rig = Rig::new();
+    Bench::starting_at(&rig, CURVED).apply(Setpoint { cap: Some(0.008), ..setpoint() });
+    let mut bench = Bench::starting_at(&rig, CURVED);
+    overload(&mut bench);
+    assert_eq!(rig.word(Model704::W_SET), 0);
+    bench.run(120.0);
+    assert_eq!(rig.word(Model704::W_SET), 8000);
+    for (restraint, watts) in [(export_cap(0.002), 2000), (None, 8000)] {
+        bench.restrain(restraint);
+        assert_eq!(bound_w(&rig.served().words), Some(watts));
+        assert_eq!(bench.status().state, DeviceState::Following);
+    }
+}
+
+#[test]
+fn a_setpoint_in_per_cent_is_held_on_the_next_step_down_when_w_max_changes() {
+    for is_restarted in [false, true] {
+        let rig = make(false);
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.apply(Power { p: 0.005, q: 0.001 });
+        if is_restarted {
+            bench = Bench::starting_at(&rig, DEVICE);
+            bench.run(1.0);
+        }
+        for (w_max, watts) in [(9700, 4947), (10_000, 5000)] {
+            rig.put(RATINGS, Model702::W_MAX, w_max);
+            bench.run(10.0);
+            let status = bench.status();
+            assert_eq!((bound_w(&rig.served().words), status.state), (Some(watts), DeviceState::Following));
+            assert_eq!(status.problem.is_some(), watts < 5000);
+        }
     }
 }

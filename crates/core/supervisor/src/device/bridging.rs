@@ -30,13 +30,13 @@ impl DeviceVisits {
     }
 
     fn bridge_to(&self, next: Setpoint) -> Option<Bridge> {
-        let Goal::Hold(_, held) = self.goal else { return None };
+        let Goal::Hold(_, held) = self.goal() else { return None };
         if self.progress != Progress::Held || self.lasts.is_none() || !self.lapse.is_as_configured() {
             return None;
         }
         let Bridge { cap_mw, q } = Bridge::between(&self.device, held, next);
-        let cap_mw = cap_mw.map(|cap_mw| self.shed_read.map_or(cap_mw, |shed_mw| shed_mw.min(cap_mw)));
-        if self.reading_time <= QUICK_READING && !self.has_refused_bridge {
+        let cap_mw = cap_mw.map(|cap_mw| self.adjusted.read.map_or(cap_mw, |shed_mw| shed_mw.min(cap_mw)));
+        if self.found.reading_time <= QUICK_READING && !self.has_refused_bridge {
             return Some(Bridge { cap_mw, q });
         }
         // Absorbing is what makes room for its sun, and only the slow fallback curve would keep that up.

@@ -24,9 +24,10 @@ impl DeviceVisits {
         let Some(before) = self.permit.contents().filter(|_| writes != Writes::None) else { return };
         let curve = match change {
             _ if before.values.curve.is_none() || !self.device.has_timer() => return,
-            Change::Hold(_, setpoint, _) => Values::of(setpoint, None, self.resolution).curve,
+            Change::Hold(_, setpoint, _) => Values::of(setpoint, None, self.found.resolution).curve,
+            Change::Park(power) => Values::of(power.into(), None, self.found.resolution).curve,
             Change::Renew | Change::Release | Change::Bridge(_) => before.values.curve,
-            Change::Claim(_) | Change::Shed(..) | Change::Fallback | Change::Rehearse(_) => return,
+            Change::Claim(_) | Change::Adjust(_) | Change::Fallback | Change::Rehearse(_) => return,
         };
         let until = now + self.timing.write_delay + self.timer().longest_hold();
         self.unfinished = Some(Unfinished { holder: before.holder, curve, until });
@@ -34,10 +35,10 @@ impl DeviceVisits {
 
     /// `done` is the write that `reading` came from.
     pub(super) fn note_finished(&mut self, reading: &Reading, done: Option<Change>) {
-        let found = reading.contents;
+        let (found, is_driven) = (reading.contents, self.found.is_driven);
         self.unfinished.take_if(|&mut Unfinished { holder, curve, .. }| {
-            matches!(done, Some(Change::Hold(..) | Change::Renew | Change::Bridge(_)))
-                || !found.is_in_force
+            matches!(done, Some(Change::Hold(..) | Change::Park(_) | Change::Renew | Change::Bridge(_)))
+                || !is_driven
                 || found.holder != holder
                 || !reading.has_values(Values { curve, ..found.values })
         });

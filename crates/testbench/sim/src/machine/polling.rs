@@ -5,7 +5,7 @@
 
 use super::Machine;
 use crate::engine::{EventQueue, Input};
-use feederwide_csip::{EndDevice, Offer, Report, Setup, UNVISITED};
+use feederwide_csip::{EndDevice, Offer, Purpose, Report, Setup, UNVISITED};
 use feederwide_host::Asker;
 use feederwide_model::{DeviceId, HostId, Instant};
 use feederwide_plant::Registers;
@@ -59,9 +59,13 @@ impl PollingClient {
         }
         self.following = Some(offer);
         write(Change::Claim(Claim(left_s)));
-        write(offer.order.map_or(Change::Release, |(session, setpoint)| {
-            Change::Hold(session, setpoint, Some(offer.power.p).filter(|&p| p != setpoint.told_p()))
-        }));
+        write(match offer.purpose {
+            Purpose::Setpoint(session, setpoint) => {
+                Change::Hold(session, setpoint, Some(offer.power.p).filter(|&p| p != setpoint.told_p()))
+            }
+            Purpose::Parking => Change::Park(offer.power),
+            Purpose::Cover => Change::Release,
+        });
         Some(Report::Started)
     }
 }

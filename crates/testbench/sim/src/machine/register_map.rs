@@ -74,8 +74,8 @@ pub(super) struct RegisterMap {
     /// The last order whose values were written, and whether a cap that sheds stands in the place of its real power.
     order: (Session, Setpoint),
     is_shedding: bool,
-    /// The last session whose values were written.
-    session: Session,
+    /// The last of those that was no parking, which has session 0.
+    of_session: (Session, Setpoint),
     /// Whether the real power was last written for an operator's cap.
     is_capped: bool,
     /// Whether a bridge has been written since the last setpoint.
@@ -118,6 +118,8 @@ enum Reversion {
         enable: usize,
         value: usize,
     },
+    /// It stays on at 0 if this switch is on, and otherwise goes off. Nothing gives it another value to revert to.
+    IdleIf(usize),
     /// It is a limit that no timer ends. With this many counts it keeps the device's fallback cap, and no setpoint.
     RestsAt(i32),
     /// It adopts a stored curve. Model 705 begins here.
@@ -173,7 +175,7 @@ impl RegisterMap {
             measured: (0, 10_f64.powi(i32::from(watts.1) - 6)),
             order: Default::default(),
             is_shedding: false,
-            session: Session(0),
+            of_session: Default::default(),
             is_capped: false,
             is_bridging: false,
             has_bridged_limit: false,
@@ -274,7 +276,7 @@ impl RegisterMap {
         if lacks_w_set {
             self.put(at(model, M::W_SET_ENA), 0xffff);
         } else {
-            self.add_function(Role::Real, watts, step, Reversion::Off);
+            self.add_function(Role::Real, watts, step, Reversion::IdleIf(at(model, M::W_SET_ENA_RVRT).start));
         }
         let role = if lacks_w_set { Role::Real } else { Role::Cap };
         self.add_function(role, limit, full_mw / FULL_COUNTS, Reversion::To { enable, value });
@@ -391,24 +393,28 @@ impl RegisterMap {
             self.has_bridged_limit = matches!(request, Request::Write { change: Change::Bridge(_), .. });
         }
         if span.contains(&self.functions[0].value.start) {
-            self.is_capped = matches!(request, Request::Write { change: Change::Hold(Session(0), ..), .. });
+            self.is_capped = matches!(request, Request::Write { change: Change::Park(_), .. });
         }
-        match request {
-            Request::Write { change: Change::Hold(session, setpoint, shed_mw), .. } => {
-                self.session = if session == Session(0) { self.session } else { session };
+        let change = match request {
+            Request::Write { change: Change::Park(power), .. } => {
+                Some(Change::Hold(Session(0), power.into(), None))
+            }
+            Request::Write { change, .. } => Some(change),
+            Request::Read | Request::Step { .. } => None,
+        };
+        match change {
+            Some(Change::Hold(session, setpoint, shed_mw)) => {
+                self.of_session = if session == Session(0) { self.of_session } else { (session, setpoint) };
                 self.is_bridging &= !self.holds_setpoint();
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
                 let is_cap_left = is_cap_left || (self.is_capped && session != Session(0));
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
             }
-            Request::Write { change: Change::Shed(setpoint, _), .. } => {
+            Some(Change::Adjust(_)) => {
                 // Another host may have parked it at just the values that this setpoint had been lowered to.
-                if self.order.0 == Session(0) && self.order.1 != setpoint {
-                    self.order = (self.session, setpoint);
-                }
-                self.is_shedding = true
+                (self.order, self.is_shedding) = (self.of_session, true)
             }
-            Request::Write { change: Change::Bridge(_), .. } => self.is_bridging = true,
+            Some(Change::Bridge(_)) => self.is_bridging = true,
             _ => {}
         }
         self.note_mode(Mode::Local);
@@ -427,7 +433,11 @@ impl RegisterMap {
             }
             let (own_enable, own_value) = (function.enable, function.value.start);
             match function.reversion {
-                Reversion::Off | Reversion::RestsAt(_) => self.words[own_enable] = 0,
+                Reversion::IdleIf(enable) if self.words[enable] == 1 => {
+                    function.has_reverted = true;
+                    self.words[function.value.clone()].fill(0)
+                }
+                Reversion::Off | Reversion::IdleIf(_) | Reversion::RestsAt(_) => self.words[own_enable] = 0,
                 Reversion::To { enable, value } => {
                     function.has_reverted = true;
                     (self.words[own_enable], self.words[own_value]) = (self.words[enable], self.words[value])
@@ -442,6 +452,7 @@ impl RegisterMap {
     fn in_force(&self, function: &Function) -> Option<f64> {
         let is_at_rest = match function.reversion {
             Reversion::Off => false,
+            Reversion::IdleIf(enable) => self.words[enable] == 1 && function.has_reverted,
             Reversion::RestsAt(counts) => self.get(&function.value) == counts,
             Reversion::To { enable, value } => {
                 (self.words[enable] == 1 || function.has_reverted)
@@ -462,7 +473,7 @@ impl RegisterMap {
     fn holds_setpoint(&self) -> bool {
         self.functions.iter().any(|function| {
             self.in_force(function).is_some_and(|value| match function.reversion {
-                Reversion::Off | Reversion::RestsAt(_) => true,
+                Reversion::Off | Reversion::IdleIf(_) | Reversion::RestsAt(_) => true,
                 Reversion::To { .. } => {
                     function.role == Role::Real && value <= self.rating_mw - function.step
                 }

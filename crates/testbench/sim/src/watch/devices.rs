@@ -65,7 +65,10 @@ impl<'a> Devices<'a> {
                 }
             }
             &HostEvent::Shed(device, Some(shed_mw)) if !self.gives_way(device, shed_mw) => {
-                let what = "had a device shed to a power on the wrong side of its setpoint".into();
+                let what = format!(
+                    "had a device shed to {shed_mw} MW, on the wrong side of its setpoint of {} MW",
+                    self.told_mw[device]
+                );
                 return Err((Promise::Converged, self.holding[device].unwrap_or_default(), what));
             }
             _ => {}

@@ -3,7 +3,7 @@
 use super::Violation;
 use crate::log::{Entry, HostEvent};
 use feederwide_grid::Network;
-use feederwide_model::{Session, Setpoint};
+use feederwide_model::{Power, Session};
 use feederwide_plant::Mode;
 use feederwide_record::{OrderedCap, Promise};
 use feederwide_supervisor::Change;
@@ -17,7 +17,6 @@ pub(crate) struct OrderWatch<'a> {
 
 #[derive(Clone, Copy, Default)]
 struct Device {
-    held: Option<(Session, Setpoint)>,
     bound_mw: Option<f64>,
     since_s: f64,
 }
@@ -27,28 +26,19 @@ impl<'a> OrderWatch<'a> {
         Self { network, order, devices: vec![Device::default(); network.devices().len()] }
     }
 
-    /// What an order writes belongs to no session. So this also turns it into the setpoint that it has only lowered, or else into a release.
+    /// Parking belongs to no session, so this also turns it into a release.
     pub fn see(&mut self, entry: &mut Entry) -> Result<(), Violation> {
         match &mut entry.what {
-            HostEvent::Device(index, mode) => {
-                let device = &mut self.devices[*index];
-                let before = device.held.take();
-                if let Mode::Setpoint(session, setpoint) = *mode {
-                    let lowered = before.filter(|&(_, before)| session == Session(0) && before == setpoint);
-                    let session = lowered.map_or(session, |(session, _)| session);
-                    device.held = Some((session, setpoint));
-                    *mode =
-                        if session == Session(0) { Mode::Local } else { Mode::Setpoint(session, setpoint) };
-                }
-            }
+            HostEvent::Device(_, mode @ Mode::Setpoint(Session(0), _)) => *mode = Mode::Local,
             &mut HostEvent::Bound(index, mw) => self.advance(index, entry.at.as_secs_f64()).bound_mw = mw,
             HostEvent::WroteUnderOrder(id, change) if self.order.devices.contains(id) => {
                 let device =
                     &self.network.devices()[self.network.device_index(*id).expect("it is of the case")].1;
                 let keeps_cap = match **change {
-                    Change::Hold(_, setpoint, shed_mw) | Change::Shed(setpoint, shed_mw) => {
+                    Change::Hold(_, setpoint, shed_mw) => {
                         self.order.allows(device, shed_mw.unwrap_or(setpoint.told_p()))
                     }
+                    Change::Park(Power { p, .. }) | Change::Adjust(p) => self.order.allows(device, p),
                     Change::Release | Change::Bridge(_) => false,
                     _ => true,
                 };

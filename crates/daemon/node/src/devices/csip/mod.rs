@@ -154,7 +154,7 @@ impl Visits {
         })?;
         if let Request::Write { change, until, .. } = &mut request {
             let (permission, since) = (&extension.permission, clock::now());
-            let is_setpoint = matches!(change, Change::Hold(session, ..) if session.0 > 0);
+            let is_setpoint = matches!(change, Change::Hold(..));
             while is_setpoint
                 && clock::now() < permission.or(*until)
                 && !permission.is_confirmed(since, *until, clock::now())

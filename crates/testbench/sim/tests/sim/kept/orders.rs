@@ -26,10 +26,8 @@ passes! {
     a_silent_inverter_is_not_proved_at_a_cap_that_may_be_lifted: "proved-on-an-order", 70 s, Field, 944_040_014, 2 machines, 20 ms;
     an_untimed_inverter_s_fallback_cap_is_not_taken_for_a_tighter_order: "untimed-without-a-lease", 300 s, Bursty, 945_050_022, 10 machines, 20 ms;
     an_untimed_inverter_does_not_pass_through_its_cap: "untimed-under-a-cap", 150 s, Field, 944_050_063, 4 machines, 20 ms;
-    #[should_panic(expected = "not held to its cap")]
-    known_issue_a_cap_lapses_for_a_second_in_a_move_beside_a_stopped_clock: "cap-through-a-move", 150 s, Field, 946_010_045, 3 machines, 20 ms;
+    a_cap_holds_through_a_move_beside_a_stopped_clock: "cap-through-a-move", 150 s, Field, 946_010_045, 3 machines, 20 ms;
     a_session_under_a_cap_is_within_its_tolerance: "dear-under-a-cap", 70 s, Field, 946_040_215, 3 machines, 20 ms;
     a_bus_that_is_switched_out_releases_its_slow_devices_in_time: "slow-release-when-switched-out", 150 s, Bursty, 946_040_211, 9 machines, 20 ms;
-    #[should_panic(expected = "gave orders next to")]
-    known_issue_a_limit_of_100_per_cent_passes_for_an_untimed_inverter_s_setpoint: "limit-left-on", 70 s, Field, 947_050_189, 21 machines, 20 ms;
+    a_lifting_leaves_no_limit_on_in_an_untimed_inverter: "limit-left-on", 70 s, Field, 947_050_189, 21 machines, 20 ms;
 }
