@@ -518,7 +518,9 @@ impl RegisterMap {
 
     /// As [`Registers::shed_mw`](feederwide_plant::Registers::shed_mw).
     pub fn shed_mw(&self) -> Option<f64> {
-        let is_other = |p: &f64| (p - self.order.1.told_p()).abs() > 1e-3 * tolerance::DEVICE_MW;
+        // Halfway through another order, it still holds the former.
+        let held = if let Mode::Setpoint(_, held) = self.mode { held } else { self.order.1 };
+        let is_other = |p: &f64| (p - held.told_p()).abs() > 1e-3 * tolerance::DEVICE_MW;
         self.value_of(Role::Real).filter(|_| self.is_shedding).filter(is_other)
     }
 
