@@ -455,7 +455,8 @@ fn a_scale_factor_that_changes_after_the_vote_is_an_error_until_the_next_session
     let (rig, first) = Rig::pair(4);
     assert!(first[0].q.unwrap() % 1.0 != 0.0, "the new steps could express it: {first:?}");
     rig.inverters.set_mood(0, "coarse");
-    rig.wait_for_problem(0, "lapsed", "VarSet cannot express");
+    rig.wait_for_problem(0, "following", "its steps have changed");
+    assert_eq!(rig.inverters.look()[0].q, first[0].q.map(f64::trunc));
     assert!(rig.bus_of(0)["proof_void"].is_string());
     assert_eq!(rig.run_session(2)[0].q.unwrap() % 1.0, 0.0);
 }

@@ -592,6 +592,7 @@ components:
             overrides_setpoint: { type: boolean }
         soc: { type: number, description: "A battery's state of charge at the last visit, from 0 to 1." }
         shed_kw: { type: [number, "null"], description: "The real power that it is held to in place of its setpoint's, because a line is overloaded or its voltage is at a limit." }
+        held_kw: { type: number, description: "The real power that its last reading showed it held to or under: by a setpoint, shedding, an order or its fallback cap. Absent if nothing of the node's holds it, or if it did not answer." }
         kept_kw: { type: number, description: "The real power, or the cap on it, of a setpoint that it had when its bus started, and still follows." }
         was_found_following: { type: boolean, description: "Whether it had a setpoint when its bus started, and has had no order since. The proof is then void once it does not follow that." }
         drops_idle_connections: { type: [boolean, "null"], description: "Whether it closes an idle connection, once that has been tested. If not, a paused virtual machine can make a late write." }
