@@ -17,7 +17,7 @@ Only the chosen column was built.
 | Where was it first kept? | In `DeviceRecord`, which is already saved and copied to standbys. A home that returns gets it before it takes its buses back. | A slot of its own, with a second way of copying. |
 | How do copies combine? | By number, with the earliest end. Lifting is an end in 1970. | The newest whole list wins: two operators would erase each other's orders. |
 | How do sessions learn of it? | It narrows the `Capability` that the supervisor tells. The controller, the solver and the certificate are unchanged. | A field in the forecast, which a client of one's own would omit. |
-| What does a device do without a setpoint? | It is *parked* by a hold of session 0, and its reading is shown to the rest of the supervisor as released. | Lowering only the fallback cap. Batteries, loads and model 123 have none, and would jump at each changeover. |
+| What does a device do without a setpoint? | It is *parked* by `Change::Park`, and counts as released. | Lowering only the fallback cap. Batteries, loads and model 123 have none, and would jump at each changeover. |
 | Does a write need the lease? | No, only the right to renew. | With the lease, a host whose only neighbour is dark could not obey. |
 | How is a device handed back? | The driver is given a device without cap or curve, and its existing removal of leftovers does the rest. | Writes of its own for each model. |
 
@@ -137,3 +137,16 @@ With `--poll-s 5`, 56 of 160 seeds from 946060000 apply a commit late, and none 
 
 In 946040211, which needs no order, a switched-out bus's release stops after its first write, and is begun again 10.3 s later, just after the check's limit.
 The likely cause is that the host's own reload interrupts it. The changed device then needs the lease to be confirmed, which the authority that is left from before a reload never is. So it waits for the second release. That is inferred from the times, and no mend has been tried.
+
+## One function says what a device should hold
+
+**Problem.** Parking was a setpoint of session 0. Readings were edited to hide it, orders overwrote the controller's goal, and two functions wrote. Each new driver or order met that disguise in another way.
+
+**Choice.** `Wanted::of` computes it from the goal, the orders, shedding and the present steps. `Change::Park` parks, and `Change::Adjust` moves the real power and the fallback cap of a setpoint in force.
+Drivers report what may be in force without having been confirmed. The lease, the marks and the lapse are as they were. No other design was built.
+
+| `sweep --orders`, from seed 0 | failing before | after |
+| --- | --- | --- |
+| `--poll-s 5` | 11 of 40 | 0 |
+
+**A wrong turn.** A battery's `WSet` with a revert value was first switched on like a limit, at its resting value. Two of 60 seeds showed that as a second setpoint, so its value goes first.
