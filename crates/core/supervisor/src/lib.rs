@@ -133,6 +133,7 @@ impl Supervisor {
     /// these timings.
     pub fn set_moved(&mut self, position: usize, former: DeviceTiming) {
         self.devices[position].set_moved(former);
+        self.devices[position].lapse.note_timer(former.revert);
     }
 
     /// A commit has shown that host to have left it.

@@ -209,3 +209,17 @@ fn a_host_without_a_driver_waits_out_only_devices_that_have_timers() {
         assert_eq!(bench.is_confirmed, other.has_timer());
     }
 }
+
+#[test]
+fn a_silent_device_lingers_by_the_longer_timer_of_an_earlier_bundle() {
+    let mut bench = Bench::following(INVERTER, 180);
+    bench.supervisor = Supervisor::new(&[INVERTER], &[], DeviceTiming::default(), bench.now);
+    bench.coming = None;
+    bench
+        .supervisor
+        .set_moved(0, DeviceTiming { revert: Duration::from_secs(180), ..DeviceTiming::default() });
+    bench.run(140, silence);
+    assert!(bench.lingering.is_some());
+    bench.run(100, silence);
+    assert_eq!(bench.lingering, None);
+}

@@ -99,3 +99,28 @@ impl<'a> Ranges<'a> {
         Err((Promise::Converged, session, what))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_grid::generate::{Recipe, generate};
+    use feederwide_model::{DeviceKind, DeviceRange, Power};
+
+    #[test]
+    fn a_silent_device_is_found_outside_its_range_with_or_without_a_setpoint() {
+        let case = generate(&Recipe { buses: 30, depth: 5, sessions: 1, ..Recipe::default() }).unwrap();
+        let plant =
+            case.network().devices().iter().position(|(_, one)| one.kind == DeviceKind::Solar).unwrap();
+        let is_found = |mode, most_mw| {
+            let mut watch = Ranges::new(case.network());
+            watch.states[plant].0 = mode;
+            let forecast = DeviceRange { p_ref: 0.002, p_min: 0.0, p_max: 0.0 };
+            let range = InjectionRange { p_mw: [0.0, most_mw], ..InjectionRange::default() };
+            let one = LeftOut { device: 0, forecast, range, is_assumed: false };
+            watch.check(Session(2), plant, &one, true).is_err()
+        };
+        let holding = Mode::Setpoint(Session(1), Power { p: 0.001, q: 0.0 }.into());
+        assert!(is_found(holding, 0.0005) && is_found(Mode::Fallback, 0.001));
+        assert!(!is_found(holding, 0.001) && !is_found(Mode::Fallback, 0.002));
+    }
+}
