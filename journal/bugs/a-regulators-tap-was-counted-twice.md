@@ -6,6 +6,8 @@ Found by judging commits on real processes by a separate power flow.
 
 **Cause.** Both were applied, and nothing compared the row with the steppers.
 
-**Fix.** A case and a node refuse such a `tap_pu`. A roster does not list steppers, so `publish` learns of it from the node. A bus may really have a second capacitor, so that is left alone.
+**Fix.** `check` and a node refuse such a `tap_pu`. A roster does not list steppers, so `publish` learns of it from the node. A bus may really have a second capacitor, so that is left alone.
+
+**What failed.** At first reading a case refused it too, and so did the controller. Stored cases must open, and the sweeps draw both taps on one phase, as two regulators in a row.
 
 **Tests.** `a_forecast_cannot_give_the_tap_of_a_commanded_regulator`.

@@ -51,6 +51,7 @@ may fail as inexact. Set its `i_max_pu`, or let `feederwide change CASE --rate-r
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
     let case = read(&args.case)?;
+    case.check_taps(&args.case)?;
     if let Some(list) = &args.hosts {
         let division = crate::hosts::read(list).and_then(|hosts| Division::new(&case, hosts));
         let division = division.and_then(|it| if args.failover { it.with_standbys() } else { Ok(it) });

@@ -297,8 +297,7 @@ impl Wiring {
     /// Checks that `part` fits this bus, beside the `earlier` parts of the same session. The text of an error
     /// follows "bus 7 ".
     pub fn check_load(&self, part: &PhaseLoad, earlier: &[PhaseLoad]) -> Result<(), String> {
-        part.check(&self.phases, self.branch.is_none(), earlier)?;
-        self.check_tap(part)
+        part.check(&self.phases, self.branch.is_none(), earlier)
     }
 
     /// Refuses a `part` that moves a commanded regulator's phase, since the two taps would multiply.

@@ -161,7 +161,7 @@ fn a_forecast_cannot_give_the_tap_of_a_commanded_regulator() {
         ] {
             fs::write(folder.path().join(format!("{name}.csv")), format!("{text}\n")).unwrap();
         }
-        Case::read(folder.path()).map(drop).map_err(|error| error.to_string())
+        Case::read(folder.path()).unwrap().check_taps(folder.path()).map_err(|error| error.to_string())
     };
     assert_eq!([read(""), read("1")], [Ok(()), Ok(())]);
     assert!(read("1.05").unwrap_err().contains("tap_pu"));

@@ -3,7 +3,7 @@
 use super::phases::read_connection;
 use super::read::find_bus;
 use super::write::{number, row, write_if_any};
-use super::{Case, DEVICES, Layout};
+use super::{Case, DEVICES, FORECAST, Layout};
 use crate::BusSpec;
 use crate::table::{Cell, InputError, Table};
 use feederwide_model::{DeviceId, KW_PER_MW, Position, Stepper, StepperKind};
@@ -58,6 +58,20 @@ pub(super) fn read(folder: &Path, specs: &mut [BusSpec]) -> Result<(), InputErro
 }
 
 impl Case {
+    /// Refuses a session that gives the tap of a commanded regulator, as a node does. Such a case can still be read, and mended.
+    pub fn check_taps(&self, folder: &Path) -> Result<(), InputError> {
+        for session in self.sessions() {
+            for (&bus, parts) in &self.conditions(session).phase_loads {
+                let site = &self.sites()[bus];
+                if let Some(why) = parts.iter().find_map(|part| site.wiring.as_ref()?.check_tap(part).err()) {
+                    let problem = format!("session {session}: bus {} {why}", site.bus);
+                    return Err(InputError::in_file(&folder.join(FORECAST.0), problem));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The same case without steppers, and with their equipment fixed in these positions, or else where it starts.
     pub fn with_steppers_fixed(self, positions: &BTreeMap<DeviceId, Position>) -> Self {
         let network = self.network.clone();
