@@ -168,7 +168,10 @@ fn move_from_a_host_with_a_long_timer(is_timer_in_its_bundle: bool) {
     fleet.run_for(10);
     fleet.run_session(2);
     fleet.run_for(180);
-    assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(2)], vec![None]));
+    assert_eq!((fleet.held(0..3), fleet.held([3, 4])), (vec![Some(2)], vec![None]), "bus 3 is a buffer");
+    fleet.run_for(180);
+    fleet.run_session(3);
+    assert_eq!((fleet.held(0..4), fleet.held([4])), (vec![Some(3)], vec![None]));
 }
 
 #[test]
