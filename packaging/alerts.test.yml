@@ -29,6 +29,10 @@ tests:
     input_series:
       - { series: 'feederwide_uptime_seconds{job="feederwide", instance="a"}', values: 0+60x20 }
       - { series: 'feederwide_session{job="feederwide", instance="a"}', values: 1x4 2x15 }
+      # This host is switched out.
+      - { series: 'feederwide_uptime_seconds{job="feederwide", instance="b"}', values: 0+60x20 }
+      - { series: 'feederwide_session{job="feederwide", instance="b"}', values: 0+0x20 }
+      - { series: 'feederwide_buses{job="feederwide", instance="b", phase="applied"}', values: 0+0x20 }
     alert_rule_test:
       - eval_time: 18m
         alertname: ForecastsMissing

@@ -96,7 +96,7 @@ groups:
         annotations: { summary: "Some setpoints are more than three sessions old." }
 
       - alert: ForecastsMissing
-        expr: count by (job) (changes(feederwide_session[12m]) == 0 and feederwide_uptime_seconds > 720)
+        expr: count by (job) (changes(feederwide_session[12m]) == 0 and feederwide_uptime_seconds > 720 unless sum without (phase) (feederwide_buses) == 0)
         labels: { severity: page }
         annotations: { summary: "{{ $value }} nodes have had no forecast for two sessions." }
 

@@ -20,3 +20,15 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: page }
             exp_annotations: { summary: "a has issued no session for two periods." }
+
+  - name: A dead service pages
+    interval: 1m
+    input_series:
+      - { series: 'feederwide_service_active{instance="a"}', values: 1x4 stale }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ServiceDown, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: ServiceDown
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No copy of the service is at work." }

@@ -252,6 +252,7 @@ fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io
             Outcome::Unsupplied => {
                 covered.push(format!("{name} was not waited for, since its buses have no supply"))
             }
+            Outcome::Unreached(reason) => problems.push(format!("{name} did not answer: {reason}")),
             Outcome::Unanswered => problems.push(format!("{name} did not answer")),
         }
     }

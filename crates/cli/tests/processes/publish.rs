@@ -55,7 +55,7 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
 
     hosts[2].kill();
     let said = bench.exits(&format!("{} --wait-s 2", publish(&bench, 2)), 1);
-    assert!(said.contains(&format!("{} did not answer", hosts[2].name())), "{said}");
+    assert!(said.contains(&format!("{} did not answer: Connection refused", hosts[2].name())), "{said}");
 }
 
 #[test]

@@ -296,18 +296,20 @@ impl Client {
         self.post_noting(kind, json, until, drop).await
     }
 
-    /// The same, which also tells `note` of each answer by which the node says that it cannot judge the forecast yet.
+    /// The same, which also tells `note` of each answer by which the node says that it cannot judge the forecast yet,
+    /// and of each attempt that gets no answer.
     pub async fn post_noting(
         &self,
         kind: ForecastKind,
         json: &[u8],
         until: Instant,
-        note: impl Fn(String),
+        note: impl Fn(Result<String>),
     ) -> Option<(StatusCode, String)> {
         loop {
             match self.post_once(kind, json.to_vec()).await {
                 Ok(answer) if answer.0.is_success() || answer.0.is_client_error() => return Some(answer),
-                Ok((StatusCode::SERVICE_UNAVAILABLE, answer)) => note(answer),
+                Ok((StatusCode::SERVICE_UNAVAILABLE, answer)) => note(Ok(answer)),
+                Err(error) => note(Err(error)),
                 _ => {}
             }
             if Instant::now() >= until {

@@ -99,15 +99,21 @@ struct Post {
     body: Vec<u8>,
     /// A host that has answered is not asked again: it might take what it has refused as too early.
     answer: OnceCell<Outcome>,
-    /// Why it has last put off its answer.
-    put_off: Mutex<Option<String>>,
+    /// What is known of why it has given no answer yet.
+    put_off: Mutex<Option<Outcome>>,
 }
 
 impl Post {
     /// Posts until the host answers, unless that is too late.
     async fn deliver(&self, began: Instant, until: Instant) -> Option<Outcome> {
         let ask = async || {
-            let note = |answer: String| *self.put_off.lock().expect(NO_PANIC) = Some(error_in(answer));
+            let note = |answer: Result<String>| {
+                let mut known = self.put_off.lock().expect(NO_PANIC);
+                match answer.map_err(|error| error.root_cause().to_string()) {
+                    Ok(answer) => *known = Some(Outcome::Undecided(error_in(answer))),
+                    Err(why) => _ = known.get_or_insert(Outcome::Unreached(why)),
+                }
+            };
             let (status, answer) =
                 self.client.post_noting(self.kind, &self.body, until, note).await.ok_or(())?;
             let earlier_copy = serde_json::from_value(field_of(&answer, "earlier_copy")).ok();
@@ -119,7 +125,7 @@ impl Post {
 
     /// What is known if the host has not answered.
     fn without_answer(&self) -> Outcome {
-        self.put_off.lock().expect(NO_PANIC).clone().map_or(Outcome::Unanswered, Outcome::Undecided)
+        self.put_off.lock().expect(NO_PANIC).clone().unwrap_or(Outcome::Unanswered)
     }
 }
 

@@ -70,6 +70,8 @@ pub enum Outcome {
     Covered(usize),
     /// The host is not waited for: none of its buses has supply.
     Unsupplied,
+    /// The host could not be reached, for this reason.
+    Unreached(String),
     /// The host did not answer in time.
     Unanswered,
 }
@@ -91,7 +93,7 @@ impl Outcome {
 
     /// Whether some host has the forecast, or may have had it.
     fn shows_arrival(&self) -> bool {
-        !matches!(self, Self::Refused(_) | Self::Unsupplied | Self::Unanswered)
+        !matches!(self, Self::Refused(_) | Self::Unsupplied | Self::Unreached(_) | Self::Unanswered)
     }
 
     /// Whether the message got as far as it had to.

@@ -116,7 +116,7 @@ pub fn run(settings: Settings) -> Result<()> {
     service.while_active("no copy of latest.csv is kept", move |service| keep_latest(service, &mut seen));
     service.while_active("orders are not being delivered", deliver_orders);
     service.while_active("the history is not being archived", |service| {
-        let archived = history::archive(&service.settings);
+        let archived = history::archive(service);
         sleep(Duration::from_secs(service.settings.period_s.into()));
         archived
     });
@@ -216,7 +216,9 @@ pub fn parse_time(text: &str) -> Result<i64> {
     let of_seconds =
         || jiff::Timestamp::from_second(text.parse().ok().filter(|_| (9..=10).contains(&text.len()))?).ok();
     let time = text.parse().ok().or_else(of_seconds).or_else(|| format!("{text}T00:00Z").parse().ok());
-    let time = time.with_context(|| {
+    // ISO 8601 reads `T09-05` as 09:00 at the offset -05, but it is how 09:05 is written where no colon is allowed.
+    let is_ambiguous = matches!(text.as_bytes(), [.., b'T' | b't' | b' ', _, _, b'-', _, _]);
+    let time = time.filter(|_| !is_ambiguous).with_context(|| {
         format!(
             "`{text}` is no time such as 2027-01-08T12:05Z, 2027-01-08T13:05+01:00, 2027-01-08 or 1799409900"
         )
@@ -234,7 +236,9 @@ mod tests {
         assert_eq!(alike.map(|text| parse_time(text).unwrap()), [1_799_409_900; 4]);
         assert_eq!(parse_time("2027-01-08").unwrap(), 1_799_366_400);
         assert!(
-            ["2027-01-08T12:05", "7", "1799409900000", "noon"].iter().all(|text| parse_time(text).is_err())
+            ["2027-01-08T12:05", "2027-01-08T09-05", "7", "1799409900000", "noon"]
+                .iter()
+                .all(|text| parse_time(text).is_err())
         );
     }
 }

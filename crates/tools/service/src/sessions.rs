@@ -324,7 +324,10 @@ fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Resu
         Vec::from_iter(zip(fleet.names(), &outcomes[0]).filter(|(_, outcome)| !outcome.is_success()));
     if let Some((name, outcome)) = missed.first() {
         let why = match outcome {
-            Outcome::Refused(why) | Outcome::Late(why) | Outcome::Undecided(why) => why,
+            Outcome::Refused(why)
+            | Outcome::Late(why)
+            | Outcome::Undecided(why)
+            | Outcome::Unreached(why) => why,
             _ => "it did not answer",
         };
         log!(

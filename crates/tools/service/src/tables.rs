@@ -3,12 +3,12 @@
 //! The table with the latest time serves. Of two for one time, it is the one that came later.
 
 use crate::{Settings, parse_time};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tempfile::NamedTempFile;
@@ -86,6 +86,10 @@ pub(crate) enum Useless {
 /// A hidden file that is whole on the disk, and is yet to get its name.
 pub(crate) fn draft(dir: &Path, content: &[u8]) -> std::io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(dir)?;
+    // A group that could replace it may read it.
+    if dir.metadata()?.mode() & 0o020 != 0 {
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o640))?;
+    }
     file.write_all(content)?;
     file.as_file().sync_all().map(|()| file)
 }
@@ -147,7 +151,18 @@ impl<'a> Tables<'a> {
 
     /// Those that can serve at this time.
     pub fn due_at(&self, unix_s: i64) -> Listing {
-        self.list(|from_s| self.serves_at(from_s, unix_s))
+        let mut listing = self.list(|from_s| self.serves_at(from_s, unix_s));
+        if let Ok(Stored { path, from_s, .. }) = Stored::at(self.forecasts.join("latest.csv"), None)
+            && from_s > unix_s + 1
+            && !listing.tables.iter().any(Stored::is_latest)
+        {
+            listing.problem = Some(anyhow!(
+                "{} was written {} s from now: check the clocks",
+                path.display(),
+                from_s - unix_s
+            ));
+        }
+        listing
     }
 
     fn list(&self, is_wanted: impl Fn(i64) -> bool) -> Listing {
@@ -175,7 +190,7 @@ impl<'a> Tables<'a> {
     /// Keeps a copy of a good `latest.csv`.
     pub fn keep_latest(&self, latest: &Stored, csv: &[u8]) -> Result<()> {
         let copy = draft(self.memory, csv)?;
-        copy.as_file().set_modified(latest.version.written_at)?;
+        copy.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(latest.from_s.try_into()?))?;
         Ok(copy.persist(self.former_latest()).map(drop)?)
     }
 
@@ -243,6 +258,14 @@ fn tables_in(folder: &Path, is_wanted: impl Fn(i64) -> bool) -> Result<Vec<Resul
         };
         match Stored::at(path.clone(), from_s) {
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => None,
+            Ok(mut latest) if from_s.is_none() => {
+                // It was written before it came, whatever its writer's clock says.
+                let came_s = latest.named_at.duration_since(UNIX_EPOCH).ok()?.as_secs().cast_signed();
+                if came_s < latest.from_s && is_wanted(came_s) {
+                    latest.from_s = came_s;
+                }
+                Some(Ok(latest))
+            }
             table => Some(table.with_context(|| path.display().to_string())),
         }
     };

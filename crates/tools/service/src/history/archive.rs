@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use feederwide_client::NoHistory;
 use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_model::DeviceId;
-use feederwide_node::packing;
+use feederwide_node::{Submission, packing};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, TransactionBehavior, params};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -25,6 +25,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS losses (device INTEGER, rule TEXT, available_kwh REAL, curtailed_kwh REAL, PRIMARY KEY (device, rule)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS closed (host TEXT PRIMARY KEY, since_s INTEGER NOT NULL, until_s INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS own_limits (device INTEGER PRIMARY KEY, kw REAL NOT NULL);
     -- An empty account packs to 20 bytes.
     CREATE TABLE IF NOT EXISTS filled AS SELECT DISTINCT unix_s FROM hours WHERE length(account) > 20;
     CREATE UNIQUE INDEX IF NOT EXISTS filled_by_time ON filled (unix_s);";
@@ -86,7 +87,13 @@ impl Archive {
                         self.pass_over(name, start_s..hour_of(dropped_until_s).min(until_s))?;
                     }
                     Err(error) if error.is::<NoHistory>() => {}
-                    Err(error) => silent.push(format!("{name}: {}", error.root_cause())),
+                    Err(error) => {
+                        self.0.execute(
+                            "INSERT OR IGNORE INTO closed VALUES (?1, ?2, ?2)",
+                            params![name, start_s],
+                        )?;
+                        silent.push(format!("{name}: {}", error.root_cause()));
+                    }
                 }
             }
         }
@@ -105,7 +112,8 @@ impl Archive {
         let (mut has_rows, closed_s) = (has_rows?, self.closed(host)?.map(|closed| closed.end));
         Ok(match closed_s {
             Some(closed_s) if has_rows.exists([closed_s])? => closed_s,
-            _ => first_s.max(closed_s.unwrap_or(first_s)),
+            Some(closed_s) => closed_s.max(end_s - HOSTS_KEEP_S),
+            None => first_s,
         })
     }
 
@@ -129,8 +137,8 @@ impl Archive {
 
     /// Both clocks were ahead when the hours from this time on were closed.
     fn reopen(&self, host: &str, from_s: i64) -> Result<()> {
-        let reopen =
-            "UPDATE closed SET since_s = min(since_s, ?2), until_s = min(until_s, ?2) WHERE host = ?1";
+        self.0.execute("DELETE FROM closed WHERE host = ? AND since_s > ?", params![host, from_s])?;
+        let reopen = "UPDATE closed SET until_s = min(until_s, ?2) WHERE host = ?1";
         Ok(self.0.execute(reopen, params![host, from_s]).map(drop)?)
     }
 
@@ -209,11 +217,43 @@ impl Archive {
         Ok(())
     }
 
+    /// Notes each plant's own limit, which shows in a `table` while its sun is above that.
+    pub fn note_own_limits(&self, table: &Submission) -> Result<()> {
+        let transaction = Transaction::new_unchecked(&self.0, TransactionBehavior::Immediate)?;
+        for row in &table.rows {
+            let Some((device, most_kw)) = row.device.zip(row.p_max_kw) else { continue };
+            let note = match row.p_kw > most_kw {
+                true => "INSERT OR REPLACE INTO own_limits VALUES (?, ?)",
+                false => "DELETE FROM own_limits WHERE device = ? AND kw < ?",
+            };
+            self.0.prepare_cached(note)?.execute(params![device.0.cast_signed(), most_kw])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// Sun beyond a plant's own limit is not its to give, and so no loss to others.
+    fn losses_in(&self, rows: &[Row]) -> Result<BTreeMap<DeviceId, Loss>> {
+        let mut own_limit = self.0.prepare_cached("SELECT kw FROM own_limits WHERE device = ?")?;
+        let mut losses = BTreeMap::<DeviceId, Loss>::new();
+        for row in rows.iter().filter(|row| row.kind == "solar") {
+            let most_kw: Option<f64> =
+                own_limit.query_row([row.device.0.cast_signed()], |row| row.get(0)).optional()?;
+            let (sun_kw, hours) =
+                (row.available_kw.unwrap_or(0.0), f64::from(row.seconds.unwrap_or(0)) / HOUR_S as f64);
+            let beyond_kwh = most_kw.map_or(0.0, |most_kw| (sun_kw - most_kw).max(0.0) * hours);
+            let [available_kwh, curtailed_kwh] = [sun_kw * hours, row.curtailed_kwh.unwrap_or(0.0)]
+                .map(|kwh| if kwh.is_finite() { (kwh - beyond_kwh).max(0.0) } else { 0.0 });
+            let own = losses.entry(row.device).or_default();
+            *own = own.and(1.0, Loss { available_kwh, curtailed_kwh });
+        }
+        Ok(losses)
+    }
+
     /// Adds to each solar plant's loss what the `new` rows of an hour have beyond the `old`.
     fn count_losses(&self, old: &[Row], new: &[Row]) -> Result<()> {
         let add = "INSERT INTO losses VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET available_kwh = ?5 * available_kwh + ?3, curtailed_kwh = ?5 * curtailed_kwh + ?4";
-        let counted = losses_in(old);
-        for (device, loss) in losses_in(new) {
+        let counted = self.losses_in(old)?;
+        for (device, loss) in self.losses_in(new)? {
             let (before, hours) =
                 counted.get(&device).map_or((Loss::default(), 1.0), |&before| (before, 0.0));
             let available_kwh = (loss.available_kwh - before.available_kwh).max(0.0);
@@ -243,19 +283,6 @@ fn by_device(rows: Vec<Row>) -> BTreeMap<DeviceId, Vec<Row>> {
 fn is_copy(own: &[Row], earlier: &[Row]) -> bool {
     let whole_steps = &own[own.partition_point(|row| row.unix_s == own[0].unix_s)..];
     own == earlier || (!whole_steps.is_empty() && earlier.ends_with(whole_steps))
-}
-
-fn losses_in(rows: &[Row]) -> BTreeMap<DeviceId, Loss> {
-    let mut losses = BTreeMap::<DeviceId, Loss>::new();
-    for row in rows.iter().filter(|row| row.kind == "solar") {
-        let available_kwh =
-            row.available_kw.unwrap_or(0.0) * f64::from(row.seconds.unwrap_or(0)) / HOUR_S as f64;
-        let [available_kwh, curtailed_kwh] = [available_kwh, row.curtailed_kwh.unwrap_or(0.0)]
-            .map(|kwh| if kwh.is_finite() { kwh.max(0.0) } else { 0.0 });
-        let own = losses.entry(row.device).or_default();
-        *own = own.and(1.0, Loss { available_kwh, curtailed_kwh });
-    }
-    losses
 }
 
 /// What each solar plant has lost, by the archive in `memory`.

@@ -9,7 +9,7 @@ mod tests;
 pub(crate) use archive::losses;
 pub use question::{Question, Totals};
 
-use crate::Settings;
+use crate::Service;
 use anyhow::{Context, Result, ensure};
 use archive::Archive;
 use feederwide_client::{HistoryAnswer, ask_all};
@@ -147,11 +147,12 @@ fn merged(rows: impl IntoIterator<Item = Row>) -> Vec<Row> {
 }
 
 /// Adds the next hours that each host has not given yet, and drops those that are too old.
-pub(crate) fn archive(settings: &Settings) -> Result<()> {
+pub(crate) fn archive(Service { settings, ledger, .. }: &Service) -> Result<()> {
     if settings.keep_days == 0 {
         return Ok(());
     }
     let ((fleet, route), archive) = ((settings.whole_fleet)()?, Archive::open(&settings.memory)?);
     archive.drop_old(now_unix_s() as i64, settings.keep_days)?;
+    archive.note_own_limits(&ledger.newest()?.forecast)?;
     archive.extend(&(&fleet, &route))
 }

@@ -9,6 +9,7 @@ struct Scene {
     hosts: Vec<Host>,
     now_s: i64,
     service_ahead_s: i64,
+    keep_days: u16,
     memory: tempfile::TempDir,
 }
 
@@ -59,13 +60,19 @@ impl Scene {
     fn new() -> Self {
         let hosts =
             [("a", 1), ("b", 2)].map(|(name, device)| Host { name, device: Some(device), ..Host::default() });
-        Self { hosts: hosts.into(), now_s: START_S, service_ahead_s: 0, memory: tempfile::tempdir().unwrap() }
+        Self {
+            hosts: hosts.into(),
+            now_s: START_S,
+            service_ahead_s: 0,
+            keep_days: 1,
+            memory: tempfile::tempdir().unwrap(),
+        }
     }
 
     /// Returns whether every host has answered.
     fn archive(&self) -> bool {
         let archive = Archive::open(self.memory.path()).unwrap();
-        archive.drop_old(self.now_s(), 1).unwrap();
+        archive.drop_old(self.now_s(), self.keep_days).unwrap();
         archive.extend(self).is_ok()
     }
 
@@ -232,4 +239,26 @@ fn an_hour_that_both_copies_archive_counts_once_towards_a_plant_s_loss() {
     let share =
         losses(folder.path()).unwrap().0[&(DeviceId(7), feederwide_grid::fairness::Rule::Evened)].share();
     assert!((0.5..0.501).contains(&share), "{share}");
+}
+
+#[test]
+fn a_host_that_is_away_for_the_services_first_days_is_archived_whole() {
+    let mut scene = Scene { keep_days: 366, ..Scene::new() };
+    scene.hosts[0].is_silent = true;
+    scene.run(1);
+    scene.pass(4 * 26);
+    scene.hosts[0].is_silent = false;
+    scene.run(3);
+    scene.lose_disks();
+    assert_eq!(scene.ask(0..1), (4.0, vec![]));
+}
+
+#[test]
+fn sun_beyond_a_plants_own_limit_is_no_loss_for_fairness() {
+    let mut scene = Scene::new();
+    let table =
+        feederwide_node::Submission::from_csv(&Default::default(), b"bus,device,p_kw,p_max_kw\n1,1,8,5");
+    Archive::open(scene.memory.path()).unwrap().note_own_limits(&table.unwrap()).unwrap();
+    scene.run(5);
+    assert_eq!((scene.ask(0..1).0, scene.counted_kwh()), (4.0, 1.0));
 }

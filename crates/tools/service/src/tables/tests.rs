@@ -1,5 +1,4 @@
 use super::*;
-use std::os::unix::fs::PermissionsExt;
 
 const NOW_S: i64 = 1_799_409_900;
 const SAME_TIME: &str = "2027-01-08T12:05Z.csv";
@@ -94,4 +93,26 @@ fn posts_serve_while_the_users_folder_is_missing_and_that_is_named() {
         assert_eq!(tables.serving_at(NOW_S), "posted");
         assert!(tables.due_at(NOW_S).problem.unwrap().to_string().ends_with("forecasts"));
     });
+}
+
+#[test]
+fn a_latest_table_that_is_stamped_ahead_serves_from_when_it_came_or_is_named() {
+    with_tables(|tables| {
+        tables.put("latest.csv", "good");
+        let (now, file) = (tables.clock().unwrap(), File::open(tables.forecasts.join("latest.csv")).unwrap());
+        file.set_modified(now + Duration::from_secs(3600)).unwrap();
+        let came_s = file.metadata().unwrap().ctime();
+        assert_eq!(tables.serving_at(came_s), "good");
+        assert!(tables.due_at(came_s - 360).problem.unwrap().to_string().contains("check the clocks"));
+    });
+}
+
+#[test]
+fn only_a_group_that_shares_the_folder_can_read_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let mode_within = |mode| {
+        fs::set_permissions(&folder, fs::Permissions::from_mode(mode)).unwrap();
+        draft(folder.path(), b"token").unwrap().path().metadata().unwrap().mode() & 0o777
+    };
+    assert_eq!([0o770, 0o755].map(mode_within), [0o640, 0o600]);
 }
