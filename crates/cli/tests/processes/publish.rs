@@ -147,14 +147,15 @@ fn a_refused_forecast_that_its_client_leaves_retained_stays_refused_after_a_rest
 #[test]
 fn a_withdrawn_forecast_is_not_published_again_when_the_broker_restarts() {
     let bench = Bench::new(1);
-    let (broker, hosts) = Broker::provision(&bench, 3, "--links lan");
+    let (broker, hosts) = Broker::provision(&bench, 4, "--links lan");
     let is_retained = |host: &Host| {
         let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 2", host.name());
         !broker.client(Some(host), &line).stdout.is_empty()
     };
     let first_broker = broker.start();
     start_all(&hosts);
-    hosts[2].kill();
+    // If most hosts refused it, it would be withdrawn from the silent ones too.
+    hosts[2..].iter().for_each(Host::kill);
     let _publisher =
         bench.start(&to_broker(&bench, 1, &format!("--wait-s 600 --issued-unix-s {}", unix_s() + 3600.0)));
     wait_until("it is published", || is_retained(&hosts[2]));

@@ -42,12 +42,44 @@ fn without_first(csv: &str, is_meant: fn(&str) -> bool) -> String {
     csv.replace(&format!("\n{row}"), "")
 }
 
-#[test]
-fn a_post_is_refused_if_it_would_fail_once_its_battery_has_a_charge() {
+fn with_a_battery() -> Bench {
     let bench = with_a("battery");
     bench.edit("case/devices.csv", |text| {
         text.replace("control\n", "control,capacity_kwh,soc\n").replace(",,\n", ",,,10,0.5\n")
     });
+    bench
+}
+
+#[test]
+fn a_tables_charge_counts_for_five_minutes_whatever_the_period() {
+    let bench = with_a_battery();
+    let host = bench.fleet(1, "--links lan").remove(0);
+    let service = Service::start(&bench, &host, "--period-s 900");
+    bench.write("table.csv", &table_with("5,,-5,5,10,0.5"));
+    std::fs::rename(bench.path("table.csv"), bench.path(&format!("forecasts/{:.0}.csv", unix_s() - 400.0)))
+        .unwrap();
+    service.wait_for_applied(1);
+    assert!(host.bus(1)["applied"]["setpoints"][0]["p_kw"].as_f64().unwrap().abs() < 0.01);
+}
+
+#[test]
+fn a_forecast_that_is_refused_as_early_is_not_kept_for_a_host_that_is_away() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = crate::broker::Broker::provision(&bench, 3, "--links lan");
+    let _broker = broker.start();
+    crate::host::start_all(&hosts);
+    bench.succeed(&format!("{} --outcome", publish(&bench, 1)));
+    hosts[2].kill();
+    let early =
+        format!("{} --broker broker --wait-s 15 --issued-unix-s {}", publish(&bench, 2), unix_s() + 3600.0);
+    assert_eq!(bench.exits(&early, 1).matches("refused it").count(), 2);
+    let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 2", hosts[2].name());
+    assert!(broker.client(Some(&hosts[2]), &line).stdout.is_empty());
+}
+
+#[test]
+fn a_post_is_refused_if_it_would_fail_once_its_battery_has_a_charge() {
+    let bench = with_a_battery();
     let service = Service::start(&bench, &bench.one_host(), "--keep-days 0");
     assert_says(&post(&bench, &service, &table_with("0,,-5,5,0,")).1, "capacity_kwh is 0");
     assert_eq!(post(&bench, &service, &table_with("0,,-5,5,10,")).0, 200);

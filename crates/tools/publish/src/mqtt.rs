@@ -157,8 +157,10 @@ impl<'a> Delivery<'a> {
 
     /// Repeats the messages of the silent hosts, and of their standbys, whose new receipts say whom they stand in for by now.
     fn ask_again(&mut self, client: &AsyncClient) {
-        for (batch, outcomes) in self.batches.iter().zip(&self.outcomes) {
-            let silent = (0..outcomes.len()).filter(|&host| outcomes[host] == Outcome::Unanswered);
+        for (place, (batch, outcomes)) in self.batches.iter().zip(&self.outcomes).enumerate() {
+            let silent = (0..outcomes.len()).filter(|&host| {
+                outcomes[host] == Outcome::Unanswered && !self.early.contains(&(place, host))
+            });
             let standbys = silent.clone().flat_map(|host| self.fleet.standbys_of(host));
             let standbys = standbys.filter(|&standby| outcomes[standby].was_taken());
             for host in BTreeSet::from_iter(silent.filter(|_| self.unconfirmed == 0).chain(standbys)) {
@@ -222,6 +224,15 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    /// A host that is away would take the message once its time has come. It takes a majority, since a host may lie.
+    fn withdraw_from_the_silent(&mut self, client: &AsyncClient, batch: usize) {
+        let outcomes = &self.outcomes[batch];
+        let others = Vec::from_iter((0..outcomes.len()).filter(|&host| !self.early.contains(&(batch, host))));
+        if 2 * others.len() < outcomes.len() && !outcomes.iter().any(Outcome::was_taken) {
+            others.into_iter().for_each(|host| self.withdraw(client, batch, host));
+        }
+    }
+
     fn note_rival(&mut self, message: &Publish) {
         let Ok(text) = feederwide_node::packing::unpack(&message.payload, MESSAGE_BYTES_MAX) else { return };
         let Ok(rival) = serde_json::from_slice::<Submission>(&text) else { return };
@@ -258,6 +269,9 @@ impl<'a> Delivery<'a> {
             _ => {}
         }
         self.settle(batch, host, outcome);
+        if is_early {
+            self.withdraw_from_the_silent(client, batch);
+        }
         let fleet = self.fleet;
         for home in stands_in_for.into_iter().filter_map(|home| fleet.place_of(home)) {
             if elapsed >= ASK_STANDBYS_EVERY && fleet.standbys_of(home).any(|standby| standby == host) {

@@ -28,6 +28,9 @@ const DELIVERY_S: f64 = 40.0;
 /// What a session can take, from the reading of the charges to its outcome.
 const SESSION_S: f64 = 75.0;
 
+/// For so long a table's own `soc` counts.
+const CHARGE_LASTS_S: i64 = 300;
+
 /// What it can take to make a session, if some host gives neither its charges nor its history.
 const PREPARATION: Duration = Duration::from_secs(15);
 
@@ -241,7 +244,7 @@ impl Occasion<'_> {
         let (csv, charge) = (stored.read()?, |device| readings.charges.get(&device).copied());
         let mut table = preparer.read(&csv, &stored.path)?;
         table.session = number_after(last, readings.highest, &csv);
-        if now_unix_s() as i64 - stored.from_s > settings.period_s.max(300).into() {
+        if now_unix_s() as i64 - stored.from_s > CHARGE_LASTS_S {
             let is_battery = |device| preparer.fleet.batteries.contains(&device);
             table
                 .rows
