@@ -33,7 +33,7 @@ pub(crate) struct Controls {
     pub separate_cap: Option<Control>,
     /// An operator's cap.
     pub order: Cap,
-    /// That on export, in a device with timers. The separate limit is lifted no further, since the setpoint's timer may run out first.
+    /// That on export, in a device with timers. The separate limit is lifted no further for parking, since the setpoint's timer may run out first.
     pub ceiling_mw: Option<f64>,
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
@@ -111,10 +111,8 @@ impl Controls {
         if let Some(control) = &self.separate_cap {
             let found = control.read(device).await?;
             capping = found.is_set_up.then_some(control);
-            let is_lifted = control.counts_of(found.value).ok() == Some(self.lifted(control));
-            // Release 0.3.0 lifts it all the way under an order too.
-            is_whole &= found.is_set_up
-                && (is_lifted || found.value > control.levels.most - control.levels.step / 2.0);
+            let is_lifted = self.is_out_of_the_way(control, found.value);
+            is_whole &= found.is_set_up && is_lifted;
             held_mw.extend(found.is_on.then_some(found.value));
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
@@ -168,8 +166,6 @@ impl Controls {
             partial_claim,
             is_whole_but_for_cap: has_setpoint && !has_rivals,
             held_mw: held_mw.into_iter().chain(bridge.and_then(|bridge| bridge.cap_mw)).reduce(f64::min),
-            ceiling_mw: (self.ceiling_mw.and(self.separate_cap.as_ref()))
-                .map(|limit| f64::from(self.lifted(limit)) * limit.levels.step),
             rests_idle: real.is_set_up && self.real.cap.is_some() && !self.real.is_limit(),
             is_half: has_reactive && !real.is_in_force,
             bridge,
@@ -212,24 +208,16 @@ impl Controls {
                 }
                 let real_counts = self.clear_way(writer, setpoint, shed_mw).await?;
                 writer.confirm_lease().await?;
-                self.switch_on(writer, setpoint, real_counts).await
+                self.switch_on(writer, setpoint, real_counts, None).await?;
+                self.outlast_limit(writer).await
             }
             Change::Park(power) => {
                 self.lower_limit(writer, power.p).await?;
                 let real_counts = self.clear_way(writer, power.into(), None).await?;
-                self.switch_on(writer, power.into(), real_counts).await
+                self.switch_on(writer, power.into(), real_counts, self.ceiling_mw).await
             }
             Change::Adjust(mw) => self.adjust(writer, mw).await,
-            Change::Renew => {
-                // Never in one write, which would carry a value.
-                if let Some(volt_var) = &self.volt_var {
-                    volt_var.enable(writer).await?;
-                }
-                for control in self.reactive.iter().chain([&self.real]).chain(&self.separate_cap) {
-                    control.enable(writer).await?;
-                }
-                Ok(())
-            }
+            Change::Renew => self.renew(writer).await,
             Change::Rehearse(setpoint) => {
                 self.prepare(writer, setpoint, None).await?;
                 // The values may have landed late, and then only this shows whether it takes a write in time.
@@ -276,9 +264,32 @@ impl Controls {
             .any(|own| own.address == switch.address)
     }
 
-    /// Where the separate `limit` stands beside a setpoint, in counts.
-    fn lifted(&self, limit: &Control) -> i32 {
-        limit.counts_within(self.ceiling_mw.unwrap_or(f64::MAX))
+    /// Whether the separate `limit` stands where a setpoint or parking leaves it.
+    fn is_out_of_the_way(&self, limit: &Control, mw: f64) -> bool {
+        self.ceiling_mw
+            .into_iter()
+            .chain([f64::MAX])
+            .any(|most| limit.counts_of(mw).ok() == Some(limit.counts_within(most)))
+    }
+
+    /// Never in one write, which would carry a value.
+    async fn renew(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        if let Some(volt_var) = &self.volt_var {
+            volt_var.enable(writer).await?;
+        }
+        for control in self.reactive.iter().chain([&self.real]).chain(&self.separate_cap) {
+            control.enable(writer).await?;
+        }
+        self.outlast_limit(writer).await
+    }
+
+    /// Beside a session's setpoint the separate limit stands at 100%, or release 0.3.0 would not renew that. So under an
+    /// order the timer of real power is started once more, and the limit is back at the cap before it runs out.
+    async fn outlast_limit(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        if self.ceiling_mw.is_some() && self.separate_cap.is_some() {
+            self.real.enable(writer).await?;
+        }
+        Ok(())
     }
 
     /// Those of real and of reactive power.
@@ -329,6 +340,7 @@ impl Controls {
         writer: &mut Writer<'_>,
         setpoint: Setpoint,
         real_counts: i32,
+        ceiling_mw: Option<f64>,
     ) -> Result<(), Fault> {
         writer.ensure_all(&self.rivals.switches).await?;
         if let Some(volt_var) = &self.volt_var {
@@ -352,7 +364,7 @@ impl Controls {
         }
         // A separate cap is lifted only once the setpoint is in force.
         if let Some(control) = &self.separate_cap {
-            control.prepare(writer, self.lifted(control)).await?;
+            control.prepare(writer, control.counts_within(ceiling_mw.unwrap_or(f64::MAX))).await?;
             control.enable(writer).await?;
         }
         writer.ensure_all(&self.leftovers).await
@@ -363,7 +375,7 @@ impl Controls {
         let mut unset_limit = None;
         if let Some(limit) = &self.separate_cap {
             let found = limit.read(writer.device).await?;
-            let is_lifted = limit.counts_of(found.value).ok() == Some(self.lifted(limit));
+            let is_lifted = self.is_out_of_the_way(limit, found.value);
             unset_limit = (!found.is_set_up || !is_lifted || found.timer_s != real.timer_s).then_some(limit);
         }
         if !real.is_set_up || !real.is_in_force {
@@ -377,7 +389,10 @@ impl Controls {
             self.real.set_value(writer, counts).await?;
         }
         if let Some(limit) = unset_limit {
-            limit.prepare(writer, self.lifted(limit)).await?;
+            limit.prepare(writer, limit.counts_within(f64::MAX)).await?;
+            if self.ceiling_mw.is_some() {
+                self.renew(writer).await?;
+            }
         }
         // The node might die while it is off, so that must not be all that keeps a cap.
         let keeps_fallback = self.real.cap.is_some() && self.real.is_limit();

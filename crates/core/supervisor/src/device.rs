@@ -80,7 +80,6 @@ struct Found {
     lacks_cap: bool,
     cap_mw: Option<f64>,
     held_mw: Option<f64>,
-    ceiling_mw: Option<f64>,
     rests_idle: bool,
     is_polled: bool,
     is_pending: bool,

@@ -56,7 +56,7 @@ pub enum Change {
     Hold(Session, Setpoint, Option<f64>),
     /// The same for a power that keeps an operator's cap. It is of no session, and does not wait for the lease to be confirmed.
     Park(Power),
-    /// Give the setpoint that is in force this real power, in MW, and set the fallback cap up beside it. That is no renewal.
+    /// Give the setpoint that is in force this real power, in MW, and set the fallback cap up beside it. That may renew it.
     Adjust(f64),
     /// Make the setpoint that is in force last from now.
     Renew,
@@ -102,9 +102,6 @@ pub struct Reading {
     /// The real power that the driver's controls hold it to or under, whether as a setpoint or as a cap.
     #[serde(default)]
     pub held_mw: Option<f64>,
-    /// An operator's cap on export, if a limit with other steps than its setpoints' keeps that.
-    #[serde(default)]
-    pub ceiling_mw: Option<f64>,
     /// Whether it is a battery or a load that stays at no real power once nobody renews anything.
     #[serde(default)]
     pub rests_idle: bool,

@@ -12,12 +12,12 @@ pub fn export_cap(mw: f64) -> Option<Restraint> {
 
 /// The timer of `WSet` may run out first.
 #[test]
-fn the_limit_beside_a_setpoint_never_stands_above_an_order_s_cap() {
+fn the_limit_of_a_parked_inverter_never_stands_above_an_order_s_cap() {
     for fallback_mw in [None, Some(0.002), Some(0.006)] {
         let rig = Rig::new();
         let mut unit = rig.unit(Device { fallback_mw, ..DEVICE });
         unit.unit.restraint = export_cap(0.00405);
-        let reading = unit.visit(hold());
+        let reading = unit.visit(Change::Park(Power::default()));
         assert!(reading.contents.is_whole && !reading.lacks_cap);
         assert_eq!([rig.word(Model704::W_MAX_LIM_PCT_ENA), rig.word(Model704::W_MAX_LIM_PCT)], [1, 40]);
         assert!(rig.served().history.iter().all(|words| words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] <= 40));
@@ -178,4 +178,36 @@ fn a_setpoint_in_per_cent_is_held_on_the_next_step_down_when_w_max_changes() {
             assert_eq!(status.problem.is_some(), watts < 5000);
         }
     }
+}
+
+/// Whether `WSet` would outlast the limit, if a renewal under an order stops after this many writes.
+fn setpoint_outlasts_limit(writes: usize) -> bool {
+    let (rig, last) = (Rig::new(), Arc::new(Mutex::new(0)));
+    let switches = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)];
+    let mut unit = rig.unit(DEVICE);
+    unit.unit.restraint = export_cap(0.004);
+    for (change, mut left) in [(hold(), 0..usize::MAX), (Change::Renew, 0..writes)] {
+        let last = last.clone();
+        rig.served().rule = Box::new(move |span| {
+            let is_taken = left.next().is_some();
+            if is_taken && switches.contains(&span.start) {
+                *last.lock().unwrap() = span.start;
+            }
+            is_taken
+        });
+        unit.read().unwrap();
+        _ = unit.write(change);
+    }
+    *last.lock().unwrap() == switches[0]
+}
+
+#[test]
+fn the_limit_is_back_at_an_order_s_cap_before_the_setpoint_runs_out() {
+    assert_eq!([0, 1, 2, 4].map(setpoint_outlasts_limit), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "it is free for one write")]
+fn known_issue_a_kill_before_a_renewal_s_last_write_lets_an_inverter_pass_its_cap() {
+    assert!(setpoint_outlasts_limit(3), "it is free for one write");
 }

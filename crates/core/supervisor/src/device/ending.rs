@@ -230,7 +230,10 @@ impl DeviceVisits {
     }
 
     pub(super) fn counted_on(&self) -> Resolution {
-        Resolution { capability: self.kept_cap().narrow(self.own_limits()), ..self.found.resolution }
+        Resolution {
+            capability: self.restrained.cap().unwrap_or_default().narrow(self.own_limits()),
+            ..self.found.resolution
+        }
     }
 
     pub(super) fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {

@@ -118,7 +118,6 @@ impl DeviceVisits {
             lacks_cap: reading.lacks_cap,
             cap_mw: reading.cap_mw,
             held_mw: reading.held_mw,
-            ceiling_mw: reading.ceiling_mw,
             rests_idle: reading.rests_idle,
             is_polled: reading.is_polled,
             is_pending: reading.pending.is_some(),

@@ -100,12 +100,6 @@ impl DeviceVisits {
         reading.unconfirmed_mw.iter().chain([&reading.contents.values.p]).all(|&mw| self.is_within_cap(mw))
     }
 
-    /// The cap as the device keeps it.
-    pub(super) fn kept_cap(&self) -> Cap {
-        let ceiling = Cap { export_mw: self.found.ceiling_mw, import_mw: None };
-        self.restrained.cap().map(|cap| cap.and(ceiling)).unwrap_or_default()
-    }
-
     fn parking(&self) -> Power {
         parking(&self.device, self.restrained.cap().unwrap_or_default(), self.found.resolution)
     }
@@ -295,7 +289,7 @@ impl DeviceVisits {
             }
             DeviceKind::Battery | DeviceKind::Flex => self.found.rests_idle,
         };
-        let is_kept_from = |mw| self.restrained.bars_setpoints() || !self.kept_cap().allows(mw);
+        let is_kept_from = |mw| self.restrained.bars_setpoints() || !self.is_within_cap(mw);
         let overrides_setpoint = match self.ordered {
             Goal::Hold(_, setpoint) => is_kept_from(setpoint.p),
             Goal::Keep(values) => is_kept_from(values.p),
