@@ -2,7 +2,7 @@
 
 use crate::host::{Host, buses};
 use crate::inverters::{Inverters, Seen, write_case};
-use crate::support::{Bench, assert_says, on_loopback, wait_until};
+use crate::support::{Bench, DAEMON, assert_says, on_loopback, wait_until};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,8 @@ struct Fleet {
 impl Fleet {
     /// It runs the release, follows session 1, and has a standing order.
     fn of_the_release(options: &str) -> Self {
+        // Otherwise it would be built while the first host is down.
+        LazyLock::force(&DAEMON);
         let bench = Bench::new(3);
         write_case(&bench, DEVICES.iter().map(|(kind, _)| *kind));
         let inverters = Inverters::start("inverters.py", "127.0.0.1", &DEVICES.map(|(_, make)| make));
