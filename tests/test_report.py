@@ -67,6 +67,10 @@ def number(text):
     return float(text.replace("−", "-").replace(",", ""))
 
 
+def curtailed_kwh(record):
+    return json.loads((record / "summary.json").read_text())["bill"]["curtailed_kwh"]
+
+
 def test_the_table_agrees_with_verify(run, command, visit):
     verdict = json.loads(command("verify", run / "case", run / "record", "--faults", "--format", "json"))
     page = visit(run / "record", 1)
@@ -221,9 +225,9 @@ def test_setpoints_and_curtailment_are_those_of_the_record(run, visit):
 
     page = visit(run / "record", 2)
     assert number(cells(page, "table")[1][9]) == pytest.approx(curtailed, rel=0.006)
-    in_all = sum(number(row[9]) for row in cells(page, "table")) * 5 / 60
+    in_all = curtailed_kwh(run / "record")
     tile = page.locator(".tile", has_text="solar energy curtailed").locator("b").inner_text()
-    assert number(tile.removesuffix(" kWh")) == pytest.approx(in_all, rel=0.012)
+    assert number(tile.removesuffix(" kWh")) == pytest.approx(in_all, rel=0.006)
     rows = cells(page, "devices")
     assert len(rows) == 100
     for device, _, _, *powers, _, _ in rows:
@@ -457,3 +461,56 @@ def test_it_can_be_read_on_a_phone(run, browser):
     expect(page.locator("#outcome")).to_have_text("failed")
     expect(page.locator("nav")).not_to_be_in_viewport()
     page.close()
+
+
+POWER_CUT = 'fault = [{ session = 2, who = { machine = 3 }, after_s = 200, for_s = 700, do = { kind = "power_cut" } }]'
+DARK_SITE = 'fault = [{ session = 3, who = { machine = 3 }, after_s = 10, for_s = 260, do = { kind = "site_dead", disk = "intact" } }]'
+
+
+def troubled_record(command, folder, faults, *options):
+    """Without `faults`, it has an order."""
+    (folder / "faults.toml").write_text(faults)
+    command(*"generate case --buses 120 --depth 8 --sessions 6 --trees 2".split(), *options, cwd=folder)
+    command(*"sim case --out record --failover --layout real".split(), *(["--faults", "faults.toml"] if faults else ["--orders"]), cwd=folder)
+    command("report", "case", "record", cwd=folder)
+    return folder / "record"
+
+
+@pytest.mark.parametrize(
+    "faults, options, words",
+    [(POWER_CUT, ["--fallback-kw", "1"], "ended in a power cut"), (DARK_SITE, [], "stayed out of limits"), ("", [], "An operator's order capped")],
+    ids=["power cut", "dark site", "order"],
+)
+def test_it_shows_what_the_plant_went_through(command, visit, tmp_path, faults, options, words):
+    record = troubled_record(command, tmp_path, faults, *options)
+    excursions = pd.read_csv(record / "excursions.csv")
+    page = visit(record, 1)
+    tile = page.locator(".tile", has_text="solar energy curtailed").locator("b").inner_text()
+    by_plant = pd.read_csv(record / "curtailment.csv").curtailed_kwh.sum()
+    assert [number(tile.removesuffix(" kWh")), by_plant] == pytest.approx([curtailed_kwh(record)] * 2, rel=0.006)
+    findings = page.locator("#findings").inner_text()
+    assert words in findings
+    assert max(map(float, re.findall(r"([\d.]+) pu beyond", findings))) == pytest.approx(excursions.voltage_pu.max(), rel=0.006)
+    expect(page.locator("#verdict")).to_have_class("warn")
+    at_ends = excursions.query("start_s + duration_s >= 300 * session - 0.001")
+    expect(page.locator(".tile", has_text="sessions that end out of limits").locator("b")).to_have_text(re.compile(f"→ {len(at_ends)}$"))
+
+
+def test_it_tells_of_buses_that_apply_nothing_and_of_the_room_for_their_devices(command, visit, tmp_path):
+    record = troubled_record(command, tmp_path, DARK_SITE.replace("260", "800"), "--fallback-kw", "1")
+    judged = json.loads(command("verify", tmp_path / "case", record, "--format", "json"))["sessions"]
+    dark = next(one for one in judged if one["gap_with_room_percent"] is not None and not one["unproved"])
+    events = pd.read_csv(record / "events.csv").query(f"session == {dark['session']}")
+    applying = events.query("event == 'apply' and time_s <= 300 * (session - 1) + 60").bus.nunique()
+    page = visit(record, dark["session"])
+    page.locator("#tree").select_option(index=int(dark["source"] > 0))
+    expect(page.locator("#story")).to_contain_text(re.compile(f"applied at all but {120 - applying} buses.*optimum that keeps room"))
+
+
+def test_a_record_without_the_plant_s_files_and_an_unjudged_cost_are_named(run, command, visit, tmp_path):
+    record = shutil.copytree(run / "record", tmp_path / "record", ignore=lambda *_: ["periods.csv", "outputs.csv", "voltages.csv", "sun.csv"])
+    command("report", run / "case", record)
+    page = visit(record, 1)
+    expect(page.locator("#findings")).to_contain_text("The record does not say what the devices did")
+    page.evaluate("DATA.trees[0].sessions[0].unjudged = true; showVerdict()")
+    expect(page.locator("#headline")).to_contain_text("Not every promise could be checked")

@@ -110,11 +110,7 @@ def test_a_takeover_and_the_return_of_the_host_are_shown(fleet, page, command):
 
 
 def test_the_fleet_s_table_and_the_search(fleet, page):
-    def find(text):
-        page.locator("#sought").fill(text)
-        page.locator("#sought").press("Enter")
-        return page.locator("#chosen")
-
+    find = partial(search, page)
     fleet.post(1, range(5))
     expect(page.locator("#trees tbody tr")).to_contain_text(re.compile(r"applied100%session 1, at [\d:]{16}"), **PATIENTLY)
     expect(tile(page, "reachable devices served")).to_have_text("100%")
@@ -301,3 +297,74 @@ def test_devices_out_of_reach_and_provisional_forecasts_are_listed(command, star
     page.goto(url_of(start(program, "run", "case", *options.split())))
     expect(problem(page, "device 3 ")).to_contain_text("left it out", **PATIENTLY)
     expect(page.locator("#problems")).to_contain_text("it had no forecast for session 2", **PATIENTLY)
+
+
+def search(page, text):
+    page.locator("#sought").fill(text)
+    page.locator("#sought").press("Enter")
+    return page.locator("#chosen")
+
+
+@pytest.fixture
+def with_devices(command, start, program, page, tmp_path):
+    """One node that drives over a hundred devices, in view. Their plant is yet to be started."""
+    case, bundles = tmp_path / "case", tmp_path / "bundles"
+    block = random.randrange(201, 250)
+    (tmp_path / "hosts.txt").write_text(f"127.{block}.0.1:{random.randrange(10_000, 30_000)}")
+    command("generate", case, "--buses", "220", "--depth", "6", "--sessions", "1")
+    plant = f"127.{block}.1.1:{random.randrange(10_000, 30_000)}"
+    command("provision", case, "--hosts", tmp_path / "hosts.txt", "--out", bundles, "--links", "lan", "--bench", "--plant", plant)
+    start(program, "node", next(bundles.glob("127.*")))
+    page.goto(url_of(start(program, "watch", case, "--bundles", bundles, "--listen", "127.0.0.1:0")))
+    return pd.read_csv(case / "devices.csv"), plant
+
+
+def test_a_device_shows_its_own_setpoint_and_its_order(with_devices, command, start, program, page, tmp_path):
+    devices, plant = with_devices
+    start(program, "plant", "--record", "record", "--listen", plant)
+    inverter = devices.query("kind == 'solar'").device.iloc[0]
+    expect(search(page, f"device {inverter}")).to_contain_text(f"device {inverter}: released", **PATIENTLY)
+    expect(page.locator("#states")).to_have_text("220 waiting for a forecast", **PATIENTLY)
+    command("publish", "bundles", "case/forecast.csv", "--session", "1", "--energy-price", "80", "--loss-price", "50", cwd=tmp_path)
+    expect(page.locator("#chosen")).to_contain_text(re.compile(rf"device {inverter}: following, [\d.]+ kW planned. Its bus"), **PATIENTLY)
+    command("order", "cap", "bundles", "--kw", "0", "--device", str(inverter), "--reason", "a test", cwd=tmp_path)
+    expect(page.locator("#chosen")).to_contain_text("capped at 0.00 kW by an order", **PATIENTLY)
+
+
+def test_a_silent_device_shows_its_problem_although_the_list_is_cut_off(with_devices, page):
+    devices, _ = with_devices
+    expect(tile(page, "devices with a problem")).to_have_text(str(len(devices)), **PATIENTLY)
+    listed = page.locator("#problems").inner_text()
+    unlisted = next(device for device in devices.device if f"device {device} at" not in listed)
+    expect(search(page, f"device {unlisted}")).to_contain_text(re.compile(rf"device {unlisted}: (unconfirmed|lapsed). Its bus.*device {unlisted}: "))
+
+
+def test_the_served_share_does_not_fall_when_a_host_dies_and_is_unknown_when_all_have(fleet, page):
+    fleet.post(1, range(5))
+    expect(tile(page, "devices served")).to_have_text("100%", **PATIENTLY)
+    for answering, node in zip(range(4, -1, -1), fleet.nodes):
+        node.kill()
+        expect(tile(page, "hosts answer")).to_have_text(f"{answering} of 5", **PATIENTLY)
+        assert tile(page, "devices served").inner_text() == ("100%" if answering else "?")
+
+
+def test_a_session_that_is_replaced_before_it_commits_is_a_failure(fleet, page):
+    fleet.post(1, range(5))
+    expect_session(page, 1, "applied")
+    for session in 2, 3:
+        fleet.post(session, range(4))
+        expect_session(page, session, "running")
+    expect(page.locator("#failure")).to_contain_text(re.compile("session 2.*before a commit"))
+    expect(problem(page, "tree 0")).to_contain_text("session 2 was not applied")
+    expect(tile(page, "devices served")).to_have_text("0%")
+
+
+def test_a_view_without_tokens_says_so_and_makes_up_no_fault(fleet, page, tmp_path):
+    fleet.post(1, range(5))
+    (tmp_path / "bundles").rename(tmp_path / "elsewhere")
+    page.goto(url_of(fleet.watch()))
+    (tmp_path / "elsewhere").rename(tmp_path / "bundles")
+    expect_session(page, 1, "applied")
+    expect(problem(page, "host 0")).to_contain_text("its token is missing")
+    expect(page.locator("#problems")).not_to_contain_text("other neighbours")
+    assert [tile(page, meaning).inner_text() for meaning in ("devices served", "links down")] == ["?", "?"]

@@ -24,6 +24,8 @@ pub struct Summary {
     pub notes: Vec<Note>,
     /// The powers and voltages of those that have any, rounded.
     pub figures: Vec<(BusId, Powers)>,
+    /// How each device stands, in words. A node of release 0.3.0 does not say.
+    pub devices: Vec<(DeviceId, String)>,
 }
 
 /// The parts of a [`Summary`] that differ from the last one. With none, it only shows that the node is alive.
@@ -40,6 +42,8 @@ pub struct SummaryChange {
     notes: Option<Vec<Note>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     figures: Option<Vec<(BusId, Powers)>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    devices: Option<Vec<(DeviceId, String)>>,
 }
 
 /// As in [`NodeStatus`].
@@ -56,6 +60,9 @@ pub struct NodeSummary {
     pub ordered_devices: usize,
     /// The writes that its disk has refused.
     pub store_failures: u64,
+    /// Whether its links, setpoints and measurements were left out, for want of a token.
+    #[serde(skip)]
+    pub is_withheld: bool,
 }
 
 /// Most of a host's buses stand alike.
@@ -123,12 +130,16 @@ impl Summary {
             has_working_disk: node.has_working_disk,
             ordered_devices: node.ordered_devices,
             store_failures: node.store.failures,
+            is_withheld: buses.iter().any(|status| status.is_withheld),
         };
         let mut summary = Self { node, ..Self::default() };
         for status in buses {
             summary.lines.push((status.bus, status.links.iter().map(|link| link.neighbour).collect()));
             summary.standings.push(Standing::of(status));
             summary.notes.extend(notes_of(status));
+            summary
+                .devices
+                .extend(devices_of(status).into_iter().map(|device| (device, in_words(status, device))));
             let powers = Powers::of([status]);
             summary.figures.extend((powers != Powers::default()).then(|| (status.bus, rounded(powers))));
         }
@@ -146,6 +157,7 @@ impl Summary {
             standings: changed(&mut self.standings, next.standings),
             notes: changed(&mut self.notes, next.notes),
             figures: changed(&mut self.figures, next.figures),
+            devices: changed(&mut self.devices, next.devices),
         }
     }
 
@@ -157,6 +169,7 @@ impl Summary {
             standings: change.standings.unwrap_or(self.standings),
             notes: change.notes.unwrap_or(self.notes),
             figures: change.figures.unwrap_or(self.figures),
+            devices: change.devices.unwrap_or(self.devices),
         }
     }
 
@@ -194,6 +207,32 @@ impl Standing {
     }
 }
 
+fn devices_of(status: &BusStatus) -> BTreeSet<DeviceId> {
+    let told = status.applied.iter().flat_map(|applied| &applied.setpoints).map(|told| told.device);
+    let left_out = status.committed().into_iter().flat_map(|applied| &applied.left_out).copied();
+    status.devices.iter().map(|real| real.device).chain(told).chain(left_out).collect()
+}
+
+/// Without its measurements, which would change it all the time.
+fn in_words(status: &BusStatus, device: DeviceId) -> String {
+    let real = status.devices.iter().find(|real| real.device == device);
+    let told =
+        status.applied.iter().flat_map(|applied| &applied.setpoints).find(|told| told.device == device);
+    let order = real.and_then(|real| real.order);
+    let parts = [
+        real.map(|real| <&str>::from(real.state).to_owned()),
+        order.and_then(|order| order.export_kw).map(|kw| format!("capped at {kw:.2} kW by an order")),
+        order.and_then(|order| order.import_kw).map(|kw| format!("may draw {kw:.2} kW by an order")),
+        order.filter(|order| order.export_kw.or(order.import_kw).is_none()).map(|_| {
+            if status.is_withheld { "under an order" } else { "handed back by an order" }.to_owned()
+        }),
+        real.and_then(|real| real.shed_kw).map(|kw| format!("held to {kw:.2} kW")),
+        told.map(|told| format!("{:.2} kW planned", told.p_kw)),
+    ];
+    let words = Vec::from_iter(parts.into_iter().flatten()).join(", ");
+    if words.is_empty() { "no setpoint".to_owned() } else { words }
+}
+
 fn rounded(powers: Powers) -> Powers {
     let to = |steps: f64| move |value: f64| (value * steps).round() / steps;
     let (kw, pu) = (to(10.0), to(1000.0));
@@ -224,8 +263,7 @@ fn notes_of(status: &BusStatus) -> Vec<Note> {
         };
         add(Subject::Link(link.neighbour), &[Some(why)]);
     }
-    let left_out = status.committed().into_iter().flat_map(|applied| &applied.left_out).copied();
-    for device in BTreeSet::from_iter(status.devices.iter().map(|real| real.device).chain(left_out)) {
+    for device in devices_of(status) {
         add(Subject::Device(device), &of_device(status, device));
     }
     for real in status.devices.iter().filter(|real| real.delivery == Some(Delivery::Unverified)) {

@@ -1,7 +1,8 @@
 //! What a plant's time has cost.
 
-use feederwide_grid::{PowerFlow, Problem};
-use feederwide_model::{DeviceKind, KW_PER_MW, Power};
+use feederwide_grid::fairness::Loss;
+use feederwide_grid::{PowerFlow, Problem, SESSIONS_AN_HOUR};
+use feederwide_model::{DeviceId, DeviceKind, KW_PER_MW, Power};
 use serde::{Deserialize, Serialize};
 
 /// The totals of a run. Those of an outage are the difference from the same run without it.
@@ -16,11 +17,17 @@ pub struct Bill {
 }
 
 /// One tree's money and curtailment, so far and for each further hour.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
     pub money: f64,
     pub curtailed_kwh: f64,
-    hourly: (f64, f64),
+    /// The solar energy since this was last taken.
+    pub sun: Loss,
+    /// That of each plant, since the start.
+    pub plants: Vec<(DeviceId, Loss)>,
+    hourly: (f64, Loss),
+    /// What each plant would lose in a whole session.
+    losing: Vec<(DeviceId, Loss)>,
     as_of_s: f64,
 }
 
@@ -28,14 +35,22 @@ impl Ledger {
     pub fn advance(&mut self, time_s: f64) {
         let hours = (time_s - std::mem::replace(&mut self.as_of_s, time_s)) / 3600.0;
         self.money += hours * self.hourly.0;
-        self.curtailed_kwh += hours * self.hourly.1;
+        self.curtailed_kwh += hours * self.hourly.1.curtailed_kwh;
+        self.sun = self.hourly.1.and(hours, self.sun);
+        self.plants.resize(self.losing.len(), Default::default());
+        for (sum, &(device, loss)) in self.plants.iter_mut().zip(&self.losing) {
+            *sum = (device, loss.and(hours * SESSIONS_AN_HOUR, sum.1));
+        }
     }
 
     /// The tree is like this from now on.
     pub fn note(&mut self, time_s: f64, problem: &Problem, outputs: &[Power], state: Option<&PowerFlow>) {
         self.advance(time_s);
         let money = state.map_or(0.0, |state| problem.cost(outputs, state));
-        self.hourly = (money, KW_PER_MW * curtailed_mw(problem, outputs));
+        let [available_kwh, curtailed_kwh] =
+            [problem.solar_available_mw(), curtailed_mw(problem, outputs)].map(|mw| KW_PER_MW * mw);
+        self.hourly = (money, Loss { available_kwh, curtailed_kwh });
+        self.losing = Loss::of_each(problem, outputs.iter().copied());
     }
 }
 

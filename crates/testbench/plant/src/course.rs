@@ -2,26 +2,36 @@
 
 use crate::store::Store;
 use crate::{BatteryTotal, Bill, Excursion, Plant, Totals, totals, write_excursions};
+use feederwide_record::PhysicsFiles;
 use std::io;
 use std::path::Path;
 
 /// What is left of plants that have been run to their ends.
-#[derive(Default)]
 pub struct Course {
     excursions: Vec<Excursion>,
     stores: Vec<Store>,
     bill: Bill,
+    files: PhysicsFiles,
 }
 
 impl Course {
+    /// Begins the plants' files in the record's folder.
+    pub fn begin(folder: &Path) -> io::Result<Self> {
+        let (excursions, stores, bill) = Default::default();
+        Ok(Self { excursions, stores, bill, files: PhysicsFiles::create(folder)? })
+    }
+
     /// Ends the run of one more plant at this time.
-    pub fn add(&mut self, mut plant: Plant, time_s: f64) {
+    pub fn add(&mut self, mut plant: Plant, time_s: f64) -> io::Result<()> {
         self.excursions.extend(plant.finish(time_s));
-        for feeder in &plant.feeders {
+        let network = plant.case.network();
+        for (feeder, tree) in plant.feeders.iter().zip(network.trees()) {
+            self.files.add(network, tree, &feeder.periods, &feeder.ledger.plants)?;
             self.stores.extend(feeder.units.iter().filter_map(|unit| unit.store));
             self.bill.money += feeder.ledger.money;
             self.bill.curtailed_kwh += feeder.ledger.curtailed_kwh;
         }
+        Ok(())
     }
 
     /// Writes `excursions.csv` into the record's folder.

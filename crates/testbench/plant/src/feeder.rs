@@ -8,7 +8,8 @@ use crate::{Excursion, Stage};
 use feederwide_grid::{PowerFlow, Problem};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceRange, Power, Session};
-use std::collections::BTreeSet;
+use feederwide_record::Period;
+use std::collections::{BTreeMap, BTreeSet};
 
 const STEP_S: f64 = 1.0;
 
@@ -22,7 +23,10 @@ pub(crate) struct Feeder {
     /// The last power flow, unless the voltage collapsed.
     pub state: Option<PowerFlow>,
     pub ledger: Ledger,
+    /// The sessions that are over.
+    pub periods: BTreeMap<Session, Period>,
     session: Session,
+    began_s: Option<f64>,
     deadline_s: f64,
     /// When a device last had an order, if any has since the session began.
     ordered_s: Option<f64>,
@@ -43,7 +47,9 @@ impl Feeder {
             units: units.collect(),
             state: None,
             ledger: Ledger::default(),
+            periods: BTreeMap::new(),
             session: Session(1),
+            began_s: None,
             deadline_s: f64::INFINITY,
             ordered_s: None,
             released_again: BTreeSet::new(),
@@ -56,7 +62,8 @@ impl Feeder {
 
     pub fn begin(&mut self, time_s: f64, session: Session, problem: &Problem) {
         self.run_until(time_s, problem);
-        (self.session, self.ordered_s) = (session, None);
+        self.end_period(time_s);
+        (self.session, self.began_s, self.ordered_s) = (session, Some(time_s), None);
         self.released_again.clear();
         (self.sample_s, self.deadline_s) = (time_s, time_s + DEADLINE.as_secs_f64());
     }
@@ -109,8 +116,23 @@ impl Feeder {
         self.run_until(time_s, problem);
         self.units.iter_mut().for_each(|unit| unit.advance(time_s));
         self.note(time_s, None);
-        self.ledger.advance(time_s);
+        self.end_period(time_s);
         std::mem::take(&mut self.closed)
+    }
+
+    /// A session that has begun twice counts for both times.
+    fn end_period(&mut self, time_s: f64) {
+        self.ledger.advance(time_s);
+        let Some(began_s) = self.began_s.take() else { return };
+        let period = self.periods.entry(self.session).or_default();
+        let squares = self.state.iter().flat_map(|state| state.v.iter().zip(&state.l));
+        *period = Period {
+            duration_s: period.duration_s + time_s - began_s,
+            sun: period.sun.and(1.0, std::mem::take(&mut self.ledger.sun)),
+            is_cut: self.is_cut,
+            outputs: self.units.iter().map(|unit| (unit.output, unit.is_off)).collect(),
+            buses: squares.map(|(v, l)| [v, l].map(|square| square.sqrt() as f32)).collect(),
+        };
     }
 
     pub fn run_until(&mut self, time_s: f64, problem: &Problem) {

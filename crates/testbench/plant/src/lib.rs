@@ -255,8 +255,8 @@ impl<'a> Plant<'a> {
 
     /// Ends the run, and writes `excursions.csv` into its record's folder.
     pub fn finish_into(self, folder: &Path, time_s: f64) -> io::Result<Totals> {
-        let mut course = Course::default();
-        course.add(self, time_s);
+        let mut course = Course::begin(folder)?;
+        course.add(self, time_s)?;
         course.write_into(folder)
     }
 

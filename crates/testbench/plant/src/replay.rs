@@ -5,7 +5,7 @@ use feederwide_grid::Case;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress};
 use feederwide_record::report::{Control, Cue, DeviceEnd, Stage};
 
-/// The [`Replay`](feederwide_record::report::Replay) for a report. A record does not hold the weather, shedding or defects.
+/// The [`Replay`](feederwide_record::report::Replay) for a report. It knows nothing of weather, power cuts, orders, shedding or defects.
 pub fn replay(case: &Case, stages: &[Stage], progress: Progress) -> Result<Vec<Vec<DeviceEnd>>, Cancelled> {
     let (mut plant, counter) = (Plant::new(case), JobCounter::new(progress, stages.len()));
     let play = |stage: &Stage| {

@@ -11,10 +11,13 @@ function deviceRow(frame, session, index) {
   const [id, bus, kind] = DATA.devices[index];
   const [preferred_kw, p_kw, q_kvar, from] = ["preferred_kw", "p_kw", "q_kvar", "from"].map((name) => frame[`device_${name}`][index]);
   const curtailed_kw = kind === "solar" ? frame.device_curtailed_kw[index] : NaN;
-  const state = frame.left_out.has(index) ? "out of reach"
+  const injected_kw = frame.device_injected_kw[index];
+  const state = frame.off.has(index) ? "stopped by a power cut"
+    : frame.left_out.has(index) ? "out of reach"
     : frame.at_fallback.has(index) ? "at its fallback"
     : Number.isNaN(from) ? "no setpoint"
-    : from < session ? `keeps its setpoint from session ${from}` : "";
+    : from < session ? `keeps its setpoint from session ${from}`
+    : DATA.order && Math.abs(injected_kw - p_kw) > 0.02 + 0.02 * Math.abs(p_kw) ? `injects ${figure(injected_kw)} kW` : "";
   return { index, id, bus, kind, preferred_kw, p_kw, q_kvar, curtailed_kw, state, session };
 }
 

@@ -40,7 +40,7 @@ function showMaps(tree, session, frame, quantity, keepsZoom) {
     const colourOf = (bus) => colourOnRamp(colouring, frame[`${quantity}_${side}`][bus], DATA.buses[bus]);
     const marks = [...(side === "with" ? faults.flatMap(({ marks }) => marks) : []), blame];
     show(mapScene(tree, { colours, colourOf, marks, describe }), { keepsZoom });
-    $(`${side}-note`).textContent = `· ${limitsNote(session[side])}`;
+    $(`${side}-note`).textContent = `· ${limitsNote(session[side], side === "with" && session.outside)}`;
   }
   showKey("colours", [["beyond a limit", OUT_OF_LIMITS], ...(quantity === "loading" ? [["no rating", UNKNOWN]] : []), ...faults.map(({ meaning, colour }) => [meaning, colour])]);
   const ramp = make("i", { className: "ramp", style: `background: linear-gradient(to right, ${colouring.ramp})` });
@@ -52,6 +52,7 @@ function faultMarks(tree, session, frame, exceeded) {
   const standbys = standingIn(tree, session);
   const kinds = [
     ["device out of reach", INK, [...frame.left_out].map((device) => ({ bus: DATA.devices[device][1] }))],
+    ["applied nothing in time", COLOURS.late, session.decided_s === null ? [] : busesOf(tree).filter((bus) => !(frame.apply[bus] <= DATA.deadline_s)).map((bus) => ({ bus }))],
     ["provisional forecast", PROVISIONAL, [...frame.provisional].map((bus) => ({ bus }))],
     ["declared beyond a limit", OUT_OF_LIMITS, exceeded.map(({ bus }) => ({ bus, label: exceeded.length <= NAMED_MARKS_MAX && busName(bus) }))],
     ["taken over", STANDBY, standbys.map(({ bus, host }) => ({ bus, label: standbys.length <= NAMED_MARKS_MAX && `host ${host}` }))],

@@ -7,8 +7,8 @@ function showTotals() {
   const applied = all.filter((session) => outcomeOf(session) === "applied");
   const times = applied.map((session) => session.seconds).sort((a, b) => a - b);
   const gaps = all.map((session) => session.certified_gap_percent ?? NaN);
-  const excursions = all.map((session) => session.out_of_tolerance_s ?? NaN);
-  const comparable = all.filter((session) => session.with && session.without);
+  const excursions = all.map((session) => session.outside?.seconds ?? NaN);
+  const comparable = all.filter((session) => Number.isFinite(saved(session, "cost_per_hour")));
   const sum = (value) => SESSION_HOURS * comparable.reduce((total, session) => total + value(session), 0);
   const broken = (side) => all.filter((session) => session[side]?.buses_out_of_limits !== 0).length;
   const saving = (what, scale, unit, noun) => {
@@ -17,9 +17,9 @@ function showTotals() {
     const excuse = broken("without") > broken("with") ? ", to hold the limits" : "";
     return [amount + unit, less < 0 ? `more ${noun} (${share}%) than without control${excuse}` : `${noun} saved (${share}%) against no control`];
   };
-  const solar = (what) => 1000 * SESSION_HOURS * all.reduce((total, session) => total + session[`solar_${what}_mw`], 0);
+  const solar = (what) => all.reduce((total, session) => total + session[`${what}_kwh`], 0);
   showTiles([
-    [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied everywhere in ${DATA.deadline_s} s`],
+    [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied${applied.some((session) => session.not_applying) ? "" : " everywhere"} in ${DATA.deadline_s} s`],
     [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
     [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
     [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions that end out of limits, without → with control"],
@@ -79,8 +79,8 @@ const BARS = [
   { id: "gaps", value: (session) => session.certified_gap_percent ?? NaN, limit: [100 * DATA.cost_tolerance_share, "promised"] },
   { id: "money", value: (session) => saved(session, "cost_per_hour") },
   { id: "losses", value: (session) => 1000 * saved(session, "losses_mw") },
-  { id: "curtailed", value: curtailedKw },
-  { id: "outside", value: (session) => session.out_of_tolerance_s ?? NaN },
+  { id: "curtailed", value: (session) => session.curtailed_kwh },
+  { id: "outside", value: (session) => session.outside?.seconds ?? NaN },
 ].map((chart) => ({ ...chart, show: makePlot(chart.id, { height: 130, zooms: false }) }));
 
 function showBars(sessions, chosen, choose) {
@@ -109,10 +109,10 @@ const TABLE = {
   "Devices left out": (session) => figure(session.left_out),
   "Saved an hour": (session) => figure(saved(session, "cost_per_hour")),
   "Losses saved, kW": (session) => figure(1000 * saved(session, "losses_mw")),
-  "Solar curtailed, kW": (session) => figure(curtailedKw(session)),
+  "Solar curtailed at the end, kW": (session) => figure(curtailedKw(session)),
   "Buses out of limits at the end": ({ without, with: managed }) =>
     `${figure(without?.buses_out_of_limits)} → ${figure(managed?.buses_out_of_limits)}`,
   "Reachable devices served": servedCell,
-  "Time out of limits, s": (session) => figure(session.out_of_tolerance_s),
+  "Time out of limits, s": (session) => figure(session.outside?.seconds),
   "Remark": remark,
 };

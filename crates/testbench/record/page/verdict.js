@@ -30,6 +30,23 @@ function roomLeft(sessions) {
   return parts.length ? `The least room left was ${parts.join(" and ")}.` : "";
 }
 
+/** Whether it was out of limits for longer than it takes to solve a session and to change over. */
+function staysOutside({ outside }) {
+  return outside?.is_lasting || outside?.seconds > DATA.deadline_s;
+}
+
+/** What else the reader must know of the run. */
+function circumstances(sessions) {
+  const brief = sessions.filter((session) => session.outside?.seconds && !staysOutside(session)).map(({ outside }) => outside);
+  const { order } = DATA;
+  const until = order?.lifted_s ? `until ${figure(order.lifted_s)} s` : "on";
+  return [
+    brief.length && `Until new setpoints took effect, limits were broken for ${beyondLimits(brief)}.`,
+    order && `An operator's order capped ${count(order.devices.length, "device")} at ${figure(1000 * order.export_mw)} kW, from ${figure(order.given_s)} s ${until}.`,
+    !sessions.some((session) => session.is_recorded) && "The record does not say what the devices did. The maps and the energies take them to obey, with no power cut or order.",
+  ];
+}
+
 /** A line for each way in which some of the `sessions` fell short. */
 function shortfalls(sessions) {
   const reasons = tally(sessions.filter((session) => outcomeOf(session) === "failed").map(whyFailed));
@@ -40,6 +57,9 @@ function shortfalls(sessions) {
     [unnamed, "failed for other reasons"],
     [number((session) => outcomeOf(session) === "late"), "reached some bus after the deadline, or never"],
     [number((session) => outcomeOf(session) === "not run"), "had a forecast that reached no bus"],
+    [number((session) => outcomeOf(session) === "applied" && session.not_applying), "had buses that applied nothing in time, since they waited for a silent device to let go"],
+    [number(staysOutside), `stayed out of limits for ${beyondLimits(sessions.filter(staysOutside).map(({ outside }) => outside))}`],
+    [number((session) => session.ends_in_power_cut), "ended in a power cut"],
     [number((session) => session.exceeded), "exceeded limits that could not be kept"],
     [number((session) => session.exposed || session.assumed), "did not prove the limits for all that left-out devices may do"],
     [number((session) => session.unproved), "had no proof of the cost"],
@@ -53,9 +73,10 @@ function showVerdict() {
   const sessions = ALL_TREES.flatMap((tree) => tree.sessions);
   const applied = sessions.filter((session) => outcomeOf(session) === "applied").length;
   const [problems, limits] = [shortfalls(sessions), limitsThatBound(sessions)];
-  const promises = DATA.breaches.length ? "A promise was broken." : "No promise was broken.";
+  const kept = sessions.some((session) => session.unjudged) ? "Not every promise could be checked." : "No promise was broken.";
+  const promises = DATA.breaches.length ? "A promise was broken." : kept;
   $("verdict").className = DATA.breaches.length ? "bad" : problems.length ? "warn" : "good";
   $("headline").textContent = `${promises} ${figure(applied)} of ${count(sessions.length, "session")} applied in time.`;
-  const lines = [...problems, ...(limits.length ? limits : ["No limit bound."]), roomLeft(sessions)];
+  const lines = [...problems, ...circumstances(sessions), ...(limits.length ? limits : ["No limit bound."]), roomLeft(sessions)];
   $("findings").replaceChildren(...lines.filter(Boolean).map((line) => make("li", {}, line)));
 }

@@ -88,7 +88,10 @@ impl Files {
     pub fn create(folder: &Path, network: &Network) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, EXPOSED.0, MACHINES.0, POSITIONS.0];
-        let optional = tables.into_iter().chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY]);
+        let optional = tables
+            .into_iter()
+            .chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY])
+            .chain(crate::physics::FILES);
         optional.map(|name| folder.join(name)).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let has_curves = network.has_curves();
         let columns = if has_curves { &SETPOINTS.1 } else { &SETPOINTS.1[..BASIC_COLUMNS] };
@@ -104,7 +107,7 @@ impl Files {
     }
 }
 
-fn start(folder: &Path, name: &str, columns: &[&str]) -> io::Result<BufWriter<File>> {
+pub(crate) fn start(folder: &Path, name: &str, columns: &[&str]) -> io::Result<BufWriter<File>> {
     let mut file = BufWriter::with_capacity(1 << 18, File::create(folder.join(name))?);
     writeln!(file, "{}", columns.join(",")).map(|()| file)
 }

@@ -13,6 +13,7 @@ mod entry;
 mod fallbacks;
 mod files;
 mod order;
+mod physics;
 mod recorder;
 pub mod report;
 mod rows;
@@ -27,6 +28,7 @@ pub use buffers::is_buffer;
 pub use entry::{Entry, What};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use order::OrderedCap;
+pub use physics::{Period, PhysicsFiles};
 pub use recorder::Recorder;
 pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,

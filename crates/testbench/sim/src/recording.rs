@@ -30,7 +30,7 @@ pub fn record_in_view(
     mut viewer: Option<Viewer>,
 ) -> Result<Summary, Error> {
     let mut files = open_record(case, options, folder)?;
-    let (mut summary, mut course) = (Summary::default(), Course::default());
+    let (mut summary, mut course) = (Summary::default(), Course::begin(folder)?);
     for part in Parts::new(case, options, viewer.is_some())?.iter() {
         let [before, own] =
             [part.buses.start, part.buses.len()].map(|buses| buses as f64 / case.sites().len() as f64);
@@ -97,7 +97,7 @@ fn record_part(
     if !comparison.is_empty() {
         write_scores(folder, &comparison)?;
     }
-    course.add(plant, run.now().as_secs_f64());
+    course.add(plant, run.now().as_secs_f64())?;
     write_issued(&run, folder)?;
     Ok(Summary { comparison, ..observer.finish(&run)?.1 })
 }

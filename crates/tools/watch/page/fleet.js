@@ -38,10 +38,10 @@ const TREE_COLUMNS = {
   "Buses": ({ nth }) => figure(sizeOf(DATA.trees[nth])),
   "Session": ({ session }) => session || "–",
   "State": ({ outcome }) => make("span", { className: "badge", style: `background: ${OUTCOMES[outcome][1]}` }, OUTCOMES[outcome][0]),
-  "Served": ({ served }) => warnIf(served?.devices < SERVED_SHARE_MIN * served?.reachable, servedShare(served)),
+  "Served": ({ served, outcome }) => outcome === "no_answer" ? "–" : warnIf(served?.devices < SERVED_SHARE_MIN * served?.reachable, servedShare(served)),
   "Last applied": lastApplied,
   "Next due": nextDue,
-  "Last failure": ({ last_failure: failure }) => (failure ? `session ${failure.session}: ${failure.reason ?? "no reason was given"}` : ""),
+  "Last failure": ({ last_failure: failure }) => (failure ? `session ${failure.session}${failure.is_in_doubt ? ", in doubt" : ""}: ${failure.reason ?? "no reason was given"}` : ""),
 };
 
 function showTrees({ trees, order, shown }) {
@@ -55,7 +55,7 @@ function showFailure(failure) {
   const { session, issued_unix_ms: issued, cause, reason } = failure;
   const link = make("a", { href: `runbook#${RUNBOOK[cause] ?? "a-session-keeps-failing"}`, target: "_blank" }, "What to do");
   const when = live.view.unix_ms === null ? "" : `, issued at ${moment(issued)}`;
-  $("failure").replaceChildren(`This tree's last failure was session ${session}${when}: ${reason ?? "no reason was given"}. `, link);
+  $("failure").replaceChildren(`This tree's last failure was session ${session}${when}${failure.is_in_doubt ? ", in doubt" : ""}: ${reason ?? "no reason was given"}. `, link);
 }
 
 /** Takes a number or a host's address, perhaps after `bus`, `device` or `host`. Returns what it may mean, each as for `choose`. */
@@ -64,7 +64,7 @@ async function lookUp(text) {
   const number = /^\d+$/.test(name) ? String(BigInt(name)) : null;
   const answer = number && (await fetch(`find.json?number=${number}`));
   const places = answer?.ok ? await answer.json() : {};
-  const numbered = ["bus", "device"].filter((own) => Number.isInteger(places[own])).map((own) => ({ kind: own, bus: places[own], label: `${own} ${number}` }));
+  const numbered = ["bus", "device"].filter((own) => Number.isInteger(places[own])).map((own) => ({ kind: own, bus: places[own], device: own === "device" ? number : undefined, label: `${own} ${number}` }));
   const isNamed = (address) => [name, text.trim().toLowerCase()].some((word) => address === word || address.startsWith(`${word}:`));
   const hosts = live.view.hosts.flatMap(({ address, buses, first_bus: bus }, host) =>
     buses && (String(host) === number || isNamed(address.toLowerCase())) ? [{ kind: "host", bus, host, label: `host ${host}` }] : []);

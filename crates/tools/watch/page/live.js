@@ -112,15 +112,18 @@ function tiles({ hosts: numbered, trees, problems, powers }) {
   const found = ({ count }, meaning) =>
     unknown === DATA.trees.at(-1).buses[1] ? ["?", `${meaning}: no bus answers`] : [figure(count), unknown ? `${meaning}, among the buses that answer` : meaning];
   const applied = trees.filter(({ outcome }) => outcome === "applied").length;
-  const served = { devices: total((tree) => tree.served?.devices), reachable: total((tree) => tree.served?.reachable) };
+  const known = (name) => total(({ served, outcome }) => (outcome === "no_answer" ? 0 : served?.[name]));
+  const served = { devices: known("devices"), reachable: known("reachable") };
+  const isWithheld = hosts.some((host) => host.is_withheld);
+  const gap = isWithheld ? "tokens are missing" : trees.some(({ outcome }) => outcome === "no_answer") && "a tree does not answer";
   const ordered = numbered.reduce((sum, host) => sum + host.ordered_devices, 0);
   return [
     ...(ordered ? [[figure(ordered), "devices under an operator's order"]] : []),
-    ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served`]] : []),
+    ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served${gap ? `; more is not known, since ${gap}` : ""}`]] : gap ? [["?", `devices served: ${gap}`]] : []),
     ...(trees.length > 1 ? [[`${figure(applied)} of ${figure(trees.length)}`, "trees are on a current session"]] : []),
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
     ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
-    found(problems.links, "links down"),
+    isWithheld && !problems.links.count ? ["?", "links down: tokens are missing"] : found(problems.links, "links down"),
     found(problems.devices, "devices with a problem"),
     found(problems.buses, "buses with a problem"),
     ...(problems.unverified.count ? [found(problems.unverified, "devices unverified")] : []),
@@ -150,7 +153,8 @@ function showSession({ session, outcome, reason, in_force: inForce, counts }) {
   // After a commit, buses that have not heard of it still say what they were waiting for.
   const label = { running: "Not yet committed", failed: "Why", in_doubt: "Why" }[outcome];
   const why = reason && label ? `${label}: ${reason}. ` : "";
-  $("story").textContent = why + (outcome === "no_answer" ? "Which setpoints are in force is not known." : inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
+  const idle = counts.buffering ? `${count(counts.buffering, "bus applies", "buses apply")} nothing until a silent device has let go. ` : "";
+  $("story").textContent = why + idle + (outcome === "no_answer" ? "Which setpoints are in force is not known." : inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
   const present = Object.entries(STATES).filter(([state]) => counts[state]);
   showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
 }
@@ -160,7 +164,7 @@ function showProblems({ problems, isKnown }) {
   const total = Object.values(problems).reduce((sum, { count }) => sum + count, 0);
   $("problems-note").textContent = total === 0 ? (isKnown ? "nothing" : "not known yet") : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
   $("problems").hidden = total === 0;
-  showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose({ bus, label: shortName(what), host: what.startsWith("host ") ? parseInt(what.slice(5)) : undefined }));
+  showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose({ bus, label: shortName(what), device: what.match(/^device (\d+)/)?.[1], host: what.startsWith("host ") ? parseInt(what.slice(5)) : undefined }));
 }
 
 const SHARD_COLUMNS = {
@@ -210,17 +214,27 @@ function showMap(marks) {
 }
 
 function describe(bus) {
-  const { states, host_of: hostOf, hosts, problems, figures } = live.view;
+  const lists = Object.values(live.view.problems);
+  const own = lists.flatMap(({ listed }) => listed.filter((problem) => problem.bus === bus)).map(({ what, why }) => `${what}: ${why}`);
+  return describeWith(bus, [...own, lists.some(({ count, listed }) => count > listed.length) && "Search for it to see any problems that are not listed"]);
+}
+
+function describeWith(bus, problems) {
+  const { states, host_of: hostOf, hosts, figures } = live.view;
   const nth = bus - live.view.first_bus;
   if (!states[nth]) return busName(bus);
-  const own = Object.values(problems).flatMap(({ listed }) => listed.filter((problem) => problem.bus === bus));
   const host = `On host ${hostOf[nth]} (${hosts[hostOf[nth]].address}): ${STATES[states[nth]][0]}`;
-  return [busName(bus), host, figures[nth], ...own.map(({ what, why }) => `${what}: ${why}`)].filter(Boolean).join("\n");
+  return [busName(bus), host, figures[nth] && `In all, ${figures[nth]}`, ...problems].filter(Boolean).join("\n");
 }
 
 function describeChosen() {
-  const { bus, host, label } = live.chosen ?? {};
-  if (host === undefined) return isIn(live.tree, bus) ? `Chosen: ${label}. ${describe(bus).replaceAll("\n", ". ")}.` : "";
+  const { bus, device, host, label } = live.chosen ?? {};
+  if (host === undefined) {
+    const { chosen } = live.view;
+    if (!isIn(live.tree, bus) || String(chosen?.asked) !== String([bus, device])) return "";
+    const own = device ? `: ${chosen.device ?? "its host says nothing of it"}. Its bus:` : ".";
+    return `Chosen: ${label}${own} ${describeWith(bus, chosen.problems).replaceAll("\n", ". ")}.`;
+  }
   const shard = { ...live.view.hosts[host], home: host };
   const ids = busesHomedOn((home) => home === host).slice(0, LISTED_BUSES_MAX).map((own) => DATA.buses[own].id);
   const more = shard.buses > ids.length ? ` and ${figure(shard.buses - ids.length)} more` : "";
@@ -250,8 +264,8 @@ function pick(nth) {
 }
 
 /** Points out a bus, in whichever tree it is, and all those of any `host`. */
-function choose({ bus, label, host }) {
-  live.chosen = { bus, label, host };
+function choose({ bus, label, device, host }) {
+  live.chosen = { bus, label, device, host };
   pick(DATA.trees.findIndex(({ buses: [, end] }) => bus < end));
 }
 
@@ -260,7 +274,9 @@ async function refresh() {
   let view = null;
   try {
     const { tree } = live;
-    const load = async (file, timeMs) => (await fetch(`${file}?tree=${DATA.trees.indexOf(tree)}`, { signal: AbortSignal.timeout(timeMs) })).json();
+    const asked = Object.entries({ tree: DATA.trees.indexOf(tree), bus: live.chosen?.bus, device: live.chosen?.device });
+    const query = new URLSearchParams(asked.filter(([, value]) => value !== undefined));
+    const load = async (file, timeMs) => (await fetch(`${file}?${query}`, { signal: AbortSignal.timeout(timeMs) })).json();
     if (!DATA.buses[tree.buses[0]]) (await load("tree.json", 10 * ANSWER_TIME_MS)).forEach((bus, nth) => (DATA.buses[tree.buses[0] + nth] = bus));
     view = await load("view.json", ANSWER_TIME_MS);
   } catch {

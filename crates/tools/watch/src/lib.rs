@@ -6,6 +6,7 @@
 //!
 //! It only reads. It holds no key and cannot post, and nothing that a browser does makes it ask the nodes more often.
 
+mod chosen;
 mod outcome;
 mod poll;
 mod problems;

@@ -1,6 +1,7 @@
 //! What wants an operator's attention, and why. Only causes are listed: the thousands of buses whose session fails
 //! because one host is down are not.
 
+use crate::outcome::Outcome;
 use crate::poll::Reading;
 use crate::trees::TreeView;
 use crate::view::{Answers, HostView};
@@ -131,14 +132,21 @@ impl Problems {
 }
 
 fn of_tree(
-    &TreeView { session, outcome, age, lead, is_overdue, ref reason, .. }: &TreeView,
-) -> [Option<String>; 3] {
+    &TreeView { session, outcome, age, lead, is_overdue, ref reason, ref last_failure, last_applied, .. }: &TreeView,
+) -> [Option<String>; 4] {
     let why = reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     [
         outcome
             .problem(age)
             .filter(|_| session != Session(0))
             .map(|what| format!("session {session} {what}{why}")),
+        last_failure
+            .as_ref()
+            .filter(|it| {
+                outcome == Outcome::Running
+                    && last_applied.is_none_or(|last| last.issued_unix_ms < it.issued_unix_ms)
+            })
+            .map(|it| format!("session {} was not applied, nor has any been since", it.session)),
         age.filter(|_| is_overdue)
             .map(|age| format!("a forecast is overdue, since none has come for {} s", age.as_secs())),
         (lead > 2 * LONGEST_LEAD).then(|| {
@@ -157,7 +165,9 @@ fn of_node(
 ) -> Vec<Option<String>> {
     let network = &answers.fleet.network;
     let is_as_in_case = |(bus, neighbours): &&(BusId, Vec<BusId>)| {
-        network.bus_index(*bus).is_some_and(|bus| *neighbours == network.sites()[bus].neighbours)
+        network
+            .bus_index(*bus)
+            .is_some_and(|bus| node.is_withheld || *neighbours == network.sites()[bus].neighbours)
     };
     let shards = || node.failover.iter().flat_map(|failover| &failover.shards);
     let may_run = |home: usize| {
@@ -175,6 +185,7 @@ fn of_node(
         own_number
             .filter(|&own| own != host)
             .map(|own| format!("it was provisioned as host {own} of the list")),
+        node.is_withheld.then(|| "its token is missing or wrong, so its links and setpoints are not shown. Give `watch` the bundles".to_owned()),
         node.broker_problem.as_ref().map(|why| format!("it has no connection to the broker: {why}")),
         node.has_seen_second_copy.then(|| "a second copy of it has been running".to_owned()),
         node.clock_error_s

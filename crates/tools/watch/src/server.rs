@@ -4,9 +4,10 @@
 //! | --- | --- |
 //! | `/` | the page, with a line on each tree |
 //! | `/tree.json?tree=N` | what never changes of a tree's buses, such as their places on the map |
-//! | `/view.json?tree=N` | the newest summary of the fleet, and that tree's buses. Without `tree`, all buses |
+//! | `/view.json?tree=N` | the newest summary of the fleet, and that tree's buses. Without `tree`, all buses. With a `bus` index and a `device`, all that is known of those |
 //! | `/find.json?number=N` | the index of the bus with that number, and of the bus of the device with it |
 
+use crate::chosen::Chosen;
 use crate::view::{Fleet, View};
 use axum::body::Bytes;
 use axum::extract::{Query, Request, State};
@@ -39,6 +40,8 @@ struct Server {
 #[derive(Deserialize)]
 struct Which {
     tree: Option<usize>,
+    bus: Option<usize>,
+    device: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +50,7 @@ struct Sought {
 }
 
 impl Server {
-    fn buses_of(&self, Which { tree }: Which) -> Result<Range<usize>, StatusCode> {
+    fn buses_of(&self, Which { tree, .. }: Which) -> Result<Range<usize>, StatusCode> {
         let Some(nth) = tree else { return Ok(0..self.buses.len()) };
         Ok(self.fleet.network.trees().get(nth).ok_or(StatusCode::NOT_FOUND)?.buses.clone())
     }
@@ -108,8 +111,10 @@ async fn tree(State(server): State<Arc<Server>>, Query(which): Query<Which>) -> 
 
 async fn view(State(server): State<Arc<Server>>, Query(which): Query<Which>) -> Response {
     let view = Arc::clone(&server.views.borrow());
+    let chosen =
+        which.bus.and_then(|bus| Chosen::of(&view, &server.fleet.network, bus, which.device.map(DeviceId)));
     // A page from an earlier run may ask for a tree that is gone, and must still learn to reload itself.
-    fresh(view.showing(server.buses_of(which).unwrap_or_default()))
+    fresh(view.showing(server.buses_of(which).unwrap_or_default(), chosen))
 }
 
 async fn find(State(server): State<Arc<Server>>, Query(Sought { number }): Query<Sought>) -> Response {

@@ -38,6 +38,9 @@ pub struct TreeView {
     pub last_applied: Option<LastApplied>,
     /// It is kept after later sessions, so that nobody need have been looking.
     pub last_failure: Option<Failure>,
+    /// The last of an earlier session. It is the last again if the newest, once in doubt, turns out to be applied.
+    #[serde(skip)]
+    earlier_failure: Option<Failure>,
     pub served: Option<Served>,
 }
 
@@ -54,6 +57,7 @@ pub struct LastApplied {
 pub struct Failure {
     pub session: Session,
     pub issued_unix_ms: u64,
+    pub is_in_doubt: bool,
     pub cause: Option<Cause>,
     pub reason: Option<String>,
     /// The index of the first bus that the reason names.
@@ -89,14 +93,31 @@ impl Answers<'_> {
         };
         let (period, age) = (self.fleet.period, self.fleet.period.and(age));
         let is_overdue = age.zip(period).is_some_and(|(age, period)| is_overdue(age, period));
-        let failure = (outcome == Outcome::Failed).then(|| Failure {
+        let last_applied = last_applied(applied().max(), before, wall);
+        let is_unapplied = |session: SessionId| {
+            session > SessionId(0)
+                && last_applied
+                    .is_none_or(|last| SessionId::from((last.issued_unix_ms, last.session)) < session)
+        };
+        let replaced = before
+            .filter(|it| it.outcome == Outcome::Running && it.newest < newest && is_unapplied(it.newest));
+        let earlier_failure = match before {
+            Some(before) if before.newest == newest => before.earlier_failure.clone(),
+            _ => replaced.map(|it| self.replacement(it)).or_else(|| before?.last_failure.clone()),
+        };
+        let so_far = before.filter(|it| it.newest == newest && is_unapplied(newest));
+        let is_in_doubt = outcome == Outcome::InDoubt && is_unapplied(newest);
+        let failure = (outcome == Outcome::Failed || is_in_doubt).then(|| Failure {
+            is_in_doubt,
             session: newest.number(),
             issued_unix_ms: newest.issued_ms(),
             cause: obstacle.map(|(cause, _)| *cause),
             reason: obstacle.map(|(_, reason)| reason.clone()),
             bus: obstacle.and_then(|(_, reason)| self.fleet.network.bus_index(bus_named_in(reason)?)),
         });
-        let (is_late, served) = (age.is_some_and(|age| age > DEADLINE), before.and_then(|it| it.served));
+        let served = replaced.filter(|it| it.served.is_none_or(|own| own.session < it.newest));
+        let served = served.map(|it| self.served(tree, it.newest)).or(before.and_then(|it| it.served));
+        let is_late = age.is_some_and(|age| age > DEADLINE);
         let is_counted = served.is_some_and(|served| served.session >= newest);
         let has_ended = matches!(outcome, Outcome::Applied | Outcome::Committed | Outcome::Failed);
         let is_to_count = newest > SessionId(0) && if is_late { !is_counted } else { has_ended };
@@ -113,14 +134,34 @@ impl Answers<'_> {
             reason: obstacle.map(|(_, reason)| reason.clone()),
             in_force: applied().min().zip(applied().max()).map(|(old, new)| [old.number(), new.number()]),
             counts: BTreeMap::new(),
-            last_applied: last_applied(applied().max(), before, wall),
-            last_failure: failure.or_else(|| before?.last_failure.clone()),
+            last_applied,
+            last_failure: failure
+                .or_else(|| so_far?.last_failure.clone())
+                .or_else(|| earlier_failure.clone()),
+            earlier_failure,
             // At the start, the hosts that have yet to be asked must not count as unserved for good.
-            served: if is_to_count && self.has_asked_all() {
-                Some(self.served(tree, newest))
+            served: if reports.iter().flatten().any(|&(host, _)| self.is_withheld(host)) {
+                None
+            } else if is_to_count && self.has_asked_all() {
+                // A device that has been served stays so, even if its host then falls silent.
+                let now = self.served(tree, newest);
+                served.filter(|it| it.session == newest && it.devices > now.devices).or(Some(now))
             } else {
                 served
             },
+        }
+    }
+
+    /// The failure of a session that was still running when a newer one came.
+    fn replacement(&self, running: &TreeView) -> Failure {
+        let why = running.reason.as_ref().map(|reason| format!(", while {reason}")).unwrap_or_default();
+        Failure {
+            session: running.session,
+            issued_unix_ms: running.newest.issued_ms(),
+            is_in_doubt: false,
+            cause: None,
+            bus: bus_named_in(&why).and_then(|bus| self.fleet.network.bus_index(bus)),
+            reason: Some(format!("the next forecast came before a commit{why}")),
         }
     }
 

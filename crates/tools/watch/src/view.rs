@@ -1,5 +1,6 @@
 //! From each host's newest answer to one summary of the fleet. Buses are named by their indices in the page's data.
 
+use crate::chosen::Chosen;
 use crate::poll::Reading;
 use crate::problems::Problems;
 use crate::trees::TreeView;
@@ -44,6 +45,9 @@ pub struct View {
     /// What is planned and measured, by the index of each bus that has any such figure.
     #[serde(skip)]
     figures: Vec<(usize, Powers)>,
+    /// By host.
+    #[serde(skip)]
+    pub readings: Vec<Arc<Reading>>,
     pub powers: Powers,
     pub trees: Vec<TreeView>,
     /// Their indices, the worst first.
@@ -66,6 +70,7 @@ pub struct Showing<'a> {
     host_of: &'a [usize],
     home_of: &'a [usize],
     figures: Vec<String>,
+    chosen: Option<Chosen<'a>>,
 }
 
 /// One host, and the shard that was provisioned on it.
@@ -83,6 +88,8 @@ pub struct HostView {
     pub failures_tolerated: Option<usize>,
     /// How many of the devices that it drives are under an operator's order.
     pub ordered_devices: usize,
+    /// Whether it leaves out its links and setpoints, for want of a token.
+    pub is_withheld: bool,
 }
 
 /// The hosts' answers, sorted by what they are about.
@@ -144,6 +151,7 @@ impl View {
             unix_ms: fleet.period.map(|_| wall.as_micros() / 1000),
             states,
             host_of,
+            readings: readings.to_vec(),
             home_of: Arc::clone(answers.home_of),
             powers: figures.iter().map(|&(_, powers)| powers).fold(Powers::default(), together),
             figures,
@@ -156,7 +164,7 @@ impl View {
         }
     }
 
-    pub fn showing(&self, buses: Range<usize>) -> Showing<'_> {
+    pub fn showing<'a>(&'a self, buses: Range<usize>, chosen: Option<Chosen<'a>>) -> Showing<'a> {
         let mut figures = vec![String::new(); buses.len()];
         for (bus, powers) in self.figures.iter().filter(|(bus, _)| buses.contains(bus)) {
             figures[bus - buses.start] = in_words(powers);
@@ -168,6 +176,7 @@ impl View {
             states,
             host_of,
             home_of: &self.home_of[buses],
+            chosen,
             figures,
         }
     }
@@ -256,6 +265,10 @@ impl<'a> Answers<'a> {
         hosts.all(|(reading, address)| address.is_empty() || !matches!(**reading, Reading::Awaited))
     }
 
+    pub fn is_withheld(&self, host: usize) -> bool {
+        self.readings[host].summary().is_some_and(|it| it.node.is_withheld)
+    }
+
     fn host_view(&self, host: usize, buses: &[usize]) -> HostView {
         let group = &self.shards[host];
         let claimants = group.iter().filter(|&&(member, shard)| shard.holder == Some(HostId(member as u32)));
@@ -284,6 +297,7 @@ impl<'a> Answers<'a> {
             buses: buses.len(),
             holder,
             ordered_devices: self.readings[host].summary().map_or(0, |it| it.node.ordered_devices),
+            is_withheld: self.is_withheld(host),
             failures_tolerated: own_count.or(counts().map(|(_, count)| count).min()),
         }
     }
@@ -358,6 +372,29 @@ mod tests {
             (tree.last_applied.unwrap().unix_ms, tree.next_due_unix_ms),
             (Some(630_000), Some(900_000))
         );
+    }
+
+    #[test]
+    fn a_session_in_doubt_is_remembered_unless_it_turns_out_to_be_applied() {
+        let case = generate(&Recipe { buses: 2, depth: 1, sessions: 1, ..Recipe::default() }).unwrap();
+        let all = |session: u32, phase| {
+            let applied = serde_json::json!({
+                "session": session, "issued_unix_ms": session, "age_s": 1, "is_provisional": false, "is_unproved": false, "left_out": [],
+            });
+            let status = |site: &Site| {
+                let mut status = Status::without_controller(site, (session.into(), Session(session)).into());
+                (status.phase, status.applied) =
+                    (phase, serde_json::from_value(applied.clone()).ok().filter(|_| phase == Phase::Applied));
+                BusStatus::new(site, status, Vec::new())
+            };
+            Vec::from_iter(case.sites().iter().map(status))
+        };
+        let in_doubt = view_of(&case, all(1, Phase::InDoubt), None, 1);
+        let failure = |session| {
+            let later = view_of(&case, all(session, Phase::Applied), Some(&in_doubt), 2);
+            later.trees[0].last_failure.as_ref().map(|it| it.session)
+        };
+        assert_eq!([1, 2].map(failure), [None, Some(Session(1))]);
     }
 
     #[test]

@@ -53,6 +53,8 @@ pub enum Control {
     Local,
     /// Its fallback.
     Fallback,
+    /// Nothing, since a power cut has stopped it.
+    Off,
     /// The planned point of this session's setpoint.
     Setpoint(Session, Power),
 }

@@ -21,8 +21,15 @@ pub struct Sharing {
 }
 
 impl Sharing {
-    /// `posed` is the `case` with the offers of the run. The `ends` are by session and device index.
-    pub fn of(case: &Case, posed: &Case, tree: &Tree, ends: &[Vec<DeviceEnd>]) -> Self {
+    /// `posed` is the `case` with the offers of the run. The `ends` are by session and device index. They stand for
+    /// a plant whose loss is not `recorded`.
+    pub fn of(
+        case: &Case,
+        posed: &Case,
+        tree: &Tree,
+        ends: &[Vec<DeviceEnd>],
+        recorded: &BTreeMap<DeviceId, Loss>,
+    ) -> Self {
         let (network, rule) = (case.network(), case.rule_at(tree.buses.start));
         let lost = case.sessions().zip(ends).flat_map(|(session, ends)| {
             Loss::of_each(
@@ -30,6 +37,8 @@ impl Sharing {
                 ends[tree.devices.clone()].iter().map(|end| end.output),
             )
         });
+        let lost =
+            summed(lost).into_iter().map(|(device, loss)| (device, *recorded.get(&device).unwrap_or(&loss)));
         let placed = |(device, loss): (DeviceId, Loss)| {
             let bus = network.sites()[network.devices()[network.device_index(device)?].0].bus;
             Some((device.to_string(), bus.to_string(), loss))

@@ -5,12 +5,13 @@
 //! depth-first order, so that bus is nearly always a neighbour, the differences are small, and gzip does well.
 
 use super::{Control, DeviceEnd};
-use crate::Kind;
 use crate::verify::{Change, Event, History};
+use crate::{Kind, Period};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use feederwide_grid::fairness::Loss;
 use feederwide_grid::statistics::upper_median;
-use feederwide_grid::{Case, Conditions, Problem, Tree};
-use feederwide_model::{DeviceKind, KW_PER_MW, Power, Session, tolerance};
+use feederwide_grid::{Case, Conditions, Problem, SESSIONS_AN_HOUR, Tree};
+use feederwide_model::{BusId, DeviceKind, KW_PER_MW, Power, Session, tolerance};
 use flate2::{Compression, write::GzEncoder};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -36,8 +37,14 @@ pub struct TreeTotals {
     began: bool,
     /// When the first bus had it.
     start_s: Option<f64>,
-    solar_available_mw: f64,
-    /// How much of that the devices do not inject at its end.
+    /// The buses that had not applied it by the deadline. A session is on time without those next to a silent device.
+    not_applying: usize,
+    /// The solar energy until the next forecast. If the plant has not recorded that, its end counts for five minutes.
+    #[serde(flatten)]
+    sun: Loss,
+    is_recorded: bool,
+    ends_in_power_cut: bool,
+    /// The solar power that the devices do not inject at its end.
     solar_curtailed_mw: f64,
     /// With the devices as the plant has them at its end, on older setpoints if it failed. Nothing if the voltage collapses.
     with: Option<Totals>,
@@ -47,8 +54,9 @@ pub struct TreeTotals {
 
 #[derive(Clone, Copy, Serialize)]
 struct Totals {
-    cost_per_hour: f64,
-    losses_mw: f64,
+    /// Neither is known after a power cut, since the loads are then not the forecast's.
+    cost_per_hour: Option<f64>,
+    losses_mw: Option<f64>,
     buses_out_of_limits: usize,
 }
 
@@ -62,6 +70,7 @@ struct Lists {
     changes: Vec<(f64, usize, Change)>,
     left_out: Vec<usize>,
     at_fallback: Vec<usize>,
+    off: Vec<usize>,
     provisional: Vec<usize>,
 }
 
@@ -73,6 +82,7 @@ impl Frame {
         shown: &[Option<&Tree>],
         session: Session,
         devices: &[DeviceEnd],
+        periods: &BTreeMap<(BusId, Session), Period>,
     ) -> Self {
         let (mut kept, mut trees) = (<(Columns, Lists)>::default(), Vec::new());
         for (history @ &History { tree, .. }, shown) in histories.iter().zip(shown) {
@@ -92,15 +102,34 @@ impl Frame {
             let moved = Conditions { positions, ..case.conditions(session).clone() };
             let ends = &devices[tree.devices.clone()];
             let injections = Vec::from_iter(ends.iter().map(|end| end.output));
-            let fallen = (first_device..).zip(ends).filter(|(_, end)| end.control == Control::Fallback);
-            lists.at_fallback.extend(fallen.map(|(device, _)| device));
+            for (list, control) in
+                [(&mut lists.at_fallback, Control::Fallback), (&mut lists.off, Control::Off)]
+            {
+                list.extend(
+                    (first_device..)
+                        .zip(ends)
+                        .filter(|(_, end)| end.control == control)
+                        .map(|(device, _)| device),
+                );
+            }
+            let (period, solar_curtailed_mw) =
+                (periods.get(&(tree.source, session)), add_devices(&problem, ends, columns));
+            let [available_kwh, curtailed_kwh] = [problem.solar_available_mw(), solar_curtailed_mw]
+                .map(|mw| KW_PER_MW * mw / SESSIONS_AN_HOUR);
+            let applied_s = history.first_where(session, |event| event.kind == Kind::Apply);
             trees.push(TreeTotals {
                 began: start_s.is_finite(),
                 start_s: start_s.is_finite().then_some(start_s),
-                solar_available_mw: problem.solar_available_mw(),
-                solar_curtailed_mw: add_devices(&problem, ends, columns),
-                with: flow(&Problem::new(case.network(), tree, &moved), &injections, "with", columns),
-                without: flow(&problem, &problem.preferred_setpoints(), "without", columns),
+                not_applying: applied_s
+                    .iter()
+                    .filter(|&time_s| time_s - start_s > tolerance::DEADLINE.as_secs_f64())
+                    .count(),
+                sun: period.map_or(Loss { available_kwh, curtailed_kwh }, |period| period.sun),
+                is_recorded: period.is_some(),
+                ends_in_power_cut: period.is_some_and(|period| period.is_cut),
+                solar_curtailed_mw,
+                with: flow(&Problem::new(case.network(), tree, &moved), &injections, period, "with", columns),
+                without: flow(&problem, &problem.preferred_setpoints(), None, "without", columns),
             });
         }
         Self { trees, packed: pack(&kept.0, &kept.1) }
@@ -130,15 +159,23 @@ fn step_of(event: &Event) -> &'static str {
 fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> f64 {
     let mut total_mw = 0.0;
     for ((_, device, range), &DeviceEnd { control, output }) in problem.devices().zip(ends) {
-        let curtailed_mw =
-            if device.kind == DeviceKind::Solar { (range.p_ref - output.p).max(0.0) } else { 0.0 };
+        let curtailed_mw = if device.kind == DeviceKind::Solar && control != Control::Off {
+            (range.p_ref - output.p).max(0.0)
+        } else {
+            0.0
+        };
         total_mw += curtailed_mw;
         let [from, p, q] = match control {
             Control::Setpoint(from, Power { p, q }) => [from.0.into(), p, q],
-            Control::Local | Control::Fallback => [f64::NAN; 3],
+            Control::Local | Control::Fallback | Control::Off => [f64::NAN; 3],
         };
-        let powers =
-            [("preferred_kw", range.p_ref), ("p_kw", p), ("q_kvar", q), ("curtailed_kw", curtailed_mw)];
+        let powers = [
+            ("preferred_kw", range.p_ref),
+            ("p_kw", p),
+            ("q_kvar", q),
+            ("injected_kw", output.p),
+            ("curtailed_kw", curtailed_mw),
+        ];
         for (name, mw) in powers {
             columns.entry(format!("device_{name}")).or_default().push(KW_PER_MW * mw);
         }
@@ -147,20 +184,36 @@ fn add_devices(problem: &Problem, ends: &[DeviceEnd], columns: &mut Columns) -> 
     total_mw
 }
 
-/// Adds the tree's voltages and loadings to the columns that end in `label`.
-fn flow(problem: &Problem, setpoints: &[Power], label: &str, columns: &mut Columns) -> Option<Totals> {
+/// Adds the tree's voltages and loadings to the columns that end in `label`. They are those of the `period`, if it has any.
+fn flow(
+    problem: &Problem,
+    setpoints: &[Power],
+    period: Option<&Period>,
+    label: &str,
+    columns: &mut Columns,
+) -> Option<Totals> {
     let (sites, state) = (problem.sites(), problem.power_flow(setpoints));
     let (mut voltages, mut loadings) = (vec![f64::NAN; sites.len()], vec![f64::NAN; sites.len()]);
-    let totals = state.map(|state| {
-        voltages = state.v.iter().map(|v| v.sqrt()).collect();
-        let (losses_mw, mut buses_out_of_limits) = (state.losses_mw, 0);
+    let recorded = period.filter(|period| !period.buses.is_empty());
+    let recorded = recorded.map(|period| Vec::from_iter(period.buses.iter().map(|bus| bus.map(f64::from))));
+    let solved = || {
+        state.as_ref().map(|state| state.v.iter().zip(&state.l).map(|(v, l)| [v.sqrt(), l.sqrt()]).collect())
+    };
+    let totals = recorded.or_else(solved).map(|buses| {
+        voltages = buses.iter().map(|[v_pu, _]| *v_pu).collect();
+        let (state, mut buses_out_of_limits) =
+            (state.as_ref().filter(|_| period.is_none_or(|period| !period.is_cut)), 0);
         for (bus, _, line) in problem.lines() {
-            loadings[bus] = line.i_max_pu.map_or(f64::NAN, |limit| state.l[bus].sqrt() / limit);
+            loadings[bus] = line.i_max_pu.map_or(f64::NAN, |limit| buses[bus][1] / limit);
             let outside = (voltages[bus] - sites[bus].v_max_pu).max(sites[bus].v_min_pu - voltages[bus]);
             let is_out = outside > tolerance::VOLTAGE_PU || loadings[bus] > 1.0 + tolerance::CURRENT_SHARE;
             buses_out_of_limits += usize::from(is_out);
         }
-        Totals { cost_per_hour: problem.cost(setpoints, &state), losses_mw, buses_out_of_limits }
+        Totals {
+            cost_per_hour: state.map(|state| problem.cost(setpoints, state)),
+            losses_mw: state.map(|state| state.losses_mw),
+            buses_out_of_limits,
+        }
     });
     columns.entry(format!("voltage_{label}")).or_default().extend(voltages);
     columns.entry(format!("loading_{label}")).or_default().extend(loadings);

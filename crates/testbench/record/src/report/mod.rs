@@ -7,6 +7,8 @@
 //!                    `--> verify (outcomes, and the central optimum) ---------'
 //! ```
 //!
+//! Where the run's own plant has recorded what the devices did, that takes the place of the replay.
+//!
 //! The scripts in `page/` only draw, with uPlot, and unpack one session's frame
 //! at a time, so that a day of 12,000 buses opens as fast as an hour.
 
@@ -19,10 +21,12 @@ mod takeovers;
 pub use cues::{Control, Cue, DeviceEnd, Replay, Stage};
 
 use crate::files::{MACHINES, as_issued, read_charges, read_optional};
+use crate::physics::Physics;
 use crate::verify::{History, as_posed, judge_folder};
 use crate::{Allowances, COMPARISON, EXCURSIONS, Served, SessionRow, Verdict, VerifyError};
 use fairness::Sharing;
 use feederwide_grid::progress::{JobCounter, Progress};
+use feederwide_grid::table::Cell;
 use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{BusId, DeviceKind, HostId, Session, tolerance};
 use feederwide_page::{BusData, Page};
@@ -112,12 +116,15 @@ fn render(
     let shown = &Vec::from_iter(
         (0..histories.len()).map(|place| Some(&drawn.network().trees()[places.binary_search(&place).ok()?])),
     );
-    let ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
-    let sharing =
-        &Vec::from_iter(case.network().trees().iter().map(|tree| Sharing::of(case, &posed, tree, &ends)));
+    let mut ends = replay(case, &cues::stages(case, &histories, allowances.period_s), &replaying)?;
+    let (mut physics, comparison) = (Physics::read(folder, case.network())?, read_comparison(folder)?);
+    take_recorded_ends(case, &mut physics, !comparison.is_empty(), &mut ends);
+    let sharing = &Vec::from_iter(
+        case.network().trees().iter().map(|tree| Sharing::of(case, &posed, tree, &ends, &physics.plants)),
+    );
     let counter = JobCounter::new(&drawing, case.sessions().len());
     let frames = Vec::from_iter(case.sessions()).into_par_iter().zip(ends).map(|(session, devices)| {
-        let frame = Frame::of(case, &histories, shown, session, &devices);
+        let frame = Frame::of(case, &histories, shown, session, &devices, &physics.periods);
         counter.count().map(|()| frame)
     });
     let frames: Vec<Frame> = frames.collect::<Result<_, _>>()?;
@@ -142,7 +149,8 @@ fn render(
         trees,
         other_trees,
         sharing,
-        comparison: read_comparison(folder)?,
+        comparison,
+        order: allowances.order.as_ref(),
         exceeded: declared_excesses(&histories, drawn),
         breaches: verdict.breaches.iter().map(ToString::to_string).collect(),
         frames: frames.iter().map(|frame| frame.packed.as_str()).collect(),
@@ -163,8 +171,8 @@ fn trees<'a>(
     for (nth, tree) in case.network().trees().iter().enumerate() {
         let sessions = frames.iter().zip(&mut rows).map(|(frame, (verdict, served))| {
             let key = (verdict.source, verdict.session);
-            let out_of_tolerance_s = excursions.as_ref().map(|all| *all.get(&key).unwrap_or(&0.0));
-            SessionData { verdict, devices: served.devices, totals: frame.trees[nth], out_of_tolerance_s }
+            let outside = excursions.as_ref().map(|all| all.get(&key).copied().unwrap_or_default());
+            SessionData { verdict, devices: served.devices, totals: frame.trees[nth], outside }
         });
         let shape = shown[nth].map(|tree| feederwide_page::TreeData::of(drawn, tree));
         let (source, size) = (tree.source.to_string(), tree.buses.len());
@@ -186,18 +194,50 @@ fn declared_excesses(histories: &[History], drawn: &Case) -> Vec<(Session, usize
     all
 }
 
-/// The seconds out of tolerance, by a tree's source and session.
-type Excursions = BTreeMap<(BusId, Session), f64>;
+/// How one tree was out of tolerance, from a session's forecast until the next.
+#[derive(Clone, Copy, Default, Serialize)]
+struct Outside {
+    seconds: f64,
+    /// The worst excesses. The page gets no number if the voltage collapsed.
+    voltage_pu: f64,
+    current_share: f64,
+    /// Whether some of that was neither while the session was solved nor in its changeover.
+    is_lasting: bool,
+}
+
+/// By a tree's source and session.
+type Excursions = BTreeMap<(BusId, Session), Outside>;
 
 /// A record without the file does not say.
 fn read_excursions(folder: &Path) -> Result<Option<Excursions>, InputError> {
-    let mut seconds = Excursions::new();
-    read_optional(folder, (EXCURSIONS, ["source", "session", "duration_s"]), |[source, session, span_s]| {
-        let key = (BusId(source.integer()?), Session(session.integer()?));
-        *seconds.entry(key).or_default() += span_s.number()?;
+    let (mut all, columns) =
+        (Excursions::new(), ["source", "session", "duration_s", "stage", "voltage_pu", "current_share"]);
+    let excess = |cell: Cell| cell.text()?.parse::<f64>().map_err(|_| cell.error("but must be a number"));
+    read_optional(folder, (EXCURSIONS, columns), |[source, session, span_s, stage, voltage, current]| {
+        let own = all.entry((BusId(source.integer()?), Session(session.integer()?))).or_default();
+        own.seconds += span_s.number()?;
+        own.voltage_pu = own.voltage_pu.max(excess(voltage)?);
+        own.current_share = own.current_share.max(excess(current)?);
+        own.is_lasting |= !matches!(stage.text()?, "solving" | "changeover");
         Ok(())
     })?;
-    Ok(folder.join(EXCURSIONS).exists().then_some(seconds))
+    Ok(folder.join(EXCURSIONS).exists().then_some(all))
+}
+
+/// Puts what the plant has recorded in place of the replay's `ends`. The replay's stay for a session that was cut short, whose
+/// devices were still on their way, and under weather, where the page shows the planned points.
+fn take_recorded_ends(case: &Case, physics: &mut Physics, has_weather: bool, ends: &mut [Vec<DeviceEnd>]) {
+    for (session, ends) in case.sessions().zip(ends) {
+        for tree in case.network().trees() {
+            let Some(period) = physics.periods.get_mut(&(tree.source, session)) else { continue };
+            if has_weather || period.duration_s < tolerance::DEADLINE.as_secs_f64() {
+                (period.outputs, period.buses) = Default::default();
+            }
+            for (end, &(output, is_off)) in ends[tree.devices.clone()].iter_mut().zip(&period.outputs) {
+                *end = DeviceEnd { control: if is_off { Control::Off } else { end.control }, output };
+            }
+        }
+    }
 }
 
 /// Each kind of control, with its figures in the order of the file's columns. Only a run under weather has any.
@@ -232,6 +272,7 @@ struct Data<'a> {
     other_trees: Vec<TreeData<'a>>,
     sharing: &'a [Sharing],
     comparison: Vec<(String, Vec<f64>)>,
+    order: Option<&'a crate::OrderedCap>,
     /// Each declared excess, with the index of its bus and in words.
     exceeded: Vec<(Session, usize, String)>,
     breaches: Vec<String>,
@@ -255,5 +296,5 @@ struct SessionData<'a> {
     #[serde(flatten)]
     totals: TreeTotals,
     /// From this forecast until the next, with the devices as they really were at each moment.
-    out_of_tolerance_s: Option<f64>,
+    outside: Option<Outside>,
 }
