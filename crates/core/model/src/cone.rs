@@ -16,6 +16,18 @@ pub struct Cone {
 }
 
 impl Cone {
+    /// Of the least power factors at which a device injects and absorbs reactive power. One stands for both.
+    pub fn of_factors(factors: [Option<f64>; 2]) -> Option<Self> {
+        let [injecting, absorbing] = factors.map(|factor| factor.and_then(Self::q_per_p));
+        Some(Self { injecting: injecting.or(absorbing)?, absorbing: absorbing.or(injecting)? })
+    }
+
+    /// The size of `q / p` at a power factor of either sign.
+    pub fn q_per_p(power_factor: f64) -> Option<f64> {
+        let factor = power_factor.abs();
+        (factor > 0.0 && factor <= 1.0).then(|| (1.0 - factor * factor).sqrt() / factor)
+    }
+
     /// The least and the greatest `q` at the real power `p`.
     pub fn q_range(self, p: f64) -> (f64, f64) {
         (-self.absorbing * p.max(0.0), self.injecting * p.max(0.0))

@@ -4,7 +4,7 @@
 //! circle, cut off where the smaller ends, which holds all that the battery can do. Its setpoint is in one of two convex
 //! *parts* of what it can do: the whole smaller circle, or the larger half.
 
-use crate::{Device, DeviceRange, Power, tolerance};
+use crate::{Capability, Device, DeviceKind, DeviceRange, Power, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// The way in which a battery's apparent power is limited more than in the other.
@@ -14,6 +14,21 @@ pub struct HalfCircle {
     pub is_charging: bool,
     /// Its rate that way.
     pub radius_mva: f64,
+}
+
+impl Capability {
+    /// The same for a `device` that has these rates of charge and of discharge, in MVA. The lower of a battery's comes with it,
+    /// if that binds.
+    pub fn with_rates(self, device: &Device, [charge, discharge]: [f64; 2]) -> (Self, Option<HalfCircle>) {
+        let s_max = self.s_max.min(match device.kind {
+            DeviceKind::Battery => charge.max(discharge),
+            DeviceKind::Flex => charge,
+            DeviceKind::Solar => f64::MAX,
+        });
+        let half = HalfCircle { is_charging: charge < discharge, radius_mva: charge.min(discharge) };
+        let binds = device.kind == DeviceKind::Battery && half.radius_mva < s_max.min(device.s_max_mva);
+        (Self { s_max, ..self }, binds.then_some(half))
+    }
 }
 
 impl HalfCircle {

@@ -49,6 +49,9 @@ pub struct Resolution {
     /// Of a battery, the lower of its two rates in VA.
     #[serde(default)]
     pub half_circle: Option<HalfCircle>,
+    /// The least and the greatest reactive power at the ends of a session's curve, if its case limits those.
+    #[serde(default)]
+    pub curve_ends: Option<(f64, f64)>,
 }
 
 /// The limits that a device publishes, in MW, Mvar and MVA. Each pair encloses 0.
@@ -167,10 +170,16 @@ impl Resolution {
     /// with a [`HalfCircle`] cannot do all of it.
     pub fn confine(self, device: Device, range: DeviceRange) -> Option<(Device, DeviceRange)> {
         let range = self.half_circle.map_or(range, |half| half.cut(&device, range));
+        let mut able = self.capability;
+        // A register in per cent of something small ends before the device does.
+        let is_short = |levels: &Levels| levels.most < device.s_max_mva - tolerance::DEVICE_MW;
+        if let Some(levels) = self.q.filter(is_short).filter(|_| device.q_per_p.is_none()) {
+            (able.q_min, able.q_max) = (able.q_min.max(levels.least), able.q_max.min(levels.most));
+        }
         let Some(cone) = self.cone.filter(|_| device.q_per_p.is_none()) else {
-            return self.capability.confine(device, range);
+            return able.confine(device, range);
         };
-        let (able, (least, most)) = (self.capability, cone.q_range(range.p_max));
+        let (least, most) = cone.q_range(range.p_max);
         let able =
             Capability { p_min: 0.0, q_min: able.q_min.max(least), q_max: able.q_max.min(most), ..able };
         able.confine(Device { cone: Some(cone), ..device }, range)
@@ -231,9 +240,11 @@ impl Resolution {
         if distance(up) < distance(down) { up } else { down }
     }
 
-    /// `curve` with the reactive power of its outer corners on the nearest level. No proof rests on those.
+    /// `curve` with the reactive power of its outer corners on the nearest level within its limits. No proof rests on those.
     pub fn round_ends(self, curve: Curve) -> Curve {
-        let Some(Levels { step, least, most }) = self.q else { return curve };
+        let Some(levels @ Levels { step, least, most }) = self.q else { return curve };
+        let limited = self.curve_ends.and_then(|(low, high)| levels.within(low, high));
+        let (least, most) = limited.unwrap_or((least, most));
         let rounded = |end: Corner| Corner { q: ((end.q / step).round() * step).clamp(least, most), ..end };
         let [first, second, third, last] = curve.0;
         Curve([rounded(first), second, third, rounded(last)])

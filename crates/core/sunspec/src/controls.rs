@@ -152,7 +152,10 @@ impl Controls {
             let mut own = Vec::new();
             for control in self.separate_cap.iter().chain(&self.spares.limit).chain([&self.real]) {
                 let found = control.read(device).await?;
-                own.extend(found.is_set_up.then_some((found.value, found.timer_s)));
+                // No make mirrors the rates of model 124 there.
+                own.extend(
+                    (found.is_set_up && control.opposite.is_none()).then_some((found.value, found.timer_s)),
+                );
             }
             capability.p_max = limit
                 .read(device, &own, mirroring)
@@ -178,6 +181,7 @@ impl Controls {
                 capability,
                 cone: self.cone,
                 half_circle: self.half_circle,
+                curve_ends: self.volt_var.as_ref().and_then(|curves| curves.ends),
             },
             lacks_fallback: lacks_cap || lacks_curve || has_rivals,
             lacks_cap,

@@ -70,7 +70,9 @@ async fn controls_704(
     models.fetch::<Model123>(unit).await?;
     let older = OlderRatings::read(unit, models, device).await?;
     let newer = ratings.as_ref().map(|model| ratings::of_702(model, device)).unwrap_or_default();
-    let capability = ratings::narrower(newer, older.capability);
+    let [charge_mva, discharge_mva] = ratings.as_ref().map_or([f64::MAX; 2], ratings::rates_mva);
+    let (capability, half_circle) = ratings::narrower(newer, older.capability)
+        .with_rates(device, [charge_mva.min(older.charge_mva), discharge_mva]);
     let w_max = ratings.as_ref().and_then(ratings::w_max);
     // Nothing but its case may tell what a limit in per cent is a share of.
     let rating_w = device.s_max_mva * WATTS_PER_MEGAWATT;
@@ -79,6 +81,7 @@ async fn controls_704(
     let curves = if device.has_curve() { models.read::<Model705>(unit).await? } else { None };
     let volt_var = curves.zip(ratings.as_ref()).and_then(|(curves, ratings)| {
         VoltVar::new(curves, models.at::<Model705>(), ratings::va_max(ratings)?, *fallback_curve)
+            .map(|curves| curves.within_limits_of(device))
     });
     let has_ramp = device.control == ControlMode::Curve && model.w_rmp.is_some();
 
@@ -132,7 +135,7 @@ async fn controls_704(
         rivals: Rivals::default(),
         capability,
         cone: older.cone,
-        half_circle: ratings.as_ref().and_then(|model| ratings::half_circle(model, device, capability)),
+        half_circle,
         growth,
         lasting_mw: ratings::lasting_mw(device, capability, ratings.as_ref()),
         power_limit: PowerLimit::of(model, at, full_w).filter(|_| device.has_timer() || is_limit_idle),
@@ -157,11 +160,19 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     };
     let older = OlderRatings::read(unit, models, device).await?;
     let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?);
-    let reactive = || choose(device, [vars()], "VArPct in model 123, and so needs a `q_per_p`");
+    let reactive = || {
+        choose(
+            device,
+            [vars()],
+            "VArPct in model 123 with one rating for both directions, and so needs a `q_per_p`",
+        )
+    };
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
     let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));
     let cap_problem = add_cap(is_solar.then_some(&mut real), device, growth).err();
+    let (capability, half_circle) = older.capability.with_rates(device, [older.charge_mva, f64::MAX]);
+    let full_mw = older.w_max.unwrap_or(nameplate_w) / WATTS_PER_MEGAWATT;
     Ok(Controls {
         real,
         reactive: device.q_per_p.is_none().then(reactive).transpose()?,
@@ -175,14 +186,14 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         leftovers: Vec::new(),
         spares: Spares { rating_mw: device.most_p(), ..Spares::default() },
         rivals: Rivals::default(),
-        capability: older.capability,
+        capability,
         cone: older.cone,
-        half_circle: None,
+        half_circle,
         growth,
         lasting_mw: ratings::lasting_mw(device, older.capability, None),
         power_limit: None,
         is_limit_foreign: false,
-        older_limit: None,
+        older_limit: (!is_solar).then(|| OlderLimit::of(models, full_mw)),
     })
 }
 

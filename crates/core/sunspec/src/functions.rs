@@ -91,9 +91,21 @@ pub(crate) fn vars_704(
     })
 }
 
+/// The model demands this point, but a device may still mark it as not implemented.
+fn w_max_121(ratings: &Model121) -> Option<f64> {
+    (ratings.w_max != u16::MAX).then(|| scaled(ratings.w_max, ratings.w_max_sf))
+}
+
+/// The model does not say which quadrant's rating a negative share is of, so the two must be the same.
+fn var_max_121(ratings: &Model121) -> Option<f64> {
+    let injected = ratings.v_ar_max_q1?;
+    let is_same = |absorbed: i16| absorbed == 0 || absorbed.unsigned_abs() == injected.unsigned_abs();
+    ratings.v_ar_max_q4.is_none_or(is_same).then_some(scaled(injected, ratings.v_ar_max_sf?))
+}
+
 pub(crate) fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Option<Control> {
     let value = Register::of("WMaxLimPct", at, Model123::W_MAX_LIM_PCT);
-    let levels = limit(model.w_max_lim_pct_sf, scaled(ratings.w_max, ratings.w_max_sf))?;
+    let levels = limit(model.w_max_lim_pct_sf, w_max_121(ratings)?)?;
     let at_once = (Register::of("WMaxLimPct_WinTms", at, Model123::W_MAX_LIM_PCT_WIN_TMS), 0);
     Some(Control {
         settings: model.w_max_lim_pct_win_tms.and(Some(at_once)).into_iter().collect(),
@@ -110,14 +122,8 @@ pub(crate) fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Mode
         model.v_ar_w_max_pct.and(Some(VArPctMod::WMax)).or(model.v_ar_max_pct.and(Some(VArPctMod::VArMax)));
     let mode = shown.unwrap_or(model.v_ar_pct_mod?);
     let (value, full) = match mode {
-        VArPctMod::WMax => (
-            Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT),
-            scaled(ratings.w_max, ratings.w_max_sf),
-        ),
-        VArPctMod::VArMax => (
-            Register::of("VArMaxPct", at, Model123::V_AR_MAX_PCT),
-            scaled(ratings.v_ar_max_q1?, ratings.v_ar_max_sf?),
-        ),
+        VArPctMod::WMax => (Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), w_max_121(ratings)?),
+        VArPctMod::VArMax => (Register::of("VArMaxPct", at, Model123::V_AR_MAX_PCT), var_max_121(ratings)?),
         _ => return None,
     };
     let levels = per_cent(model.v_ar_pct_sf?, full)?;

@@ -3,7 +3,8 @@
 //! | model | read |
 //! | --- | --- |
 //! | 701, or else 101 to 103, or else 111 to 113 | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
-//! | 802, without those | `W` |
+//! | 802, without those or for a hybrid's battery | `W` |
+//! | 713 and 802 | whether a battery has a fault |
 //! | 713, or else 802, or else 124 | a battery's state of charge |
 //! | 123, without 701 | whether it has been disconnected |
 
@@ -16,9 +17,11 @@ use crate::service::{KnownPoints, State};
 use feederwide_model::{DeviceKind, Power, Terminals};
 use feederwide_supervisor::Service;
 use std::ops::RangeInclusive;
+use sunspec::EnumValue;
 use sunspec::models::{model101::Model101, model111::Model111, model121::Model121};
 use sunspec::models::{model123::Model123, model701::Model701, model702::Model702};
 use sunspec::models::{model124::Model124, model713::Model713, model802::Model802};
+use sunspec::models::{model713, model802};
 
 /// An inverter trips long before it leaves these. A ratio beyond them is of two voltages that are not meant alike.
 const PLAUSIBLE_PU: RangeInclusive<f64> = 0.7..=1.35;
@@ -26,8 +29,10 @@ const PLAUSIBLE_PU: RangeInclusive<f64> = 0.7..=1.35;
 /// Where a device keeps what it measures, and its [`State`].
 pub(crate) struct Sensors {
     quantities: [Option<Quantity>; 12],
-    /// In per cent.
-    charges: [Option<Quantity>; 3],
+    /// Of a battery: its two states, its real power, and three states of charge in per cent.
+    bank: [Option<Quantity>; 6],
+    /// Whether model 124 moves a battery behind an inverter that has solar inputs too.
+    is_hybrid: bool,
     /// By the number of an older model.
     phases: Option<u16>,
     has_switch: bool,
@@ -72,9 +77,14 @@ impl Sensors {
             Quantity::state(old, Old::ST).or(Quantity::state(floats, Floats::ST)),
             Quantity::state(new, New::ST),
         ];
+        let is_hybrid = models.count(&[704]) == 0 && models.count(&[160]) > 0;
         Self {
             quantities,
-            charges: [
+            is_hybrid,
+            bank: [
+                Quantity::state(models.at(), Model713::STA),
+                Quantity::state(models.at(), Model802::STATE),
+                Quantity::signed(models.at(), Model802::W, Model802::W_SF).filter(|_| is_hybrid),
                 Quantity::unsigned(models.at(), Model713::SOC, Model713::PCT_SF),
                 Quantity::unsigned(models.at(), Model802::SOC, Model802::SOC_SF),
                 Quantity::unsigned(models.at(), Model124::CHA_STATE, Model124::CHA_STATE_SF),
@@ -94,6 +104,13 @@ impl Sensors {
         let [watts, vars, to_neutral, between, set, rated, older, wiring, states @ ..] =
             quantity::read(device, self.quantities).await?;
         let [inverter, connection, older_state, is_on] = states.map(|state| state.map(|state| state as u16));
+        let is_battery = kind == DeviceKind::Battery;
+        let [status, bank_state, bank_watts, charges @ ..] =
+            if is_battery { quantity::read(device, self.bank).await? } else { [None; 6] };
+        // A bank may show that it is disconnected while it only idles.
+        let has_bank_fault = status == Some(model713::Sta::Error.to_repr().into())
+            || bank_state == Some(model802::State::Fault.to_repr().into());
+        let watts = if is_battery && self.is_hybrid { bank_watts } else { watts };
         let power = watts.map(|watts| Power {
             p: watts / WATTS_PER_MEGAWATT,
             q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,
@@ -102,8 +119,7 @@ impl Sensors {
         let phases = wiring.map(|ac_type| ac_type as u16 + 1).or(self.phases);
         let v_pu = nominal.and_then(|nominal| per_unit(to_neutral, between, nominal, phases));
         let state = State { inverter, connection, is_switch: self.has_switch, older: older_state, is_on };
-        let charges =
-            if kind == DeviceKind::Battery { quantity::read(device, self.charges).await? } else { [None; 3] };
+        let service = state.service(kind, known);
         Ok(Measured {
             soc: charges
                 .into_iter()
@@ -112,7 +128,7 @@ impl Sensors {
                 .find(|soc| (0.0..=1.0).contains(soc)),
             terminals: power.map(|power| Terminals { power, v_pu }),
             lacks_q_meter: vars.is_none(),
-            service: state.service(kind, known),
+            service: if has_bank_fault { Service::Out } else { service },
         })
     }
 }

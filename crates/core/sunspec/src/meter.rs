@@ -4,6 +4,7 @@ use crate::connection::{Connection, MOST_WORDS};
 use crate::control::WATTS_PER_MEGAWATT;
 use crate::models::Models;
 use crate::quantity::{self, Quantity};
+use crate::quirks::LongestRead;
 use crate::{Fault, Line};
 use feederwide_model::Measurement;
 use std::iter::zip;
@@ -33,7 +34,7 @@ pub struct Meter {
     setup: MeterSetup,
     quantities: [Option<Quantity>; 9],
     most_phases: usize,
-    most_words: u16,
+    longest_read: LongestRead,
     /// Whether its unit lists other meters after it.
     pub is_one_of_several: bool,
 }
@@ -74,14 +75,15 @@ impl Meter {
         };
         let is_one_of_several = models.count(&INTEGERS).max(models.count(&FLOATS)) > 1;
         let most_phases = usize::from(id % 10).min(3);
-        Ok(Self { setup, quantities, most_phases, most_words: MOST_WORDS, is_one_of_several })
+        Ok(Self { setup, quantities, most_phases, longest_read: LongestRead::default(), is_one_of_several })
     }
 
     /// Takes one reading.
     pub async fn read(&mut self, line: Box<dyn Line>) -> Result<Measurement, Fault> {
-        let mut connection = Connection::new(line, self.most_words);
+        let began = line.now().instant;
+        let mut connection = Connection::new(line, self.longest_read.at(began));
         let measurement = self.measurement(quantity::read(&mut connection, self.quantities).await?);
-        self.most_words = connection.most_words;
+        self.longest_read.note(connection.most_words, began);
         measurement.ok_or(Fault::Discovery("its meter gives no power, voltage and current".into()))
     }
 

@@ -42,7 +42,8 @@ impl Models {
         for base in DEFAULT_DISCOVERY_ADDRESSES {
             match unit.read_words(base, 2).await {
                 Ok(words) if words == SUNS_IDENTIFIER => return Ok(base),
-                Ok(_) | Err(CallError::ILLEGAL_ADDRESS) => {}
+                // Makes differ in how they refuse. Higher codes are those of a busy unit or of its gateway.
+                Ok(_) | Err(CallError::Exception(1..=4)) => {}
                 Err(error) => return Err(Fault::Discovery(error.to_string())),
             }
         }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | 120 and 121 | the nameplate and the settings, with the least power factor |
 //! | 124 and 802 | a battery's rates of charge and discharge |
-//! | 123, beside 704 | `WMaxLimPct`, unless it only mirrors what the driver has written to model 704 |
+//! | 123, beside 704 or 124 | `WMaxLimPct`, unless it only mirrors what the driver has written to model 704 |
 //!
 //! Many makes serve these only for older clients, and give 0 for what they lack. So a rating of 0 is taken as none.
 
@@ -13,7 +13,6 @@ use crate::connection::Connection;
 use crate::control::WATTS_PER_MEGAWATT;
 use crate::models::Models;
 use crate::quantity::{self, Quantity};
-use crate::rivals::q_per_p;
 use feederwide_model::{Capability, Cone, Device, DeviceKind};
 use sunspec::models::{model120::Model120, model121::Model121, model123::Model123};
 use sunspec::models::{model124::Model124, model802::Model802};
@@ -27,6 +26,8 @@ fn least<const N: usize>(ratings: [Option<f64>; N]) -> f64 {
 pub(crate) struct OlderRatings {
     pub capability: Capability,
     pub cone: Option<Cone>,
+    /// `VAChaMax` of model 124.
+    pub charge_mva: f64,
     /// `WMax` of model 121.
     pub w_max: Option<f64>,
     /// What that may rise to, by model 120.
@@ -54,13 +55,28 @@ impl OlderRatings {
             Quantity::signed(plate, Plate::V_AR_RTG_Q4, Plate::V_AR_RTG_SF),
             Quantity::unsigned(plate, Plate::MAX_CHA_RTE, Plate::MAX_CHA_RTE_SF),
             Quantity::unsigned(plate, Plate::MAX_DIS_CHA_RTE, Plate::MAX_DIS_CHA_RTE_SF),
+            Quantity::signed(plate, Plate::V_AR_RTG_Q2, Plate::V_AR_RTG_SF),
+            Quantity::signed(plate, Plate::V_AR_RTG_Q3, Plate::V_AR_RTG_SF),
+            Quantity::signed(plate, Plate::PF_RTG_Q1, Plate::PF_RTG_SF),
+            Quantity::signed(plate, Plate::PF_RTG_Q4, Plate::PF_RTG_SF),
         ];
         let [w_max, va_max, q1, q2, q3, q4, pf_q1, pf_q4] = quantity::read(unit, settings).await?;
-        let [w_rated, va_rated, q1_rated, q4_rated, charge, discharge] =
-            quantity::read(unit, nameplate).await?;
+        let [
+            w_rated,
+            va_rated,
+            q1_rated,
+            q4_rated,
+            charge,
+            discharge,
+            q2_rated,
+            q3_rated,
+            pf_q1_rated,
+            pf_q4_rated,
+        ] = quantity::read(unit, nameplate).await?;
         let (w_max, is_solar) = (w_max.filter(|&watts| watts > 0.0), device.kind == DeviceKind::Solar);
         // The second and the third quadrant are those of consumption.
-        let [q2, q3] = [q2, q3].map(|vars| vars.filter(|_| !is_solar));
+        let [q2, q3, q2_rated, q3_rated] =
+            [q2, q3, q2_rated, q3_rated].map(|vars| vars.filter(|_| !is_solar));
         // Where nothing newer tells, settings that are filled in can say that it has no reactive power.
         let is_sole = w_max.is_some() && models.count(&[702]) == 0;
         let unless_none = |setting, most: f64| if is_sole && setting == Some(0.0) { 0.0 } else { most };
@@ -68,26 +84,25 @@ impl OlderRatings {
         let mut able = Capability {
             p_min: if is_solar { f64::MIN } else { -size },
             p_max: size,
-            q_min: -unless_none(q4, least([q4, q3, q4_rated])),
-            q_max: unless_none(q1, least([q1, q2, q1_rated])),
+            q_min: -unless_none(q4, least([q4, q3, q4_rated, q3_rated])),
+            q_max: unless_none(q1, least([q1, q2, q1_rated, q2_rated])),
             s_max: least([va_max, va_rated]),
         };
-        if device.kind == DeviceKind::Battery {
-            let [most_in, most_out] = storage_rates(unit, models).await?;
+        let [most_in, most_out, charge_mva] =
+            if is_solar { [f64::MAX; 3] } else { storage_rates(unit, models).await? };
+        if !is_solar {
             able.p_min = able.p_min.max(-most_in.min(least([charge])));
             able.p_max = able.p_max.min(most_out.min(least([discharge])));
         }
-        let [injecting, absorbing] = [pf_q1, pf_q4].map(|factor| factor.and_then(q_per_p));
-        let cone = injecting.or(absorbing).filter(|_| is_solar).map(|either| Cone {
-            injecting: injecting.unwrap_or(either),
-            absorbing: absorbing.unwrap_or(either),
-        });
-        Ok(Self { capability: able, cone, w_max, w_rated: w_rated.filter(|&watts| watts > 0.0) })
+        let factors = [(pf_q1, pf_q1_rated), (pf_q4, pf_q4_rated)];
+        let factors = factors.map(|(setting, rated)| setting.filter(|&factor| factor != 0.0).or(rated));
+        let cone = Cone::of_factors(factors).filter(|_| is_solar);
+        Ok(Self { capability: able, cone, charge_mva, w_max, w_rated: w_rated.filter(|&watts| watts > 0.0) })
     }
 }
 
-/// The most that a battery charges and discharges, in MW.
-async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2], Fault> {
+/// The most that a battery or a load charges and discharges, in MW, and the first in MVA.
+async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 3], Fault> {
     use {Model124 as Storage, Model802 as Bank};
     let (storage, bank) = (models.at(), models.at());
     // The limits of model 124 are then the driver's own setpoint, as shares of `WChaMax`.
@@ -99,8 +114,9 @@ async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2
         Quantity::signed(storage, Storage::OUT_W_RTE, Storage::IN_OUT_W_RTE_SF),
         Quantity::unsigned(bank, Bank::W_CHA_RTE_MAX, Bank::W_CHA_DIS_CHA_MAX_SF),
         Quantity::unsigned(bank, Bank::W_DIS_CHA_RTE_MAX, Bank::W_CHA_DIS_CHA_MAX_SF),
+        Quantity::unsigned(storage, Storage::VA_CHA_MAX, Storage::VA_CHA_MAX_SF),
     ];
-    let [full, modes, in_pct, out_pct, bank_in, bank_out] = quantity::read(unit, points).await?;
+    let [full, modes, in_pct, out_pct, bank_in, bank_out, in_va] = quantity::read(unit, points).await?;
     let limit = |bit: u16, per_cent: Option<f64>| match (full.filter(|&watts| watts > 0.0), modes, per_cent) {
         (Some(full), Some(modes), Some(per_cent)) if modes as u16 & bit != 0 => {
             per_cent.max(0.0) / 100.0 * full / WATTS_PER_MEGAWATT
@@ -110,10 +126,11 @@ async fn storage_rates(unit: &mut Connection, models: &Models) -> Result<[f64; 2
     Ok([
         least([full, bank_in]).min(limit(1, in_pct)),
         least([bank_out, full.filter(|_| is_driven)]).min(limit(2, out_pct)),
+        least([in_va]),
     ])
 }
 
-/// `WMaxLimPct` of model 123, in a device that is driven by model 704.
+/// `WMaxLimPct` of model 123, in a device that is driven by model 704 or 124.
 pub(crate) struct OlderLimit {
     points: [Option<Quantity>; 3],
     w_max_mw: f64,

@@ -12,8 +12,7 @@ const FALL_SHARE: f64 = 0.01;
 const FALL_TIME: Duration = Duration::from_secs(4);
 
 pub(crate) struct Quirks {
-    /// The longest read that it is taken to answer.
-    pub most_words: u16,
+    pub longest_read: LongestRead,
     /// Whether it takes single registers only by function 6, once it has taken one either way.
     pub needs_function_6: Option<bool>,
     /// Whether it takes a write that spans points which it may not let be written, once that has been tried.
@@ -21,6 +20,35 @@ pub(crate) struct Quirks {
     /// Likewise one of a limit together with the value that this reverts to.
     pub takes_pairs: Option<bool>,
     pub latch: Latch,
+}
+
+/// A device that starts up refuses reads just as one does that has a limit, and short reads can make it too slow. So a limit
+/// is believed for this long after it has been found once, twice and more often in a row.
+const BELIEVED_FOR: [Duration; 3] = [Duration::ZERO, Duration::from_secs(60), Duration::from_secs(600)];
+
+/// The longest read that a unit is taken to answer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LongestRead {
+    words: u16,
+    until: Instant,
+    /// An index into [`BELIEVED_FOR`].
+    confirmations: usize,
+}
+
+impl LongestRead {
+    pub fn at(self, now: Instant) -> u16 {
+        if now < self.until { self.words } else { MOST_WORDS }
+    }
+
+    /// A reading that `began` then has come down to this many `words`.
+    pub fn note(&mut self, words: u16, began: Instant) {
+        if words == MOST_WORDS {
+            *self = Self::default();
+        } else if self.until <= began {
+            let confirmations = (self.confirmations + 1).min(BELIEVED_FOR.len() - 1);
+            *self = Self { words, until: began + BELIEVED_FOR[self.confirmations], confirmations };
+        }
+    }
 }
 
 /// Whether a device takes a new limit only when that is switched on.
@@ -35,7 +63,7 @@ pub(crate) enum Latch {
 impl Default for Quirks {
     fn default() -> Self {
         Self {
-            most_words: MOST_WORDS,
+            longest_read: LongestRead::default(),
             needs_function_6: None,
             takes_spans: None,
             takes_pairs: None,

@@ -3,7 +3,7 @@
 use crate::Fault;
 use crate::connection::{Connection, Register};
 use crate::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
-use feederwide_model::{Capability, Device, DeviceKind, HalfCircle};
+use feederwide_model::{Capability, Device, DeviceKind};
 use sunspec::ModelAddr;
 use sunspec::models::{model702::Model702, model704::Model704};
 
@@ -66,35 +66,20 @@ pub(crate) fn of_702(model: &Model702, device: &Device) -> Capability {
         most_taken = if charge == [None; 2] { p_max } else { least(charge, model.w_sf) };
         p_max = p_max.min(least([model.w_dis_cha_rte_max, model.w_dis_cha_rte_max_rtg], model.w_sf));
     }
-    let able = Capability {
+    Capability {
         p_min: -most_taken,
         p_max,
         q_min: -least([model.var_max_abs, model.var_max_abs_rtg], model.var_sf),
         q_max: least([model.var_max_inj, model.var_max_inj_rtg], model.var_sf),
         s_max: least([model.va_max, model.va_max_rtg].map(sized), model.va_sf),
-    };
-    let [charge_mva, discharge_mva] = rates_mva(model);
-    let rate_mva = match kind {
-        DeviceKind::Battery => charge_mva.max(discharge_mva),
-        DeviceKind::Flex => charge_mva,
-        DeviceKind::Solar => f64::MAX,
-    };
-    Capability { s_max: able.s_max.min(rate_mva), ..able }
+    }
 }
 
 /// Of charge and of discharge. One that is full or empty shows that in its rates in W.
-fn rates_mva(model: &Model702) -> [f64; 2] {
+pub(crate) fn rates_mva(model: &Model702) -> [f64; 2] {
     let charge = [model.va_cha_rte_max, model.va_cha_rte_max_rtg];
     let discharge = [model.va_dis_cha_rte_max, model.va_dis_cha_rte_max_rtg];
     [charge, discharge].map(|rates| least(rates.map(sized), model.va_sf))
-}
-
-/// The lower of a battery's rates in VA, if that is less than it is otherwise `able` to give.
-pub(crate) fn half_circle(model: &Model702, device: &Device, able: Capability) -> Option<HalfCircle> {
-    let [charge_mva, discharge_mva] = rates_mva(model);
-    let half =
-        HalfCircle { is_charging: charge_mva < discharge_mva, radius_mva: charge_mva.min(discharge_mva) };
-    (device.kind == DeviceKind::Battery && half.radius_mva < able.s_max.min(device.s_max_mva)).then_some(half)
 }
 
 /// What is within both.

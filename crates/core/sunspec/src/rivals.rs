@@ -3,7 +3,7 @@
 //! | found switched on | what is done |
 //! | --- | --- |
 //! | a constant power factor, or a constant reactive power in model 123 beside 704, where the case leaves `q` free | it is switched off, since the setpoint takes its place |
-//! | the same where the case fixes another power factor, or a constant power that the driver cannot use | reported |
+//! | the same where the case fixes another power factor, none where it fixes one, or a constant power that the driver cannot use | reported |
 //! | a volt-var, watt-var or watt-power-factor curve | reported. It may be demanded of the device, and protects the feeder while no node does |
 //! | local control, or a bar on charging from the grid | reported |
 //!
@@ -15,7 +15,7 @@ use crate::control::DISABLED;
 use crate::controls::Controls;
 use crate::models::Models;
 use crate::quantity::{self, Quantity};
-use feederwide_model::Device;
+use feederwide_model::{Cone, Device};
 use sunspec::Group;
 use sunspec::models::model704::{Model704, PfwInj};
 use sunspec::models::{model123::Model123, model124::Model124, model126::Model126, model131::Model131};
@@ -72,7 +72,7 @@ impl Rivals {
         let [from_grid] =
             quantity::read(unit, [Quantity::state(storage, Model124::CHA_GRI_SET).filter(|_| is_own)])
                 .await?;
-        let power_factors = PowerFactor::all(unit, models).await?;
+        let (power_factors, has_switch) = PowerFactor::all(unit, models).await?;
         let is_other = |ratio| power_factors.iter().any(|found| found.differs_from(ratio));
         let is_foreign = |is_on: bool, switch| is_on && !own.drives(switch);
         let volt_var = is_foreign(volt_var, Register::of("Ena", models.at(), Model705::ENA));
@@ -95,6 +95,8 @@ impl Rivals {
             (from_grid == Some(0.0), "charging from the sun alone (ChaGriSet)"),
         ];
         let conflict = conflicts.into_iter().find(|&(is_found, _)| is_found);
+        let lacks_factor =
+            has_switch && power_factors.is_empty() && device.q_per_p.is_some_and(|it| it.abs() > SAME_RATIO);
         let displaced =
             power_factors.iter().map(|found| found.switch).chain(older_vars.then_some(older_switch));
         Ok(Self {
@@ -104,13 +106,16 @@ impl Rivals {
                 .map(|switch| (switch, DISABLED))
                 .collect(),
             conflict: conflict
-                .map(|(_, name)| format!("{name} is switched on in it, and may override its setpoint")),
+                .map(|(_, name)| format!("{name} is switched on in it, and may override its setpoint"))
+                .or(lacks_factor
+                    .then(|| "the constant power factor of its case is switched off in it".into())),
         })
     }
 }
 
 impl PowerFactor {
-    async fn all(unit: &mut Connection, models: &Models) -> Result<Vec<Self>, Fault> {
+    /// Also tells whether it has any such switch. One without may have its power factor fixed outside SunSpec.
+    async fn all(unit: &mut Connection, models: &Models) -> Result<(Vec<Self>, bool), Fault> {
         let (new, old) = (models.at::<Model704>(), models.at::<Model123>());
         // After model 704's own points come four groups: for injecting, its reversion, for absorbing, and its reversion.
         let group = |nth: u16| Model704::LEN + nth * PfwInj::LEN;
@@ -151,21 +156,15 @@ impl PowerFactor {
             (older, Register::of("OutPFSet_Ena", old, Model123::OUT_PF_SET_ENA), older_pf, None),
         ];
         let on = found.into_iter().filter(|&(state, ..)| is_on(state));
-        Ok(on
-            .map(|(_, switch, factor, sign)| Self { switch, ratio: factor.and_then(q_per_p), sign })
-            .collect())
+        let on =
+            on.map(|(_, switch, factor, sign)| Self { switch, ratio: factor.and_then(Cone::q_per_p), sign });
+        Ok((on.collect(), injecting.or(absorbing).or(older).is_some()))
     }
 
     fn differs_from(&self, q_per_p: f64) -> bool {
         let wanted = self.sign.map_or(q_per_p.abs(), |sign| sign * q_per_p);
         self.ratio.is_none_or(|ratio| (ratio - wanted).abs() > SAME_RATIO)
     }
-}
-
-/// The size of `q / p` at a power factor of either sign.
-pub(crate) fn q_per_p(power_factor: f64) -> Option<f64> {
-    let factor = power_factor.abs();
-    (factor > 0.0 && factor <= 1.0).then(|| (1.0 - factor * factor).sqrt() / factor)
 }
 
 /// Each of these switches is its register's lowest bit.

@@ -107,7 +107,7 @@ impl Unit {
 
     /// Finds the device's registers, and checks any `serial`. It only reads, so it may be tried again over another line.
     pub async fn discover(&self, line: Box<dyn Line>, serial: Option<&str>) -> Result<Opened, Fault> {
-        let mut connection = Connection::new(line, self.quirks.most_words);
+        let mut connection = Connection::new(line, self.quirks.longest_read.at(self.began.instant));
         let models = Models::list(&mut connection).await?.of_device(self.target.device.kind)?;
         let serial = models.identify(&mut connection, serial).await?;
         let mut controls =
@@ -174,7 +174,9 @@ impl Unit {
             self.quirks.latch.note(&self.target.device, reading.contents, terminals, self.began.instant);
         }
 
-        self.quirks.most_words = connection.most_words;
+        if request == Request::Read {
+            self.quirks.longest_read.note(connection.most_words, self.began.instant);
+        }
         Ok(Reading { terminals, lacks_q_meter, service, soc, serial: serial.clone(), ..reading })
     }
 }

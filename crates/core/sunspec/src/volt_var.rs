@@ -8,7 +8,9 @@ use crate::Fault;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{DISABLED, ENABLED, Found, per_cent};
 use crate::writer::Writer;
-use feederwide_model::{Bridge, CURVE_RESPONSE_S, Corner, Curve, DeviceTiming, FALLBACK_RESPONSE_S, Levels};
+use feederwide_model::{
+    Bridge, CURVE_RESPONSE_S, Corner, Curve, Device, DeviceTiming, FALLBACK_RESPONSE_S, Levels, Resolution,
+};
 use std::time::Duration;
 use sunspec::models::model705::{Crv, CrvDeptRef, CrvPri, Model705, Pt};
 use sunspec::{EnumValue, Group, ModelAddr};
@@ -17,12 +19,17 @@ const ACTIVE: u16 = 1;
 const SESSION: u16 = 2;
 const FALLBACK: u16 = 3;
 
+/// Releases before 0.3.0 give a session's curve this response time, with a slope to match. It is renewed as it is found.
+const FORMER_RESPONSE_S: f64 = 10.0;
+
 /// How often a device is asked whether it has adopted a curve.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct VoltVar {
     pub timer: Register,
     pub levels: Levels,
+    /// As in [`Resolution::curve_ends`].
+    pub ends: Option<(f64, f64)>,
     at: ModelAddr<Model705>,
     model: Model705,
     fallback: Curve,
@@ -35,7 +42,22 @@ impl VoltVar {
         let is_usable =
             model.n_pt >= 4 && (-2..=-1).contains(&model.v_sf) && (-3..=1).contains(&model.rsp_tms_sf);
         let levels = per_cent(model.dept_ref_sf, va_max).filter(|_| is_usable)?;
-        Some(Self { timer: Register::of("RvrtTms", at, Model705::RVRT_TMS), levels, at, model, fallback })
+        Some(Self {
+            timer: Register::of("RvrtTms", at, Model705::RVRT_TMS),
+            levels,
+            ends: None,
+            at,
+            model,
+            fallback,
+        })
+    }
+
+    pub fn within_limits_of(self, device: &Device) -> Self {
+        Self { ends: device.q_min_mvar.or(device.q_max_mvar).map(|_| device.q_range(0.0)), ..self }
+    }
+
+    fn with_limited_ends(&self, curve: Curve) -> Curve {
+        Resolution { q: Some(self.levels), curve_ends: self.ends, ..Resolution::default() }.round_ends(curve)
     }
 
     /// The switch of a function that is on, and reverts as only this driver has it do.
@@ -75,7 +97,8 @@ impl VoltVar {
             is_in_force: is_enabled && !is_at_fallback,
             is_set_up: is_enabled
                 && reverts
-                && device.holds(&self.settings(ACTIVE, CURVE_RESPONSE_S)).await?,
+                && (device.holds(&self.settings(ACTIVE, CURVE_RESPONSE_S)).await?
+                    || device.holds(&self.settings(ACTIVE, FORMER_RESPONSE_S)).await?),
         };
         Ok((found, is_enabled && reverts && is_at_fallback))
     }
@@ -93,7 +116,7 @@ impl VoltVar {
 
     /// Stores a session's curve, and prepares the way back from it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
-        self.prepare_with(writer, curve, CURVE_RESPONSE_S).await
+        self.prepare_with(writer, self.with_limited_ends(curve), CURVE_RESPONSE_S).await
     }
 
     async fn prepare_with(
@@ -109,7 +132,7 @@ impl VoltVar {
 
     /// Puts the prepared curve in force. The timer is running before it is adopted.
     pub async fn hold(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
-        self.hold_with(writer, curve, CURVE_RESPONSE_S).await
+        self.hold_with(writer, self.with_limited_ends(curve), CURVE_RESPONSE_S).await
     }
 
     /// Puts the curve of `bridge` in force. It has the fallback's response time, which no session's curve has.

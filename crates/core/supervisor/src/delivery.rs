@@ -10,7 +10,9 @@
 //! Too little solar power may be a cloud, so it counts only if next to nothing comes of a good share of the rating.
 
 use crate::Values;
-use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, Instant, KW_PER_MW, Power, Terminals};
+use feederwide_model::{
+    ACCURACY_SHARE, CURVE_RESPONSE_S, Device, DeviceKind, Instant, KW_PER_MW, Power, Terminals,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use strum::{IntoStaticStr, VariantArray};
@@ -114,6 +116,25 @@ pub(crate) struct Judge {
     /// Whether each has been within its band, or has crossed it.
     has_arrived: [bool; 2],
     last_miss: Option<Miss>,
+    voltages: Voltages,
+}
+
+/// The lowest and the highest voltage of each of the last few spans of time, by its number. A device on a curve may still be
+/// on its way back from any of them.
+#[derive(Clone, Copy, Debug, Default)]
+struct Voltages([Option<(u64, [f64; 2])>; 4]);
+
+impl Voltages {
+    /// Takes a reading, and returns the extremes of at least one and a half response times. A step is 97% done by then.
+    fn note(&mut self, v_pu: f64, now: Instant) -> [f64; 2] {
+        let (span, count) =
+            (((now - Instant::default()).as_secs_f64() * 2.0 / CURVE_RESPONSE_S) as u64, self.0.len() as u64);
+        let widen =
+            |[low, high]: [f64; 2], (_, other): (u64, [f64; 2])| [low.min(other[0]), high.max(other[1])];
+        let slot = &mut self.0[(span % count) as usize];
+        *slot = Some((span, slot.filter(|&(its, _)| its == span).into_iter().fold([v_pu; 2], widen)));
+        self.0.into_iter().flatten().filter(|&(its, _)| its + count > span).fold([v_pu; 2], widen)
+    }
 }
 
 /// What one reading shows of one power.
@@ -190,7 +211,8 @@ impl Judge {
             *self = Self::default();
             return None;
         };
-        let findings = findings(device, told, at);
+        let lately_pu = at.and_then(|at| at.v_pu).map(|v_pu| self.voltages.note(v_pu, now));
+        let findings = findings(device, told, at, lately_pu);
         for ((run, has_arrived), finding) in self.runs.iter_mut().zip(&mut self.has_arrived).zip(findings) {
             let arrives = match finding {
                 Finding::Wrong(excess) => run.is_some_and(|run| run.excess * excess < 0.0),
@@ -236,13 +258,14 @@ impl Judge {
 }
 
 /// Of real and of reactive power.
-fn findings(device: &Device, told: Told, at: Option<Measured>) -> [Finding; 2] {
+fn findings(device: &Device, told: Told, at: Option<Measured>, lately_pu: Option<[f64; 2]>) -> [Finding; 2] {
     let Some(at) = at else { return [Finding::Unmeasured; 2] };
     let find = |value: f64, [least, most]: [f64; 2]| match value - value.clamp(least, most) {
         excess if excess.abs() > ACCURACY_SHARE * device.s_max_mva => Finding::Wrong(excess),
         _ => Finding::Right,
     };
-    let reactive = at.q.map_or(Finding::Unmeasured, |q| find(q, reactive_band(device, told.values, at)));
+    let reactive =
+        at.q.map_or(Finding::Unmeasured, |q| find(q, reactive_band(device, told.values, at, lately_pu)));
     [find(at.p, real_band(device, told, at)), reactive]
 }
 
@@ -256,12 +279,13 @@ fn real_band(device: &Device, Told { values, proved_mw, shed_mw }: Told, at: Mea
     [if is_dead { counted_on } else { f64::MIN }, values.p]
 }
 
-/// A curve's band reaches from the proved point to the curve, since the device follows the voltage with a lag.
-fn reactive_band(device: &Device, values: Values, at: Measured) -> [f64; 2] {
+/// A curve's band reaches from the proved point to the curve at its recent voltages, since the device follows those with a lag.
+fn reactive_band(device: &Device, values: Values, at: Measured, lately_pu: Option<[f64; 2]>) -> [f64; 2] {
     let Some(curve) = values.curve.filter(|_| device.q_per_p.is_none()) else {
         return [device.q_per_p.unwrap_or(0.0) * at.p; 2];
     };
-    let [low, high] = at.v_pu.map_or([f64::MIN, f64::MAX], |v_pu| [v_pu - ACCURACY_PU, v_pu + ACCURACY_PU]);
+    let [low, high] =
+        lately_pu.map_or([f64::MIN, f64::MAX], |[low, high]| [low - ACCURACY_PU, high + ACCURACY_PU]);
     let (least, most) = device.q_range(0.0);
     let proved = curve.0[1].q;
     let [one, other] = [low, high].map(|v_pu| curve.at(v_pu).clamp(least, most));

@@ -79,6 +79,7 @@ struct Found {
     is_following: bool,
     lacks_cap: bool,
     cap_mw: Option<f64>,
+    limit_mw: Option<f64>,
     held_mw: Option<f64>,
     rests_idle: bool,
     is_polled: bool,
@@ -368,6 +369,10 @@ impl DeviceVisits {
         }
         if matches!(status.state, DeviceState::Released | DeviceState::Lapsed) {
             let kept_mw = self.reporter.record.cap_mw.map(|saved_mw| self.found.cap_mw.unwrap_or(saved_mw));
+            // That is the proof's bound, which allows for a lowered `WMax` to rise again.
+            let limit_mw =
+                self.found.limit_mw.or(held_mw.filter(|_| !self.device.has_timer() && !self.found.is_driven));
+            let kept_mw = kept_mw.map(|bound_mw| limit_mw.into_iter().fold(bound_mw, f64::min));
             let cap_mw = self.bridge().and_then(|bridge| bridge.cap_mw).or(kept_mw);
             let cap_mw = cap_mw.filter(|&cap_mw| cap_mw < self.device.most_p());
             status.fallback_kw = cap_mw.map(|cap_mw| cap_mw * KW_PER_MW);

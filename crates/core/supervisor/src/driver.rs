@@ -232,6 +232,15 @@ pub enum Cause {
     Unanswered(String),
     /// The device cannot be reached, refuses, or cannot be driven.
     Faulty(String),
+    /// The same of one that tells its driver things unasked. What it has told must be saved all the same.
+    Unready {
+        /// Why it cannot be driven.
+        problem: String,
+        /// As in [`Reading::memo`].
+        memo: Vec<u8>,
+        /// Whose memo that is.
+        serial: Option<String>,
+    },
     /// Another device answers in its place, so nothing that was read before holds any more.
     Stranger(String),
 }

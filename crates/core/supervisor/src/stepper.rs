@@ -262,7 +262,8 @@ impl StepperVisits {
                         Cause::Faulty(problem)
                         | Cause::Unanswered(problem)
                         | Cause::Inexpressible(problem)
-                        | Cause::Stranger(problem),
+                        | Cause::Stranger(problem)
+                        | Cause::Unready { problem, .. },
                     ..
                 }) => self.lose_sight(self.condition_when_silent(), problem, since, turn),
             }

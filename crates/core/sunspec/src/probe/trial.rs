@@ -7,6 +7,7 @@ use crate::control::DISABLED;
 use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, DeviceTiming, Levels, Power};
 use feederwide_supervisor::{Change, Claim, Reading, Request};
 use std::time::Duration;
+use sunspec::models::model124::StorCtlMod;
 
 /// The share of its rating that a device is asked for.
 const STEP_SHARE: f64 = 0.2;
@@ -42,7 +43,13 @@ pub(super) async fn run(
     let is_limited = visit.opened.connection.read(controls.real.enable).await? != DISABLED
         && (0.0..controls.real.levels.most - controls.real.levels.step / 2.0).contains(&limit_mw)
         && before.terminals.is_none_or(|at| at.power.p <= limit_mw + ACCURACY_SHARE * device.s_max_mva);
-    if is_limited || !controls.leftovers.is_empty() {
+    let mut limits_charging = false;
+    if let Some(rate) = controls.real.opposite {
+        let (unit, levels) = (&mut visit.opened.connection, controls.real.levels);
+        limits_charging = unit.read(controls.real.enable).await? & i32::from(StorCtlMod::Charge.bits()) != 0
+            && f64::from(unit.read(rate).await?) < levels.most / levels.step - 0.5;
+    }
+    if is_limited || limits_charging || !controls.leftovers.is_empty() {
         findings.add("test", Verdict::Stop, "it keeps a limit or a fallback curve, which the test would lift. Switch that off first, if that is safe");
         return Ok(());
     }

@@ -132,3 +132,13 @@ fn a_battery_gives_up_no_charging_for_reactive_power_that_its_case_does_not_allo
         assert!(able.allows(Power { p: -0.002, q: 0.0 }), "{device:?}");
     }
 }
+
+#[test]
+fn the_status_shows_the_cap_that_is_kept_under_a_lowered_w_max() {
+    let rig = Rig::new();
+    rig.put(RATINGS, Model702::W_MAX, 5000);
+    let mut bench = supervised::Bench::starting_at(&rig, Device { fallback_mw: Some(0.002), ..DEVICE });
+    bench.supervisor.command(feederwide_controller::Ticket(0), &feederwide_controller::Order::Release, &[]);
+    bench.run(40.0);
+    assert_eq!(bench.status().fallback_kw.map(f64::round), Some(2.0));
+}

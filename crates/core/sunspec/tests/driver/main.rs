@@ -1,6 +1,7 @@
 //! The driver against devices that are nothing but their registers, in virtual time.
 
 mod bridges;
+mod curves;
 mod fallbacks;
 mod functions;
 mod halves;

@@ -42,7 +42,7 @@ fn its_longest_read_is_remembered() {
         (is_long && sender.send(()).is_ok()).then_some(CallError::ILLEGAL_ADDRESS)
     });
     let mut unit = rig.unit(DEVICE);
-    assert_eq!([(); 2].map(|()| unit.read().map(|_| refused.try_iter().count())), [Ok(2), Ok(0)]);
+    assert_eq!([(); 4].map(|()| unit.read().map(|_| refused.try_iter().count())), [2, 2, 0, 0].map(Ok));
 }
 
 #[test]
@@ -175,5 +175,34 @@ fn a_limit_is_switched_off_and_on_only_for_an_inverter_that_does_not_heed_it() {
         let was_off =
             rig.served().history.iter().any(|words| words[at(controls, Model123::W_MAX_LIM_ENA)] == 0);
         assert_eq!(was_off, is_switched);
+    }
+}
+
+#[test]
+fn a_passing_refusal_does_not_shorten_the_reads_of_later_visits() {
+    for refusals in 1..12 {
+        let (rig, left) = (Rig::new(), std::cell::Cell::new(refusals));
+        let mut unit = rig.unit(DEVICE);
+        let mut requests = || (unit.read().is_ok(), std::mem::take(&mut rig.served().requests));
+        let usual = requests();
+        rig.served().objection = Box::new(move |call| {
+            let is_of_model = matches!(*call, Call::Read { address, .. } if usize::from(address) == CONTROLS);
+            (is_of_model && left.replace(left.get() - 1) > 0).then_some(CallError::ILLEGAL_ADDRESS)
+        });
+        assert_ne!(requests(), usual);
+        rig.served().objection = Box::new(|_| None);
+        assert_eq!(requests(), usual, "{refusals}");
+    }
+}
+
+#[test]
+fn any_refusal_by_the_unit_leads_to_the_next_base_address() {
+    for code in 1..=4 {
+        let rig = Rig::new();
+        rig.served().words.drain(..BASE);
+        rig.served().objection = Box::new(move |call| {
+            matches!(call, Call::Read { address: 40_000.., .. }).then_some(CallError::Exception(code))
+        });
+        assert!(rig.unit(DEVICE).read().is_ok(), "{code}");
     }
 }

@@ -90,3 +90,90 @@ fn a_limit_in_model_704_counts_without_model_702() {
     rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, 40);
     assert_eq!(kw(rig.unit(DEVICE).capability().p_max), 4.0);
 }
+
+#[test]
+fn a_nameplate_s_least_power_factor_counts_where_the_settings_have_none() {
+    let (rig, ..) = Rig::of_model_123();
+    let plate = rig.add(120, 26);
+    rig.put(plate, Model120::PF_RTG_Q1, 8);
+    rig.put(plate, Model120::PF_RTG_SF, -1);
+    let cone = rig.unit(DEVICE).read().unwrap().resolution.cone.unwrap();
+    assert!((cone.injecting - 0.75).abs() < 1e-9, "{cone:?}");
+}
+
+/// Of 10 kW. Returns where models 123 and 124 begin.
+pub fn storage() -> (Rig, usize, usize) {
+    let (rig, _, controls) = Rig::of_model_123();
+    let storage = rig.add(124, 24);
+    rig.put(storage, Model124::W_CHA_MAX, 10_000);
+    (rig, controls, storage)
+}
+
+#[test]
+fn a_device_that_is_driven_by_model_124_keeps_to_the_limits_beside_that() {
+    for kind in [DeviceKind::Battery, DeviceKind::Flex] {
+        let (rig, controls, storage) = storage();
+        rig.put(controls, Model123::W_MAX_LIM_PCT, 20);
+        rig.put(controls, Model123::W_MAX_LIM_ENA, 1);
+        rig.put(rig.add(802, 62), Model802::W_CHA_RTE_MAX, 6000);
+        let mut unit = rig.unit(Device { kind, ..DEVICE });
+        assert_eq!([kw(unit.capability().p_min), kw(unit.capability().p_max)], [-6.0, 2.0]);
+        rig.put(storage, Model124::VA_CHA_MAX, 1000);
+        let resolution = unit.read().unwrap().resolution;
+        assert_eq!([-0.0009, -0.0011].map(|p| resolution.allows(Power { p, q: 0.0 })), [true, false]);
+    }
+}
+
+#[test]
+fn no_share_is_counted_of_a_w_max_that_is_not_implemented() {
+    let (rig, settings, _) = Rig::of_model_123();
+    rig.put(settings, Model121::W_MAX, ABSENT.into());
+    let cause = rig.unit(DEVICE).read().unwrap_err().cause;
+    assert!(matches!(&cause, Cause::Faulty(problem) if problem.contains("WMax")), "{cause:?}");
+}
+
+#[test]
+fn no_share_is_counted_of_a_reactive_rating_that_differs_by_direction() {
+    let (rig, settings, controls) = Rig::of_model_123();
+    rig.put(controls, Model123::V_AR_W_MAX_PCT, i16::MIN.into());
+    rig.put(settings, Model121::V_AR_MAX_Q1, 4400);
+    for (absorbed, is_driven) in [(-4400, true), (4400, true), (i16::MIN, true), (0, true), (-2500, false)] {
+        rig.put(settings, Model121::V_AR_MAX_Q4, absorbed.into());
+        assert_eq!(rig.unit(DEVICE).read().is_ok(), is_driven, "{absorbed}");
+    }
+}
+
+#[test]
+fn a_session_seeks_no_more_reactive_power_than_the_register_can_express() {
+    let (rig, settings, _) = Rig::of_model_123();
+    rig.put(settings, Model121::W_MAX, 2000);
+    rig.put(settings, Model121::V_AR_MAX_Q1, 10_000);
+    rig.put(settings, Model121::V_AR_MAX_Q4, -10_000);
+    let range = feederwide_model::DeviceRange { p_ref: 0.002, p_min: 0.0, p_max: 0.002 };
+    let (device, _) = rig.unit(DEVICE).read().unwrap().resolution.confine(DEVICE, range).unwrap();
+    assert_eq!(<[f64; 2]>::from(device.q_range(0.0)).map(kw), [-2.0, 2.0]);
+}
+
+#[test]
+fn a_fault_of_its_bank_takes_a_battery_out_of_service() {
+    use feederwide_supervisor::Service::{Out, Running};
+    use sunspec::models::model713::Model713;
+    for (state, status, expected) in [(99, 0, Out), (3, 2, Out), (1, 1, Running)] {
+        let rig = Rig::new();
+        rig.put(rig.add(802, 62), Model802::STATE, state);
+        rig.put(rig.add(713, 7), Model713::STA, status);
+        assert_eq!([BATTERY, DEVICE].map(|it| rig.unit(it).read().unwrap().service), [expected, Running]);
+    }
+}
+
+#[test]
+fn a_hybrid_s_battery_is_measured_without_the_sun() {
+    let (rig, ..) = storage();
+    rig.put(rig.add(103, 50), sunspec::models::model101::Model101::W, 5000);
+    let measured_kw = || rig.unit(BATTERY).read().unwrap().terminals.map(|at| kw(at.power.p));
+    assert_eq!(measured_kw(), Some(5.0));
+    rig.add(160, 48);
+    assert_eq!(measured_kw(), None);
+    rig.put(rig.add(802, 62), Model802::W, -2000);
+    assert_eq!(measured_kw(), Some(-2.0));
+}

@@ -109,3 +109,15 @@ fn a_test_lifts_neither_an_installer_s_limit_nor_a_fallback_cap() {
         assert!(rig.served().history.is_empty());
     }
 }
+
+#[test]
+fn a_test_lifts_no_limit_on_charging() {
+    use sunspec::models::model124::Model124;
+    let (rig, _, storage) = older::storage();
+    rig.put(storage, Model124::OUT_W_RTE, 100);
+    rig.put(storage, Model124::STOR_CTL_MOD, 1);
+    let (kind, timer) = (Some(DeviceKind::Battery), Some(Duration::from_secs(10)));
+    let findings = at_once(probe(&mut Probed(rig.clone(), None), kind, timer));
+    assert_finds(&findings, Verdict::Stop, "the test would lift");
+    assert!(rig.served().history.is_empty());
+}

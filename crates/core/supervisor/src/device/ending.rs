@@ -11,6 +11,12 @@ impl DeviceVisits {
         turn: &mut Turn,
     ) {
         (self.permitted_until, self.bridging) = (None, None);
+        if let Cause::Unready { memo, serial, .. } = &failure.cause {
+            let record = &mut self.reporter.record;
+            (record.make, record.memo) =
+                (Some((self.device.kind, self.device.s_max_mva)), Some(memo.clone()));
+            record.serial = serial.clone().or(record.serial.take());
+        }
         self.has_refused_bridge |= matches!(
             (change, &failure.cause),
             (Some(Change::Bridge(_)), Cause::Faulty(_) | Cause::Unanswered(_))
@@ -60,7 +66,10 @@ impl DeviceVisits {
                 let state = self.state_when_released(asked, turn.terms);
                 self.rest(state, asked, turn);
             }
-            Cause::Faulty(problem) | Cause::Unanswered(problem) | Cause::Stranger(problem) => {
+            Cause::Faulty(problem)
+            | Cause::Unanswered(problem)
+            | Cause::Stranger(problem)
+            | Cause::Unready { problem, .. } => {
                 if self.reporter.status.problem.as_deref().is_none_or(|problem| problem == DERATED) {
                     self.lapse.note_lost(asked);
                 }
@@ -205,7 +214,7 @@ impl DeviceVisits {
         if let Some(told) = told.filter(|_| had_missed && self.judge.delivery() == Delivery::Verified) {
             self.ability.note_arrived(device, told.values.p);
         }
-        let is_measured = measured.is_some_and(|at| at.q.is_some() || device.q_per_p.is_some());
+        let is_measured = measured.is_some_and(|at| at.q.is_some());
         self.reporter.status.delivery = match self.judge.delivery() {
             Delivery::Verified if !is_measured => Some(Delivery::Unverified),
             delivery => told.map(|_| delivery),

@@ -117,6 +117,7 @@ impl DeviceVisits {
             resolution: reading.resolution,
             lacks_cap: reading.lacks_cap,
             cap_mw: reading.cap_mw,
+            limit_mw: reading.limit_mw,
             held_mw: reading.held_mw,
             rests_idle: reading.rests_idle,
             is_polled: reading.is_polled,
