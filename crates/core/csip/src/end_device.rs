@@ -1,14 +1,16 @@
 //! One device as its supervisor sees it. Every request is answered at once, from what the client has last said.
 
 use crate::attendance::Attendance;
-use crate::inbound::Status;
+use crate::condition::Condition;
 use crate::mirrors::Mirrors;
-use crate::nameplate::{Dialect, Nameplate, Scale};
+use crate::nameplate::{Dialect, Further, Nameplate, Scale};
 use crate::schedule::{Schedule, seconds};
 use crate::{Offer, Purpose, Report};
 use feederwide_host::Now;
 use feederwide_model::timings::CLOCK_ERROR;
-use feederwide_model::{Curve, Device, DeviceKind, DeviceTiming, Instant, Power, Setpoint, Terminals};
+use feederwide_model::{
+    Curve, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Power, Setpoint, Terminals,
+};
 use feederwide_supervisor::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Restraint, Values, Writes,
 };
@@ -20,6 +22,9 @@ const SUPERVISOR_TIME: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(2);
 
 /// A supervisor that has not visited for this long has stopped, and its device's client must no longer be served.
 pub const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
+
+/// A battery that moves less than this share of its rating keeps its charge.
+const IDLE_SHARE: f64 = 0.01;
 
 /// What a node's settings say of one device.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +50,26 @@ struct Memo {
     nameplate: Nameplate,
     /// The longest timer that a control in the client may have.
     revert: Duration,
+}
+
+impl Memo {
+    /// Release 0.3.0 passes over what follows the fields that it knows.
+    fn encode(self) -> Vec<u8> {
+        let further = [self.nameplate.rated, self.nameplate.set].map(|it| it.unwrap_or_default().further);
+        postcard::to_allocvec(&(self, further)).expect("it has only numbers")
+    }
+
+    fn decode(memo: Option<&[u8]>) -> Self {
+        let (mut memo, rest): (Self, _) =
+            memo.and_then(|memo| postcard::take_from_bytes(memo).ok()).unwrap_or_default();
+        let further: [Further; 2] = postcard::from_bytes(rest).unwrap_or_default();
+        for (ratings, further) in
+            [&mut memo.nameplate.rated, &mut memo.nameplate.set].into_iter().zip(further)
+        {
+            ratings.iter_mut().for_each(|ratings| ratings.further = further);
+        }
+        memo
+    }
 }
 
 /// What has become of the last change that needs the client.
@@ -73,7 +98,7 @@ pub struct EndDevice {
     pub(crate) schedule: Schedule,
     pub(crate) attendance: Attendance,
     pub(crate) mirrors: Mirrors,
-    pub(crate) status: Status,
+    pub(crate) condition: Condition,
     /// Why a request of the client was last refused, and when.
     pub(crate) complaint: Option<(String, Instant)>,
     answers_from: Option<Instant>,
@@ -93,8 +118,7 @@ pub struct EndDevice {
 impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
-        let Memo { nameplate, revert } =
-            memo.and_then(|memo| postcard::from_bytes(memo).ok()).unwrap_or_default();
+        let Memo { nameplate, revert } = Memo::decode(memo);
         let former_revert = revert.max(setup.timing.revert);
         Self {
             setup,
@@ -104,7 +128,7 @@ impl EndDevice {
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
             attendance: Attendance::new(setup.timing, now.instant),
             mirrors: Mirrors::default(),
-            status: Status::default(),
+            condition: Condition::new(seconds(now)),
             complaint: None,
             answers_from: None,
             holder: Claim::default(),
@@ -155,7 +179,11 @@ impl EndDevice {
         }
         self.review(now);
         let fail = |cause| Failure { cause, writes: Writes::None };
-        let dialect = self.check_in_reach(now.instant).map_err(|problem| fail(Cause::Faulty(problem)))?;
+        if self.may_be_busy(now) {
+            self.condition.busy_s = seconds(now);
+        }
+        let unready = |problem| fail(Cause::Unready { problem, memo: self.memo(now.instant), serial: None });
+        let dialect = self.check_in_reach(now.instant).map_err(unready)?;
         if let Request::Write { change, holder, until } = request {
             if holder != self.holder || until <= now.instant {
                 return Err(fail(Cause::Outdated));
@@ -164,6 +192,39 @@ impl EndDevice {
             self.review(now);
         }
         Ok(self.reading(dialect, fallback_mw, now))
+    }
+
+    /// The device.
+    pub fn id(&self) -> DeviceId {
+        self.setup.device.id
+    }
+
+    /// Whether a later driver would learn all of the client's ratings from this `memo`.
+    pub fn is_known_from(&self, memo: Option<&[u8]>) -> bool {
+        Memo::decode(memo).nameplate == self.nameplate
+    }
+
+    fn memo(&self, now: Instant) -> Vec<u8> {
+        let may_run_longer = self.schedule.time_left(now) > self.setup.timing.longest_hold();
+        let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
+        Memo { nameplate: self.nameplate, revert }.encode()
+    }
+
+    fn measured(&self, nominal_v: Option<f64>, now: Instant) -> Option<(Terminals, bool)> {
+        self.mirrors.terminals(
+            self.told.1,
+            self.attendance.longest_gap,
+            nominal_v,
+            self.nameplate.is_australian(),
+            now,
+        )
+    }
+
+    /// Whether real power may be flowing, by its meter or else by its control.
+    fn may_be_busy(&self, now: Now) -> bool {
+        let measured = self.measured(None, now.instant).map(|(terminals, _)| terminals.power);
+        let power = measured.or(self.schedule.followed(now).map(|offer| offer.power));
+        power.is_none_or(|power| power.p.abs() > IDLE_SHARE * self.setup.device.s_max_mva)
     }
 
     /// After a step of the time, no control means what it did.
@@ -297,7 +358,7 @@ impl EndDevice {
     }
 
     fn reading(&self, dialect: Dialect, fallback_mw: f64, now: Now) -> Reading {
-        let Self { setup: Setup { timing, .. }, schedule, holder, .. } = self;
+        let Self { schedule, holder, .. } = self;
         let followed = schedule.followed(now).filter(|offer| offer.purpose != Purpose::Cover);
         let Power { p, q } = followed.map(|offer| offer.power).unwrap_or_default();
         let contents = Contents {
@@ -318,10 +379,7 @@ impl EndDevice {
         let cap_mw = self.fetched_default_mw.and_then(|mw| self.cap(limits_mw.fold(mw, f64::max)));
         let is_solar = self.setup.device.kind == DeviceKind::Solar;
         let by_default = || self.fetched_default_mw.and_then(|mw| self.cap(mw));
-        let measured =
-            self.mirrors.terminals(self.told.1, self.attendance.longest_gap, dialect.nominal_v, now.instant);
-        let may_run_longer = schedule.time_left(now.instant) > timing.longest_hold();
-        let revert = if may_run_longer { self.former_revert } else { timing.revert };
+        let measured = self.measured(dialect.nominal_v, now.instant);
         let lacks_cap = self.cap(self.default_mw) != self.cap(fallback_mw);
         Reading {
             contents,
@@ -336,12 +394,12 @@ impl EndDevice {
             may_follow_session: schedule.may_follow_session(now),
             terminals: measured.map(|(terminals, _)| plausible(terminals, &self.setup.device)),
             lacks_q_meter: measured.is_some_and(|(_, lacks_q)| lacks_q),
-            service: self.status.service(),
-            soc: self.status.soc().filter(|_| self.setup.device.kind == DeviceKind::Battery),
+            service: self.condition.service,
+            soc: self.condition.soc().filter(|_| self.setup.device.kind == DeviceKind::Battery),
             reading_time: self.attendance.lateness().unwrap_or_default(),
             is_polled: true,
             pending: if let Handover::Pending { change, .. } = self.handover { Some(change) } else { None },
-            memo: postcard::to_allocvec(&Memo { nameplate: self.nameplate, revert }).ok(),
+            memo: Some(self.memo(now.instant)),
             ..Reading::default()
         }
     }

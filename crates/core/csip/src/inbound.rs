@@ -4,7 +4,6 @@
 
 use crate::Report;
 use crate::refusal::Refusal;
-use feederwide_supervisor::Service;
 use quick_xml::events::Event;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -92,6 +91,7 @@ impl From<Mrid> for String {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub(crate) struct Quantity {
     multiplier: Exponent,
+    #[serde(alias = "displacement")]
     value: i32,
 }
 
@@ -131,6 +131,10 @@ pub(crate) struct Capabilities {
     pub rtg_max_var: Option<Quantity>,
     pub rtg_max_var_neg: Option<Quantity>,
     pub rtg_v_nom: Option<Quantity>,
+    pub rtg_max_charge_rate_v_a: Option<Quantity>,
+    pub rtg_max_discharge_rate_v_a: Option<Quantity>,
+    pub rtg_min_p_f_over_excited: Option<Quantity>,
+    pub rtg_min_p_f_under_excited: Option<Quantity>,
 }
 
 #[derive(Deserialize)]
@@ -145,43 +149,30 @@ pub(crate) struct Settings {
     pub set_max_var: Option<Quantity>,
     pub set_max_var_neg: Option<Quantity>,
     pub set_v_nom: Option<Quantity>,
+    pub set_max_charge_rate_v_a: Option<Quantity>,
+    pub set_max_discharge_rate_v_a: Option<Quantity>,
+    pub set_min_p_f_over_excited: Option<Quantity>,
+    pub set_min_p_f_under_excited: Option<Quantity>,
     #[expect(dead_code, reason = "settings without it must be refused")]
     updated_time: i64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
-struct Stamped<T> {
-    value: T,
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Stamped<T> {
+    pub date_time: Option<i64>,
+    pub value: T,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Status {
-    connect_status: Option<Stamped<Bits>>,
-    gen_connect_status: Option<Stamped<Bits>>,
-    stor_connect_status: Option<Stamped<Bits>>,
-    operational_mode_status: Option<Stamped<u8>>,
-    state_of_charge_status: Option<Stamped<u16>>,
-}
-
-impl Status {
-    pub fn service(self) -> Service {
-        const CONNECTED: u32 = 0x01;
-        const FAULT: u32 = 0x10;
-        const OFF: u8 = 1;
-        let parts =
-            [self.connect_status, self.gen_connect_status, self.stor_connect_status].into_iter().flatten();
-        match parts.map(|part| part.value.0 & (CONNECTED | FAULT) == CONNECTED).max() {
-            Some(false) => Service::Out,
-            // A bridge may pass on SunSpec's state unchanged, in which this number means on.
-            _ if self.operational_mode_status.is_some_and(|mode| mode.value == OFF) => Service::Unclear,
-            _ => Service::Running,
-        }
-    }
-
-    pub fn soc(self) -> Option<f64> {
-        self.state_of_charge_status.map(|soc| f64::from(soc.value) / 10_000.0).filter(|&soc| soc <= 1.0)
-    }
+    pub connect_status: Option<Stamped<Bits>>,
+    pub gen_connect_status: Option<Stamped<Bits>>,
+    pub stor_connect_status: Option<Stamped<Bits>>,
+    pub inverter_status: Option<Stamped<u8>>,
+    pub operational_mode_status: Option<Stamped<u8>>,
+    pub state_of_charge_status: Option<Stamped<u16>>,
 }
 
 #[derive(Deserialize)]

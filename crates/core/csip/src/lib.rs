@@ -10,6 +10,7 @@
 //! | `schedule` | the controls, and which of them the client may be following |
 //! | `attendance` | whether the client polls often enough |
 //! | `nameplate` | which controls it takes, and their steps |
+//! | `condition` | whether it is in service, and how full it is |
 //! | `mirrors` | what it measures |
 //! | `subscriptions` | when it is to be notified, and where |
 //! | `lfdi` | the identifier that follows from its certificate |
@@ -17,6 +18,7 @@
 //! | `inbound`, `outbound` | the XML that it sends, and that it gets |
 
 mod attendance;
+mod condition;
 mod end_device;
 mod inbound;
 mod lfdi;

@@ -2,13 +2,15 @@
 //!
 //! Readings come once a minute or so, and may be averages. The supervisor takes each for the present, so one from before the
 //! device was told otherwise is withheld.
+//!
+//! A device's export is *forward* in the standard's edition of 2023. In that of 2018, on which CSIP-AUS rests, it is *reverse*.
 
 use crate::inbound::{MeterReading, Mrid, ReadingType, Sample, UsagePoint};
 use crate::nameplate::W_PER_MW;
 use crate::refusal::Refusal;
 use crate::schedule::seconds;
 use feederwide_host::Now;
-use feederwide_model::{Instant, Power, Terminals};
+use feederwide_model::{ACCURACY_SHARE, Device, DeviceKind, Instant, Power, Terminals};
 use feederwide_supervisor::SETTLING;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,8 +34,13 @@ const PLAIN: [u8; 3] = [0, 2, 12];
 const ALL_PHASES: &[[u8; 2]] = &[[0, 224]];
 const EACH_PHASE: &[[u8; 2]] = &[[128, 129], [64, 65], [32, 33]];
 
-/// The directions in which a positive value is injected: forward and net. In any other it is drawn.
-const INJECTED: [u8; 2] = [1, 4];
+/// Directions. A positive value is injected if it is net, and drawn if it has no direction.
+const FORWARD: u8 = 1;
+const NET: u8 = 4;
+const REVERSE: u8 = 19;
+
+/// The enterprise number that ends the identifiers of py20305, which speaks CSIP-AUS with the signs of 2023.
+const PY20305: u32 = 53_630;
 
 /// The flags of a reading that was entered by hand, estimated, questioned or forecast.
 const UNMEASURED: u32 = 0x5e;
@@ -53,9 +60,19 @@ struct Mirror {
     /// Without readings.
     point: UsagePoint,
     latest: BTreeMap<Mrid, Latest>,
+    /// The direction that a solar inverter's output has shown to be export.
+    shown_export: Option<u8>,
 }
 
 impl Mirror {
+    /// Which of forward and reverse is injected. Only the edition of 2023 has net readings.
+    fn export(&self, is_australian: bool) -> u8 {
+        let has_net =
+            self.point.meters.iter().any(|it| it.kind.is_some_and(|kind| kind.flow_direction == NET));
+        let is_older = is_australian && !has_net && self.point.mrid.0 as u32 != PY20305;
+        self.shown_export.unwrap_or(if is_older { REVERSE } else { FORWARD })
+    }
+
     fn take(&mut self, meter: MeterReading, now: Now) -> Result<(), Refusal> {
         let MeterReading { mrid, sets, reading, kind } = meter;
         let known = &mut self.point.meters;
@@ -107,9 +124,10 @@ impl Mirrors {
         if is_new && self.0.len() == MIRRORS_MAX {
             return Err(Refusal::full(format!("a client can have {MIRRORS_MAX} mirrors")));
         }
+        let shown_export = known.as_ref().and_then(|known| known.shown_export);
         let latest;
         (point.meters, latest) = known.map(|known| (known.point.meters, known.latest)).unwrap_or_default();
-        self.update(Mirror { point, latest }, meters, now).map(|()| is_new)
+        self.update(Mirror { point, latest, shown_export }, meters, now).map(|()| is_new)
     }
 
     pub fn post(&mut self, mirror: Mrid, meters: Vec<MeterReading>, now: Now) -> Result<(), Refusal> {
@@ -127,12 +145,34 @@ impl Mirrors {
         self.0.remove(&mirror).is_some()
     }
 
+    /// A solar inverter draws next to nothing, so any real power to speak of settles its client's signs.
+    pub fn learn_signs(&mut self, device: &Device) {
+        let least_w = ACCURACY_SHARE * device.s_max_mva * W_PER_MW;
+        for mirror in self.0.values_mut().filter(|_| device.kind == DeviceKind::Solar) {
+            let real = mirror
+                .latest
+                .values()
+                .filter(|it| it.kind.uom == WATTS && PLAIN.contains(&it.kind.data_qualifier));
+            let forward_w: f64 = real
+                .map(|it| match it.kind.flow_direction {
+                    FORWARD => it.value,
+                    REVERSE => -it.value,
+                    _ => 0.0,
+                })
+                .sum();
+            if forward_w.abs() > least_w {
+                mirror.shown_export = Some(if forward_w > 0.0 { FORWARD } else { REVERSE });
+            }
+        }
+    }
+
     /// What the device has measured since `changed_s`, and whether that lacks the reactive power. A reading `lasts` so long.
     pub fn terminals(
         &self,
         changed_s: i64,
         lasts: Duration,
         nominal_v: Option<f64>,
+        is_australian: bool,
         now: Instant,
     ) -> Option<(Terminals, bool)> {
         let is_current = |latest: &&Latest| match u64::try_from(latest.since_s.saturating_sub(changed_s)) {
@@ -144,21 +184,35 @@ impl Mirrors {
             Ok(_) => now - latest.posted_at < lasts,
         };
         let own = self.0.values().filter(|it| it.point.role_flags.0 & (OF_PREMISES | OF_DEVICE) == OF_DEVICE);
-        let current = own.flat_map(|mirror| mirror.latest.values()).filter(is_current);
+        let current = own.flat_map(|mirror| {
+            let export = mirror.export(is_australian);
+            mirror.latest.values().filter(is_current).map(move |&Latest { kind, value, .. }| {
+                match kind.flow_direction {
+                    NET => (kind, NET, value),
+                    direction if direction == export => (kind, FORWARD, value),
+                    _ => (kind, REVERSE, value),
+                }
+            })
+        });
         // A quantity can be mirrored twice, as a plain and as an average value.
         let of = |unit: u8, phases: &[[u8; 2]]| {
             let wanted =
-                current.clone().filter(|it| it.kind.uom == unit && PLAIN.contains(&it.kind.data_qualifier));
-            BTreeMap::from_iter(wanted.filter_map(|&Latest { kind, value, .. }| {
-                let phase = phases.iter().position(|codes| codes.contains(&kind.phase))?;
-                Some(((phase, INJECTED.contains(&kind.flow_direction)), value))
+                current.clone().filter(|(kind, ..)| kind.uom == unit && PLAIN.contains(&kind.data_qualifier));
+            BTreeMap::from_iter(wanted.filter_map(|(kind, direction, value)| {
+                Some(((phases.iter().position(|codes| codes.contains(&kind.phase))?, direction), value))
             }))
         };
         let parts =
             |unit| [ALL_PHASES, EACH_PHASE].into_iter().map(|it| of(unit, it)).find(|it| !it.is_empty());
         let injected = |unit| {
-            let signed = |((_, is_injected), value): (_, f64)| if is_injected { value } else { -value };
-            parts(unit).map(|parts| parts.into_iter().map(signed).sum::<f64>() / W_PER_MW)
+            let parts = parts(unit)?;
+            let signed = parts.iter().map(|(&(phase, direction), &value)| match direction {
+                NET => value,
+                _ if parts.contains_key(&(phase, NET)) => 0.0,
+                FORWARD => value,
+                _ => -value,
+            });
+            Some(signed.sum::<f64>() / W_PER_MW)
         };
         let volts = parts(VOLTS).map(|parts| parts.values().sum::<f64>() / parts.len() as f64);
         let (p, q) = (injected(WATTS)?, injected(VARS));

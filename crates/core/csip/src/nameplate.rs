@@ -3,7 +3,7 @@
 //! Only controls of the device itself are used. A limit on export also counts the customer's load, which no session commands.
 
 use crate::inbound::{Capabilities, Quantity, Settings};
-use feederwide_model::{Capability, Device, DeviceKind, Levels, Resolution};
+use feederwide_model::{Capability, Cone, Device, DeviceKind, HalfCircle, Levels, Resolution};
 use sep2_common::packages::der::{DERControlType as Modes, DOEControlType as AustralianModes};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,17 @@ pub(crate) struct Ratings {
     max_var: Option<f32>,
     absorbed_var: Option<f32>,
     nominal_v: Option<f32>,
+    #[serde(skip)]
+    pub further: Further,
+}
+
+/// The ratings that release 0.3.0 does not know, and that are therefore saved apart from the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Further {
+    /// Of charge and of discharge.
+    rates_va: [Option<f32>; 2],
+    /// While it injects reactive power, and while it absorbs that.
+    least_factors: [Option<f32>; 2],
 }
 
 fn size(quantity: Quantity) -> f32 {
@@ -45,6 +56,12 @@ impl From<Capabilities> for Ratings {
             max_var: rated.rtg_max_var.map(size),
             absorbed_var: rated.rtg_max_var_neg.map(size),
             nominal_v: rated.rtg_v_nom.map(size),
+            further: Further {
+                rates_va: [rated.rtg_max_charge_rate_v_a, rated.rtg_max_discharge_rate_v_a]
+                    .map(|it| it.map(size)),
+                least_factors: [rated.rtg_min_p_f_over_excited, rated.rtg_min_p_f_under_excited]
+                    .map(|it| it.map(size)),
+            },
         }
     }
 }
@@ -61,6 +78,12 @@ impl From<Settings> for Ratings {
             max_var: set.set_max_var.map(size),
             absorbed_var: set.set_max_var_neg.map(size),
             nominal_v: set.set_v_nom.map(size),
+            further: Further {
+                rates_va: [set.set_max_charge_rate_v_a, set.set_max_discharge_rate_v_a]
+                    .map(|it| it.map(size)),
+                least_factors: [set.set_min_p_f_over_excited, set.set_min_p_f_under_excited]
+                    .map(|it| it.map(size)),
+            },
         }
     }
 }
@@ -121,6 +144,8 @@ pub(crate) struct Dialect {
     pub real: Scale,
     pub reactive: Option<Scale>,
     pub capability: Capability,
+    cone: Option<Cone>,
+    half_circle: Option<HalfCircle>,
     pub nominal_v: Option<f64>,
 }
 
@@ -131,6 +156,8 @@ impl Dialect {
             q: self.reactive.map(Scale::levels),
             lacks_curves: true,
             capability: self.capability,
+            cone: self.cone,
+            half_circle: self.half_circle,
             ..Resolution::default()
         }
     }
@@ -142,6 +169,11 @@ impl Nameplate {
         let max_w = (device.s_max_mva * W_PER_MW).ceil() as f32;
         let all = Ratings { modes: Some(!0), australian_modes: Some(!0), max_w, ..Ratings::default() };
         Self { rated: Some(all), set: Some(all) }
+    }
+
+    /// Whether it speaks CSIP-AUS.
+    pub fn is_australian(self) -> bool {
+        self.rated.is_some_and(|rated| rated.australian_modes.is_some())
     }
 
     /// Or why it cannot be driven.
@@ -181,15 +213,24 @@ impl Nameplate {
             limits.iter().flatten().map(|&limit| f64::from(limit) / W_PER_MW).fold(f64::MAX, f64::min)
         };
         let [charge_w, discharge_w] = rates_w.map(|rate| rate.filter(|_| !is_solar));
+        let barred = |mode: Modes| {
+            (!is_solar && rated.modes.unwrap_or(0) & mode.bits() != 0 && !takes(mode)).then_some(0.0)
+        };
         let no_var = (reactive.is_none() && device.q_per_p.is_none()).then_some(0.0);
         let capability = Capability {
-            p_min: -least(&[max_w, charge_w]),
-            p_max: least(&[max_w, discharge_w]),
+            p_min: -least(&[max_w, charge_w, barred(Modes::ChargeMode)]),
+            p_max: least(&[max_w, discharge_w, barred(Modes::DischargeMode)]),
             q_min: -least(&[absorbed_var.or(max_var), no_var]),
             q_max: least(&[max_var, no_var]),
             s_max: least(&[limit(|it| it.max_va)]),
         };
         let nominal_v = limit(|it| it.nominal_v).filter(|&volts| volts > 0.0).map(f64::from);
-        Ok(Dialect { real, reactive, capability, nominal_v })
+        // A rate of 0 in VA is that of a client which fills in what it lacks. A bar shows in the rate in W.
+        let rates_va = [limit(|it| it.further.rates_va[0]), limit(|it| it.further.rates_va[1])];
+        let (capability, half_circle) =
+            capability.with_rates(device, rates_va.map(|rate| least(&[rate.filter(|&va| va > 0.0)])));
+        let factors = [limit(|it| it.further.least_factors[0]), limit(|it| it.further.least_factors[1])];
+        let cone = Cone::of_factors(factors.map(|factor| factor.map(f64::from))).filter(|_| is_solar);
+        Ok(Dialect { real, reactive, capability, cone, half_circle, nominal_v })
     }
 }

@@ -62,6 +62,19 @@ impl Server {
         )))
     }
 
+    /// Whether a request gives ratings. Those are sent only once, so hold a confirmation back until the device
+    /// [is known from](EndDevice::is_known_from) what is on the disk.
+    pub fn needs_saving<B>(&self, request: &Request<B>) -> bool {
+        let place = Place::at(request.uri().path(), self.lfdi);
+        request.method() == Method::PUT
+            && matches!(place, Some(Place::Kept(Kept::Capabilities | Kept::Settings)))
+    }
+
+    /// The answer in its place, if they cannot be saved.
+    pub fn refuse_unsaved() -> Response<String> {
+        respond(Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "this node cannot save it now")))
+    }
+
     /// Notes that a request has come, and returns when to [`answer`](Self::answer) it.
     pub fn answer_at<B>(&mut self, request: &Request<B>, now: Instant) -> Instant {
         let is_poll = request.method() == Method::GET
@@ -87,6 +100,7 @@ impl Server {
                 }
             }
         });
+        self.device.mirrors.learn_signs(&self.device.setup.device);
         // A client finds its mirrors gone after each takeover, and that is no fault.
         if let Some(refusal) = reply.as_ref().err().filter(|refusal| refusal.status != StatusCode::NOT_FOUND)
         {
@@ -241,7 +255,11 @@ impl Server {
                 let set = Some(parse::<inbound::Settings>(body, "DERSettings")?.into());
                 device.set_nameplate(Nameplate { set, ..device.nameplate }, now);
             }
-            Kept::Status => device.status = parse(body, "DERStatus")?,
+            Kept::Status => device.condition.take(
+                parse(body, "DERStatus")?,
+                device.setup.device.kind,
+                seconds(device.time(now)),
+            ),
             Kept::Availability => drop(parse::<serde::de::IgnoredAny>(body, "DERAvailability")?),
             Kept::ConnectionPoint => parse::<ConnectionPoint>(body, "ConnectionPoint")?.check()?,
         }

@@ -97,6 +97,12 @@ impl<T: Tap> Host<T> {
         self.devices.get(&device)?.memo.as_deref()
     }
 
+    /// Whether its record of a device is on the disk as it stands.
+    pub fn is_record_durable(&self, device: DeviceId) -> bool {
+        let mut saving = self.saving_devices.iter().filter_map(|&bus| self.place_of(bus));
+        !saving.any(|place| self.buses[place].saved_devices.records.contains_key(&device))
+    }
+
     /// After a reload: forgets the devices that have left the host, and saves the others with the buses that have them now.
     pub(crate) fn share_out_devices(
         &mut self,

@@ -2,6 +2,7 @@
 
 mod changeover;
 mod orders;
+mod reports;
 mod requests;
 
 use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};

@@ -5,7 +5,7 @@ use feederwide_csip::Lfdi;
 use feederwide_model::DeviceKind;
 use feederwide_supervisor::{Delivery, Service};
 
-fn mirror(mrid: u32, roles: &str, quantities: &[(u8, u8, u8, i64)]) -> String {
+pub fn mirror(mrid: u32, roles: &str, quantities: &[(u8, u8, u8, i64)]) -> String {
     let meters = String::from_iter((1..).zip(quantities).map(|(nth, (uom, direction, phase, value))| {
         format!(
             "<MirrorMeterReading><mRID>{nth}</mRID><Reading><value>{value}</value></Reading><ReadingType>\
@@ -65,7 +65,7 @@ fn a_device_is_told_only_what_it_has_enabled() {
 fn only_the_device_s_own_mirror_counts_with_its_directions_and_phases() {
     for (roles, quantities, expected_kw) in [
         ("49", &[(38, 1, 0, 5), (38, 1, 128, 2), (63, 4, 0, -1)][..], Some((5.0, -1.0))),
-        ("49", &[(38, 1, 0, 0), (38, 19, 0, 2)], Some((-2.0, 0.0))),
+        ("49", &[(38, 1, 0, 0), (38, 19, 0, 2)], Some((2.0, 0.0))),
         ("49", &[(38, 0, 128, -1), (38, 0, 64, -2), (38, 0, 32, -3)], Some((6.0, 0.0))),
         ("49", &[(38, 1, 0, 1 << 40)], Some((20.0, 0.0))),
         ("03", &[(38, 1, 0, 5)], None),

@@ -169,6 +169,10 @@ impl Engine {
     }
 
     fn carry_out_all(&mut self) {
+        let host = &self.host;
+        self.devices
+            .clients
+            .note_saved(|device| host.memo_of(device).filter(|_| host.is_record_durable(device)));
         let mut outputs = std::mem::take(&mut self.outputs);
         outputs.drain(..).for_each(|output| self.carry_out(output));
         self.outputs = outputs;

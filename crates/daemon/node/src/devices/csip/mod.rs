@@ -18,14 +18,14 @@ pub(crate) use tls::Identity;
 use super::{Answers, Extension};
 use crate::{SunSpecUnit, clock, http};
 use feederwide_csip::{EndDevice, Lfdi, Server, Setup, UNVISITED};
-use feederwide_model::{Device, DeviceTiming};
+use feederwide_model::{Device, DeviceId, DeviceTiming};
 use feederwide_supervisor::{Answer, Cause, Change, Failure, Reading, Request, Writes};
 use port::{Port, Ports};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -41,7 +41,11 @@ pub(crate) struct Clients {
     served: Arc<Mutex<BTreeMap<Lfdi, Weak<Serving>>>>,
     /// A former bundle shares them while it releases the devices that are switched out.
     ports: Arc<Mutex<BTreeMap<SocketAddr, Weak<Port>>>>,
+    /// The requests that wait for their client's ratings to be saved.
+    unsaved: Arc<Mutex<Vec<Unsaved>>>,
 }
+
+type Unsaved = (Shared, oneshot::Sender<()>);
 
 /// A client is served for as long as its device's task holds this.
 struct Serving {
@@ -56,6 +60,25 @@ impl Clients {
 
     fn get(&self, lfdi: Lfdi) -> Option<Shared> {
         self.serving(lfdi).map(|serving| serving.server.clone())
+    }
+
+    /// Waits until a client's ratings are on the disk, which takes a visit of its supervisor. Returns whether they are.
+    async fn wait_until_saved(&self, server: &Shared) -> bool {
+        let (sender, saved) = oneshot::channel();
+        lock(&self.unsaved).push((server.clone(), sender));
+        matches!(timeout(UNVISITED, saved).await, Ok(Ok(())))
+    }
+
+    /// Ends those waits, by the memo that is `durable` for each device.
+    pub(crate) fn note_saved<'a>(&self, durable: impl Fn(DeviceId) -> Option<&'a [u8]>) {
+        let is_over = |(server, sender): &mut Unsaved| {
+            let device = &lock(server).device;
+            sender.is_closed() || device.is_known_from(durable(device.id()))
+        };
+        for (_, sender) in lock(&self.unsaved).extract_if(.., is_over) {
+            // It may have given up.
+            let _ = sender.send(());
+        }
     }
 
     /// Another task that has the client keeps it until it ends.
@@ -163,8 +186,11 @@ impl Visits {
             }
             *until = permission.or(*until);
         }
-        let reading = lock(&server).device.carry_out(request, extension.restraint, extension.time());
+        let mut reading = lock(&server).device.carry_out(request, extension.restraint, extension.time());
         self.open.iter().for_each(|open| open.visited.notify_one());
+        if let Err(Failure { cause: Cause::Unready { serial, .. }, .. }) = &mut reading {
+            serial.clone_from(&self.unit.serial);
+        }
         Ok(Reading { serial: self.unit.serial.clone(), ..reading? })
     }
 

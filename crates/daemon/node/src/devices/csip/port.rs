@@ -1,7 +1,7 @@
 //! The sockets between a node and its clients.
 
 use super::tls::{Identity, lfdi_of};
-use super::{Clients, lock};
+use super::{Clients, Shared, lock};
 use crate::clock;
 use crate::http::{self, Authenticated, GREETING_TIME};
 use anyhow::{Result, ensure};
@@ -102,5 +102,48 @@ async fn answer(request: Request, lfdi: Lfdi, from: IpAddr, clients: &Clients) -
         body.extend(piece);
     }
     sleep(answer_at - clock::now()).await;
-    Some(lock(&*clients.get(lfdi)?).answer(&Request::from_parts(head, body), from, clock::now()))
+    Some(carry_out(&clients.get(lfdi)?, &Request::from_parts(head, body), from, clients).await)
+}
+
+async fn carry_out(
+    server: &Shared,
+    request: &Request<Vec<u8>>,
+    from: IpAddr,
+    clients: &Clients,
+) -> Response<String> {
+    let response = lock(server).answer(request, from, clock::now());
+    let must_wait = response.status().is_success() && lock(server).needs_saving(request);
+    if must_wait && !clients.wait_until_saved(server).await { Server::refuse_unsaved() } else { response }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_csip::{EndDevice, Setup};
+    use feederwide_model::{Device, DeviceId, DeviceKind};
+    use feederwide_supervisor::{Cause, Request as Visit};
+    use futures_util::FutureExt;
+    use std::time::Duration;
+
+    #[tokio::test]
+    async fn ratings_are_confirmed_only_once_they_are_on_the_disk() {
+        let device = Device::new(DeviceId(0), DeviceKind::Solar, 0.01);
+        let setup = Setup { device, timing: Default::default(), poll: Duration::from_secs(10) };
+        let server = Server::new(EndDevice::new(setup, None, clock::read()), Lfdi::default(), clock::now());
+        let (server, clients) = (Shared::new(server.into()), Clients::default());
+        let body = "<DERSettings><setMaxW><multiplier>0</multiplier><value>5</value></setMaxW>\
+                    <updatedTime>1</updatedTime></DERSettings>";
+        let request = Request::put("/edev/0/der/1/derg").body(Vec::from(body)).unwrap();
+        let put = || Box::pin(carry_out(&server, &request, [127, 0, 0, 1].into(), &clients));
+        assert_eq!(put().await.status(), 503);
+
+        let mut answer = put();
+        assert!(answer.as_mut().now_or_never().is_none());
+        clients.note_saved(|_| None);
+        assert!(answer.as_mut().now_or_never().is_none());
+        let failure = lock(&server).device.carry_out(Visit::Read, None, clock::read()).unwrap_err();
+        let Cause::Unready { memo, .. } = failure.cause else { panic!("it has no memo") };
+        clients.note_saved(|_| Some(&memo));
+        assert!(answer.await.status().is_success());
+    }
 }
