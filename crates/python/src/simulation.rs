@@ -117,7 +117,7 @@ fn readings(case: &Case, buses: &[(u64, [f64; 3])], devices: &[(u64, f64)]) -> P
     let unknown = |what: &str, number: u64| PyKeyError::new_err(format!("the case has no {what} {number}"));
     for &(bus, [v_pu, i_pu, p_kw]) in buses {
         let index = network.bus_index(BusId(bus)).ok_or_else(|| unknown("bus", bus))?;
-        readings.buses[index] = Some(Measurement { v_pu, i_pu, p: p_kw / KW_PER_MW });
+        readings.buses[index] = Some(Measurement::balanced(v_pu, i_pu, p_kw / KW_PER_MW));
     }
     for &(device, p_kw) in devices {
         let index = network.device_index(DeviceId(device)).ok_or_else(|| unknown("device", device))?;

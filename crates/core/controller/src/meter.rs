@@ -51,7 +51,7 @@ impl Meter {
     }
 
     pub fn state(&self, site: &Site, now: Instant) -> MeterState {
-        let Measurement { v_pu, i_pu, p } = self.last;
+        let Measurement { v_pu, i_pu, p, .. } = self.last;
         let most_i_pu = site.line.and_then(|line| line.i_max_pu).map_or(f64::MAX, |most| MOST_RATINGS * most);
         let phasors = if site.wiring.is_some() { MOST_PHASES as f64 } else { 1.0 };
         let is_plausible = PLAUSIBLE_V_PU.contains(&v_pu)

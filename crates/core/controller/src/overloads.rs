@@ -1,6 +1,6 @@
 //! Tells the buses beyond an overloaded line to shed. `docs/operate/devices.md` has the whole story.
 //!
-//! Each bus tells its children one number: the worst overload between itself and the source, with its direction. A line speaks up
+//! Each bus tells its children the worst overload between itself and the source, by export and by import in turn. A line speaks up
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
 //! nothing. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
@@ -46,14 +46,38 @@ impl Message {
     }
 }
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Overloads {
-    pub meter: Option<Meter>,
+/// The overloads of one direction. Other devices give way to each, so neither may hide the other.
+#[derive(Clone, Copy, Debug, Default)]
+struct Direction {
     own: Option<Overload>,
     speaks_until: Instant,
     /// From the parent.
     heard: Option<Overload>,
     told: Option<Overload>,
+}
+
+impl Direction {
+    fn measure(&mut self, share: f64, is_import: bool, now: Instant) {
+        if share > 0.0 || (now < self.speaks_until && share > -SPARE_ROOM) {
+            self.speaks_until = now + QUIET_AFTER;
+        }
+        let overload = Overload { share, is_import, measured_at: now, expires: now + READING_LASTS };
+        self.own = (now < self.speaks_until && share > -Overload::MOST_ROOM).then_some(overload);
+    }
+
+    fn news(&self, now: Instant) -> Option<Overload> {
+        let fresh = self.own.into_iter().chain(self.heard).filter(|overload| now < overload.expires);
+        fresh.max_by(|a, b| a.share.total_cmp(&b.share)).filter(|&worst| Some(worst) != self.told)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Overloads {
+    pub meter: Option<Meter>,
+    /// By export, and by import.
+    directions: [Direction; 2],
+    /// Which of them the last message was of.
+    last_told: usize,
     next_message: Instant,
     /// Whether the parent says that the bus has been [switched out](crate::OutageNotice), and whether the children were last told so.
     pub is_unsupplied: bool,
@@ -64,17 +88,13 @@ impl Overloads {
     /// Takes a reading of the bus's meter. Its line sheds above the current `level_pu`, if it has a rating.
     pub fn measure(&mut self, site: &Site, measurement: Measurement, level_pu: Option<f64>, now: Instant) {
         let meter = self.meter.insert(Meter::after(self.meter, measurement, now));
-        self.own = None;
-        let Some((Measurement { v_pu, i_pu, p }, level_pu)) = meter.reading(site, now).zip(level_pu) else {
-            return;
-        };
-        let share = if p.abs() > LEAST_REAL_SHARE * v_pu * i_pu { i_pu / level_pu - 1.0 } else { -1.0 };
-        if share > 0.0 || (now < self.speaks_until && share > -SPARE_ROOM) {
-            self.speaks_until = now + QUIET_AFTER;
-        }
-        if now < self.speaks_until && share > -Overload::MOST_ROOM {
-            self.own =
-                Some(Overload { share, is_import: p > 0.0, measured_at: now, expires: now + READING_LASTS });
+        let reading = meter.reading(site, now);
+        for (direction, is_import) in self.directions.iter_mut().zip([false, true]) {
+            let phases = reading.into_iter().flat_map(Measurement::each_phase);
+            let real = phases
+                .filter(|it| (it.p > 0.0) == is_import && it.p.abs() > LEAST_REAL_SHARE * it.v_pu * it.i_pu);
+            let shares = real.filter_map(|phase| Some(phase.i_pu / level_pu? - 1.0));
+            direction.measure(shares.fold(-1.0, f64::max), is_import, now);
         }
     }
 
@@ -91,12 +111,12 @@ impl Overloads {
         };
         self.is_unsupplied = false;
         let age = update.age + Duration::from_millis(age_ms.into());
-        self.heard = (age < OLDEST).then(|| Overload {
+        self.take((age < OLDEST).then(|| Overload {
             share: (f64::from(per_mille) / 1e3).max(-Overload::MOST_ROOM),
             is_import,
             measured_at: Instant::default() + (now - Instant::default()).saturating_sub(age),
             expires: now + READING_LASTS.saturating_sub(update.age),
-        });
+        }));
         true
     }
 
@@ -105,8 +125,17 @@ impl Overloads {
         // The news that it has its supply again is no measurement.
         let was_unsupplied = std::mem::replace(&mut self.is_unsupplied, parent.has_told_unsupplied);
         let expires = parent.next_message + (READING_LASTS - LEAST_INTERVAL);
-        let told = parent.told.filter(|told| !was_unsupplied && now - told.measured_at < OLDEST);
-        self.heard = told.map(|told| Overload { expires, ..told });
+        let told = parent.directions[parent.last_told]
+            .told
+            .filter(|told| !was_unsupplied && now - told.measured_at < OLDEST);
+        self.take(told.map(|told| Overload { expires, ..told }));
+    }
+
+    fn take(&mut self, heard: Option<Overload>) {
+        match heard {
+            Some(overload) => self.directions[usize::from(overload.is_import)].heard = heard,
+            None => self.directions.iter_mut().for_each(|direction| direction.heard = None),
+        }
     }
 
     /// When there is next something to [`tell`](Self::tell).
@@ -124,7 +153,8 @@ impl Overloads {
                 .for_each(|port| links[port].offer_in(OVERLOAD_LANE, write, Duration::ZERO, now));
         }
         let worst = self.news(now).filter(|_| self.next_message <= now)?;
-        (self.told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
+        self.last_told = worst.is_import.into();
+        (self.directions[self.last_told].told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
         let age_ms = (now - worst.measured_at).as_millis().try_into().unwrap_or(u16::MAX);
         let message =
             Message { per_mille: (1e3 * worst.share).round() as i16, age_ms, is_import: worst.is_import };
@@ -134,15 +164,45 @@ impl Overloads {
     }
 
     fn news(&self, now: Instant) -> Option<Overload> {
-        let fresh = self.own.into_iter().chain(self.heard).filter(|overload| now < overload.expires);
-        let fresh = fresh.filter(|_| !self.is_unsupplied);
-        fresh.max_by(|a, b| a.share.total_cmp(&b.share)).filter(|&worst| Some(worst) != self.told)
+        let in_turn = [1 - self.last_told, self.last_told];
+        in_turn.into_iter().find_map(|nth| self.directions[nth].news(now)).filter(|_| !self.is_unsupplied)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_model::{BusId, PhaseReading};
+
+    /// What a bus says in one second, as per cent and whether that is by import.
+    fn told(mut overloads: Overloads, measurement: Measurement, now: Instant) -> Vec<(f64, bool)> {
+        let site = Site::new(BusId(0));
+        overloads.measure(&site, measurement, Some(1.0), now);
+        let told = (0..4).filter_map(|nth| overloads.tell(&site, &mut [], now + nth * LEAST_INTERVAL));
+        told.map(|overload| ((100.0 * overload.share).round(), overload.is_import)).collect()
+    }
+
+    #[test]
+    fn an_overload_by_import_does_not_hide_one_by_export() {
+        let (mut overloads, now) = (Overloads::default(), Instant::default());
+        overloads.take(Some(Overload {
+            share: 0.2,
+            is_import: true,
+            measured_at: now,
+            expires: now + READING_LASTS,
+        }));
+        assert_eq!(
+            told(overloads, Measurement::balanced(1.0, 1.1, -1.1), now),
+            [(20.0, true), (10.0, false)]
+        );
+    }
+
+    #[test]
+    fn an_overloaded_phase_has_its_own_direction() {
+        let phases = [-1.1, 0.9, 0.9].map(|p: f64| Some(PhaseReading { v_pu: 1.0, i_pu: p.abs(), p }));
+        let measurement = Measurement { phases: Some(phases), ..Measurement::balanced(1.0, 1.1, 0.7) };
+        assert_eq!(told(Overloads::default(), measurement, Instant::default()), [(10.0, false)]);
+    }
 
     #[test]
     fn a_message_that_has_waited_or_a_measurement_that_is_old_is_no_news() {

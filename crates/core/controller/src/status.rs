@@ -287,6 +287,9 @@ impl DeviceSetpoint {
 pub struct Measured {
     /// The voltage.
     pub v_pu: f64,
+    /// That of its lowest and of its highest phase, if the meter tells them apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub v_range_pu: Option<[f64; 2]>,
     /// The current on the most loaded phase.
     pub i_pu: f64,
     /// The real power, which is negative for export.
@@ -296,8 +299,13 @@ pub struct Measured {
 }
 
 impl Measured {
-    pub(crate) fn of(site: &Site, Measurement { v_pu, i_pu, p }: Measurement) -> Self {
+    pub(crate) fn of(site: &Site, reading: Measurement) -> Self {
+        let Measurement { v_pu, i_pu, p, phases } = reading;
+        let voltages = reading.each_phase().map(|phase| phase.v_pu);
+        let v_range_pu = phases.map(|_| {
+            voltages.fold([f64::MAX, f64::MIN], |[low, high], v_pu| [low.min(v_pu), high.max(v_pu)])
+        });
         let loading_share = site.line.and_then(|line| line.i_max_pu).map(|most| i_pu / most);
-        Self { v_pu, i_pu, p_kw: p * KW_PER_MW, loading_share }
+        Self { v_pu, v_range_pu, i_pu, p_kw: p * KW_PER_MW, loading_share }
     }
 }

@@ -1,6 +1,6 @@
 //! What meters read.
 
-use crate::{Instant, Power};
+use crate::{Instant, MOST_PHASES, Power};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -19,6 +19,33 @@ pub struct Measurement {
     pub i_pu: f64,
     /// The real power over all phases, in MW. It is negative while the line exports.
     pub p: f64,
+    /// Each of its phases, if the meter tells them apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phases: Option<[Option<PhaseReading>; MOST_PHASES]>,
+}
+
+/// One phase of a [`Measurement`], in the same units. So in a balanced case it stands for a line whose phases are all alike.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhaseReading {
+    /// The voltage magnitude.
+    pub v_pu: f64,
+    /// The current.
+    pub i_pu: f64,
+    /// The real power, or 0 if not even its direction is known.
+    pub p: f64,
+}
+
+impl Measurement {
+    /// Of a line whose phases are all alike.
+    pub fn balanced(v_pu: f64, i_pu: f64, p: f64) -> Self {
+        Self { v_pu, i_pu, p, phases: None }
+    }
+
+    /// Its phases, or else the whole as one.
+    pub fn each_phase(self) -> impl Iterator<Item = PhaseReading> {
+        let Self { v_pu, i_pu, p, phases } = self;
+        phases.unwrap_or([Some(PhaseReading { v_pu, i_pu, p }), None, None]).into_iter().flatten()
+    }
 }
 
 /// What a device measures at its own terminals.
@@ -30,7 +57,7 @@ pub struct Terminals {
     pub v_pu: Option<f64>,
 }
 
-/// How the worst line between a bus and its source is loaded.
+/// How the worst line between a bus and its source is loaded, of those whose power flows one way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Overload {
     /// By what share its current is above the level at which it sheds. Below that level it is negative.

@@ -250,17 +250,22 @@ fn beyond_limit(
     let real_band = [low / one.max(other), high / one.min(other)];
     let of_voltage = |v_pu: f64, [low, high]: [f64; 2]| {
         let limit = v_pu.max(low).min(high);
-        let is_beyond = CONNECTED_PU.contains(&v_pu) && (v_pu - limit).abs() > VOLTAGE_ALLOWANCE_PU;
+        let is_beyond = (v_pu - limit).abs() > VOLTAGE_ALLOWANCE_PU;
         is_beyond.then(|| format!("measures a voltage of {v_pu:.3} pu, where the limit is {limit:.3}"))
     };
     let overload =
         meter.and_then(|meter| meter.loading_share).filter(|&share| share > 1.0 + CURRENT_ALLOWANCE_SHARE);
     let current =
         overload.map(|share| format!("its meter measures a current of {:.0}% of the rating", 100.0 * share));
+    let mut phases = meter.into_iter().flat_map(|meter| meter.v_range_pu.unwrap_or([meter.v_pu; 2]));
     let voltage =
-        meter.and_then(|meter| Some(format!("its meter {}", of_voltage(meter.v_pu, band)?))).or_else(|| {
+        phases.find_map(|v_pu| Some(format!("its meter {}", of_voltage(v_pu, band)?))).or_else(|| {
             devices.iter().find_map(|status| {
-                Some(format!("device {} {}", status.device, of_voltage(status.v_pu?, real_band)?))
+                Some(format!(
+                    "device {} {}",
+                    status.device,
+                    of_voltage(status.v_pu.filter(|v_pu| CONNECTED_PU.contains(v_pu))?, real_band)?
+                ))
             })
         });
     voltage.into_iter().chain(current).reduce(|voltage, current| format!("{voltage}, and {current}"))
@@ -399,7 +404,7 @@ mod tests {
             beyond_limit(
                 &site,
                 Some(1.0),
-                Some(Measured { v_pu, i_pu, p_kw: 0.0, loading_share: Some(i_pu) }),
+                Some(Measured { v_pu, v_range_pu: None, i_pu, p_kw: 0.0, loading_share: Some(i_pu) }),
                 &[],
             )
         };
@@ -407,6 +412,18 @@ mod tests {
         assert!(
             of_meter(0.94, 0.5).unwrap().contains("0.940 pu") && of_meter(1.0, 1.2).unwrap().contains("120%")
         );
+    }
+
+    #[test]
+    fn each_phase_of_a_meter_is_held_to_the_limits() {
+        let line = Some(feederwide_model::Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: None });
+        let site = Site { line, v_min_pu: 0.95, v_max_pu: 1.05, ..Site::new(feederwide_model::BusId(1)) };
+        let is_beyond = |range| {
+            let meter =
+                Measured { v_pu: 1.0, v_range_pu: Some(range), i_pu: 0.0, p_kw: 0.0, loading_share: None };
+            beyond_limit(&site, None, Some(meter), &[]).is_some()
+        };
+        assert_eq!([[0.96, 1.04], [0.96, 1.08], [0.0, 1.0]].map(is_beyond), [false, true, true]);
     }
 
     #[test]

@@ -194,7 +194,7 @@ impl<'a> Plant<'a> {
             for (at, bus) in tree.buses.clone().enumerate() {
                 let rating = self.case.sites()[bus].line.and_then(|line| line.i_max_pu);
                 readings.buses[bus] =
-                    rating.map(|_| Measurement { v_pu: v[at].sqrt(), i_pu: l[at].sqrt(), p: flow[at].p });
+                    rating.map(|_| Measurement::balanced(v[at].sqrt(), l[at].sqrt(), flow[at].p));
             }
             for (device, unit) in tree.devices.clone().zip(&feeder.units) {
                 readings.devices[device] = Some(Terminals { power: unit.output, v_pu: Some(unit.v_pu) });

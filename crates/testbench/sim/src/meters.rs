@@ -74,7 +74,7 @@ impl<'a> Erratic<'a> {
             }
             let rating = site.line.and_then(|line| line.i_max_pu).unwrap_or(1.0);
             let sign = if site.bus.0 % 4 == 3 { 1.0 } else { -1.0 };
-            let carrying = |i_pu: f64| Some(Measurement { v_pu: 1.0, i_pu, p: sign * i_pu });
+            let carrying = |i_pu: f64| Some(Measurement::balanced(1.0, i_pu, sign * i_pu));
             *reading = match *behaviour {
                 Behaviour::Dead => None,
                 Behaviour::Frozen => *reading,

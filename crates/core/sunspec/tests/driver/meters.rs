@@ -71,3 +71,27 @@ fn a_meter_may_give_floats() {
     }
     assert_eq!(read(&rig, 250.0), (1.02, 30.0, false));
 }
+
+#[test]
+fn each_phase_has_its_own_voltage_and_direction() {
+    let rig = rig_of(&[(203, 105)]);
+    let put = |first: usize, values: [i16; 3]| {
+        rig.served().words[first..][..3].copy_from_slice(&values.map(i16::cast_unsigned))
+    };
+    let setup = MeterSetup { base_v: 100.0, is_reversed: false, is_balanced: false };
+    let mut meter = at_once(Meter::discover(Box::new(rig.clone()), setup)).unwrap();
+    let mut read = || {
+        let phases = at_once(meter.read(Box::new(rig.clone()))).unwrap().each_phase();
+        Vec::from_iter(phases.map(|phase| (phase.v_pu, (phase.p * 1e3).round())))
+    };
+    put(at(METER, Model201::PH_VPH_A), [110, 100, 100]);
+    put(at(METER, Model201::APH_A), [100, 90, 90]);
+    rig.put(METER, Model201::W, -29_000);
+    assert_eq!(read(), [(1.1, -11.0), (1.0, -9.0), (1.0, -9.0)]);
+    rig.put(METER, Model201::W, 7000);
+    assert_eq!(read(), [(1.1, 0.0), (1.0, 0.0), (1.0, 0.0)], "the total tells no direction");
+    put(at(METER, Model201::WPH_A), [-11_000, 9000, 9000]);
+    assert_eq!(read(), [(1.1, -11.0), (1.0, 9.0), (1.0, 9.0)]);
+    rig.put(METER, Model201::PH_VPH_C, 0);
+    assert_eq!(read()[2].0, 0.0, "it has lost its supply");
+}

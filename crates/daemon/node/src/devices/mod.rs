@@ -101,6 +101,8 @@ pub(crate) enum News {
     Answer(DeviceId, Box<Answer>),
     /// What a bus's meter read, when it was asked at this time.
     Measured(BusId, Instant, Measurement),
+    /// A bus's meter could not be read.
+    Unmeasured(BusId),
 }
 
 impl Answers {

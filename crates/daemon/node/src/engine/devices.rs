@@ -4,9 +4,9 @@ use crate::Bundle;
 use crate::devices::{Answers, Clients, Driver, Extension, News};
 
 use feederwide_host::{Asker, Host};
-use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Instant, Site};
 use feederwide_supervisor::{Answer, Failure, Request};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
@@ -76,6 +76,8 @@ pub(super) struct Devices {
     /// `None` if the node only advises.
     driver: Option<Box<dyn Driver>>,
     pub clients: Clients,
+    /// The buses whose meters have failed at some time. A controller knows of its meter only from a reading.
+    pub failed_meters: BTreeSet<BusId>,
     has_standbys: bool,
     /// The sites that the node can run.
     sites: BTreeMap<Group, Vec<Site>>,
@@ -186,7 +188,7 @@ impl Devices {
 mod tests {
     use super::*;
     use crate::Part;
-    use feederwide_model::{BusId, Device, DeviceKind};
+    use feederwide_model::{Device, DeviceKind};
 
     /// As when a controller starts afresh, because its session was from the future.
     #[test]

@@ -228,6 +228,7 @@ impl Engine {
                 }
             }
             News::Measured(bus, asked, measurement) => self.host.on_measurement(asked, bus, measurement),
+            News::Unmeasured(bus) => self.devices.failed_meters.extend([bus]),
         }
     }
 

@@ -3,7 +3,7 @@
 use super::Engine;
 use crate::briefing::Caveats;
 use crate::{BusStatus, NodeStatus, STORE_VERSION, clock};
-use feederwide_controller::WIRE_VERSION;
+use feederwide_controller::{MeterState, WIRE_VERSION};
 use feederwide_model::BusId;
 use feederwide_supervisor::Compliance;
 use std::collections::BTreeMap;
@@ -13,7 +13,10 @@ impl Engine {
     pub fn bus_statuses(&self, only: Option<BusId>) -> Vec<BusStatus> {
         let buses = self.host.bus_statuses(only, clock::now());
         buses
-            .map(|bus| {
+            .map(|mut bus| {
+                if self.devices.failed_meters.contains(&bus.site.bus) {
+                    bus.controller.meter.get_or_insert(MeterState::Dead);
+                }
                 BusStatus::new(bus.site, bus.controller, bus.devices)
                     .referred(bus.site, self.bundle.referral(bus.site.bus))
             })

@@ -542,12 +542,13 @@ components:
         corrupt_records: { type: integer }
         wire_version: { type: [integer, "null"], description: "The newest that every host of its tree speaks, once it has caught up." }
         curtailed_kw: { type: number, description: "How much of the newest forecast's sun is above what its solar inverters are told." }
-        meter: { enum: [working, dead, frozen, absurd], description: "Its meter, once that has given a reading." }
+        meter: { enum: [working, dead, frozen, absurd], description: "Its meter, once that has given a reading or has failed to." }
         measured:
           description: What its meter reads, while that is working.
           type: object
           properties:
             v_pu: { type: number }
+            v_range_pu: { type: array, items: { type: number }, description: "The voltages of its lowest and its highest phase." }
             i_pu: { type: number, description: "The current on the most loaded phase of the line that feeds it." }
             p_kw: { type: number, description: Negative for export. }
             loading_share: { type: [number, "null"], description: "The current as a share of the line's rating." }

@@ -51,7 +51,7 @@ impl<'a> Rig<'a> {
             let (mut readings, PowerFlow { l, v, .. }) = (Readings::none(self.case), &self.proved);
             for (bus, reading) in readings.buses.iter_mut().enumerate().skip(1) {
                 let (v_pu, i_pu) = (v[bus].sqrt(), l[bus].sqrt());
-                let exact = Measurement { v_pu, i_pu, p: -v_pu * i_pu };
+                let exact = Measurement::balanced(v_pu, i_pu, -v_pu * i_pu);
                 *reading = distort(exact, 1e-6 * f64::from(second));
             }
             self.simulation.measure(&readings);
@@ -62,8 +62,8 @@ impl<'a> Rig<'a> {
 }
 
 fn scaled(factor: f64) -> impl Fn(Measurement, f64) -> Option<Measurement> {
-    move |Measurement { v_pu, i_pu, p }, noise| {
-        Some(Measurement { v_pu: v_pu + noise, i_pu: factor * i_pu, p: factor * p })
+    move |Measurement { v_pu, i_pu, p, .. }, noise| {
+        Some(Measurement::balanced(v_pu + noise, factor * i_pu, factor * p))
     }
 }
 

@@ -73,6 +73,8 @@ struct State {
     answered_at: Instant,
     /// When it last kept a connection open until that was given up, as for a dead unit.
     held_at: Instant,
+    /// Until when a unit that got no service over a connection is expected to try again.
+    wanted_until: Instant,
     /// The last read that was answered.
     witness: Option<Witness>,
     drops_idle: Option<bool>,
@@ -212,6 +214,9 @@ impl Route {
                 }
                 Err(failure) => failure,
             };
+            if !matches!(setback, Setback::Unit) {
+                self.gateway.state.send_modify(|state| state.wanted_until = clock::now() + ALIVE_FOR);
+            }
             let is_worth_another = attempts < ATTEMPTS
                 && match setback {
                     Setback::Unit => false,
@@ -330,6 +335,11 @@ impl Route {
     /// Whether other units may be waiting for the connection.
     pub fn is_narrowed(&self) -> bool {
         self.gateway.state.borrow().width().is_some()
+    }
+
+    /// Whether a connection that is kept between readings may shut another unit out. One that has failed narrows nothing.
+    pub fn is_contested(&self) -> bool {
+        self.is_narrowed() || clock::now() < self.gateway.state.borrow().wanted_until
     }
 
     /// How many units share each connection when all are visited.

@@ -19,6 +19,7 @@ pub(super) async fn watch(meter: SunSpecMeter, mut route: Route, is_balanced: bo
             tracing::warn!(bus = meter.bus.0, problem = fault.to_string(), "a meter cannot be read");
         }
         is_failing = true;
+        answers.tell(News::Unmeasured(meter.bus));
         tokio::time::sleep(DeviceTiming::RETRY_AFTER).await;
     }
 }
@@ -46,7 +47,7 @@ async fn follow(
             Some(connection) => measure(connection).await?,
             None => route.open(measure).await?,
         };
-        (meter, kept, *is_failing) = (after, Some(connection).filter(|_| !route.is_narrowed()), false);
+        (meter, kept, *is_failing) = (after, Some(connection).filter(|_| !route.is_contested()), false);
         answers.tell(News::Measured(bus, asked, measurement));
     }
 }

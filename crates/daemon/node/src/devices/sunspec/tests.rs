@@ -453,3 +453,28 @@ async fn a_device_that_needs_a_second_after_connecting_is_reached_from_the_secon
         unit.read().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_meter_reports_that_it_cannot_be_read_and_later_leaves_room_for_a_unit_that_has_failed() {
+    use crate::devices::News;
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [vec![201, 105], vec![0; 105]].concat());
+    rig.served().free_connections = 0;
+    let (mut inverter, extension) = (rig.unit(DEVICE, 1), Extension::default());
+    assert!(inverter.answer(Request::Read, &extension).await.is_err());
+
+    let settings = toml::from_str(&format!("bus = 1\naddress = '{}'\nunit = 2\nbase_v = 230", rig.address));
+    let ((answers, mut news), mut tasks) = (mpsc::unbounded_channel(), JoinSet::new());
+    tasks.spawn(meter::watch(settings.unwrap(), rig.gateways.route(rig.address, 2), true, Answers(answers)));
+    let both_are_read = async {
+        assert!(matches!(news.recv().await, Some(News::Unmeasured(_))));
+        rig.served().free_connections = 1;
+        while !matches!(news.recv().await, Some(News::Measured(..))) {}
+        while inverter.answer(Request::Read, &extension).await.is_err() {}
+        drop(inverter);
+        while news.try_recv().is_ok() {}
+        while !matches!(news.recv().await, Some(News::Measured(..))) {}
+    };
+    timeout(Duration::from_secs(60), both_are_read).await.unwrap();
+}
