@@ -6,9 +6,11 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `port` | requests and notifications |
+//! | `admission` | when a handshake may begin |
 //! | `tls` | who the client is |
 //! | `ccm` | the standard's cipher suite |
 
+mod admission;
 mod ccm;
 mod port;
 mod tls;
@@ -43,6 +45,7 @@ pub(crate) struct Clients {
     ports: Arc<Mutex<BTreeMap<SocketAddr, Weak<Port>>>>,
     /// The requests that wait for their client's ratings to be saved.
     unsaved: Arc<Mutex<Vec<Unsaved>>>,
+    admission: Arc<admission::Admission>,
 }
 
 type Unsaved = (Shared, oneshot::Sender<()>);

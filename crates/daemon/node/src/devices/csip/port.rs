@@ -78,12 +78,19 @@ async fn greet(
     acceptor: TlsAcceptor,
     clients: Clients,
 ) {
-    let Ok(Ok(stream)) = timeout(GREETING_TIME, acceptor.accept(stream)).await else { return };
+    let handshake = async {
+        // One that says nothing must not use up a turn, or save it for a burst.
+        stream.readable().await?;
+        clients.admission.wait(from).await;
+        acceptor.accept(stream).await
+    };
+    let Ok(Ok(stream)) = timeout(GREETING_TIME, handshake).await else { return };
     let Some(lfdi) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).map(lfdi_of) else {
         return;
     };
     if clients.get(lfdi).is_some() {
         authenticated.set();
+        clients.admission.note_client(lfdi, from);
     }
     let routes = Router::new().fallback(async move |request: Request| {
         answer(request, lfdi, from, &clients).await.unwrap_or_else(|| Server::refuse_stranger(lfdi))
