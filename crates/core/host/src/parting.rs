@@ -17,7 +17,7 @@ use feederwide_supervisor::{Answer, DeviceStatus, Output as Supervised, Supervis
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A device that cannot be released in this time is left to its timer.
+/// A device that cannot be released in this time is left to its timer. The wait for a client to poll comes on top.
 const LONGEST_RELEASE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -47,6 +47,7 @@ struct Release {
     home: Option<HostId>,
     /// The authority as it was at the reload. It counts while there is no lease, and is never confirmed again.
     left: Option<Authority>,
+    began: Instant,
     until: Instant,
 }
 
@@ -195,7 +196,7 @@ impl<T: Tap> Host<T> {
             }
         }
         let mut releases = std::mem::take(&mut self.partings.releases);
-        for (&bus, Release { supervisor, epoch, equipment, home, left, until }) in &mut releases {
+        for (&bus, Release { supervisor, epoch, equipment, home, left, began, until }) in &mut releases {
             let authority = match self.authority_over_former(*home, now) {
                 live @ Authority::Releasing { .. } => live,
                 other => left.unwrap_or(other),
@@ -204,6 +205,10 @@ impl<T: Tap> Host<T> {
             self.told_orders(equipment.iter().copied()).tell(supervisor, now);
             let mut outputs = Vec::new();
             let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
+            let longest_hold = self.settings.devices.unwrap_or_default().longest_hold();
+            if supervisor.awaits_client() && now < *began + longest_hold {
+                *until = now + LONGEST_RELEASE;
+            }
             self.review_due = self.review_due.min(wake).min(*until);
             let asker = |position| Asker { bus, position, epoch: *epoch };
             out.extend(outputs.into_iter().filter_map(|output| match output {
@@ -232,7 +237,7 @@ impl<T: Tap> Host<T> {
             let (epoch, left) = (Asker::OF_FORMER_SITE, None);
             self.partings
                 .releases
-                .insert(site.bus, Release { supervisor, epoch, equipment, home, left, until });
+                .insert(site.bus, Release { supervisor, epoch, equipment, home, left, began: now, until });
         }
         self.partings.sites = sites;
     }
@@ -245,8 +250,9 @@ impl<T: Tap> Host<T> {
         let (mut supervisor, site) = (own.supervisor, &bus.config.site);
         supervisor.command(Ticket(0), &Order::Release, &[]);
         let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
-        self.partings
-            .releases
-            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, home, left, until });
+        self.partings.releases.insert(
+            site.bus,
+            Release { supervisor, epoch: own.epoch, equipment, home, left, began: now, until },
+        );
     }
 }

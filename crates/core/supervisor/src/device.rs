@@ -353,6 +353,11 @@ impl DeviceVisits {
         self.is_marked_over
     }
 
+    pub fn awaits_client(&self) -> bool {
+        let is_free = matches!(self.reporter.status.state, DeviceState::Released | DeviceState::Lapsed);
+        self.found.is_polled && !is_free
+    }
+
     pub fn awaits_lease(&self) -> bool {
         self.blocked_since.is_some() || self.permitted_until.is_some()
     }

@@ -305,6 +305,11 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::is_marking)
     }
 
+    /// Whether a device that fetches its orders may still hold a setpoint.
+    pub fn awaits_client(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::awaits_client)
+    }
+
     /// How many have yet to be marked, with or without a problem.
     pub fn unclaimed(&self) -> usize {
         self.devices.iter().filter(|device| device.lacks_mark()).count()

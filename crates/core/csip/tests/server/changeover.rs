@@ -184,3 +184,16 @@ fn a_control_stays_cancelled_for_as_long_as_a_clock_that_was_set_back_could_brin
     rig.run(2);
     assert!(rig.is_confirmed);
 }
+
+/// A bus that is switched out gets a new server, which cannot offer the release before the next poll.
+#[test]
+fn a_release_awaits_a_client_that_has_yet_to_poll() {
+    let before = Rig::following();
+    let mut rig = Rig::start(before.setup, before.memo, before.now);
+    rig.release();
+    rig.run(59);
+    assert!(rig.supervisor.awaits_client());
+    rig.obey();
+    rig.run(3);
+    assert!(!rig.supervisor.awaits_client());
+}

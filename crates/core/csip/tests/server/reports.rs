@@ -111,6 +111,20 @@ fn power_factors_rates_in_va_and_barred_directions_count_also_after_a_restart() 
 }
 
 #[test]
+#[should_panic(expected = "an old rating is counted on")]
+fn known_issue_an_old_disk_brings_an_old_rating_back() {
+    let mut rig = client(Battery, "", "");
+    let old = rig.memo.clone();
+    let body = format!("<DERSettings>{}<updatedTime>2</updatedTime></DERSettings>", quantity("setMaxW", 500));
+    assert_eq!(rig.ask("PUT", "/der/1/derg", &body).0, 204);
+    rig.run(3);
+    let mut rig = Rig::start(rig.setup, old, rig.now);
+    rig.poll();
+    let found = rig.server.device.carry_out(Request::Read, None, rig.now);
+    assert!(!found.is_ok_and(|it| it.resolution.capability.p_max > 0.0005), "an old rating is counted on");
+}
+
+#[test]
 fn settings_that_take_a_device_out_of_use_outlast_a_restart() {
     let mut rig = client(Battery, "", "");
     let max_w = quantity("setMaxW", 8000);

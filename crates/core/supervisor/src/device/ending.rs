@@ -12,6 +12,7 @@ impl DeviceVisits {
     ) {
         (self.permitted_until, self.bridging) = (None, None);
         if let Cause::Unready { memo, serial, .. } = &failure.cause {
+            self.found.is_polled = true;
             let record = &mut self.reporter.record;
             (record.make, record.memo) =
                 (Some((self.device.kind, self.device.s_max_mva)), Some(memo.clone()));
