@@ -26,6 +26,8 @@ pub const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
 /// A battery that moves less than this share of its rating keeps its charge.
 const IDLE_SHARE: f64 = 0.01;
 
+const OLD_SETTINGS: &str = "its DERSettings are from an old disk. A restart of the client sends them again";
+
 /// What a node's settings say of one device.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setup {
@@ -50,19 +52,31 @@ struct Memo {
     nameplate: Nameplate,
     /// The longest timer that a control in the client may have.
     revert: Duration,
+    #[serde(skip)]
+    is_doubted: bool,
+}
+
+/// How a server knows its client's settings.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Source {
+    Client,
+    Memo,
+    /// The client may have changed them since, and cannot be asked.
+    OldMemo,
 }
 
 impl Memo {
     /// Release 0.3.0 passes over what follows the fields that it knows.
     fn encode(self) -> Vec<u8> {
         let further = [self.nameplate.rated, self.nameplate.set].map(|it| it.unwrap_or_default().further);
-        postcard::to_allocvec(&(self, further)).expect("it has only numbers")
+        postcard::to_allocvec(&(&self, further, self.is_doubted)).expect("it has only numbers")
     }
 
     fn decode(memo: Option<&[u8]>) -> Self {
         let (mut memo, rest): (Self, _) =
             memo.and_then(|memo| postcard::take_from_bytes(memo).ok()).unwrap_or_default();
-        let further: [Further; 2] = postcard::from_bytes(rest).unwrap_or_default();
+        let further: [Further; 2];
+        (further, memo.is_doubted) = postcard::from_bytes(rest).unwrap_or_default();
         for (ratings, further) in
             [&mut memo.nameplate.rated, &mut memo.nameplate.set].into_iter().zip(further)
         {
@@ -95,6 +109,7 @@ pub struct EndDevice {
     clocks: Now,
     former_revert: Duration,
     pub(crate) nameplate: Nameplate,
+    pub(crate) source: Source,
     pub(crate) schedule: Schedule,
     pub(crate) attendance: Attendance,
     pub(crate) mirrors: Mirrors,
@@ -118,13 +133,14 @@ pub struct EndDevice {
 impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
-        let Memo { nameplate, revert } = Memo::decode(memo);
+        let Memo { nameplate, revert, is_doubted } = Memo::decode(memo);
         let former_revert = revert.max(setup.timing.revert);
         Self {
             setup,
             clocks: now,
             former_revert,
             nameplate,
+            source: if is_doubted { Source::OldMemo } else { Source::Memo },
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
             attendance: Attendance::new(setup.timing, now.instant),
             mirrors: Mirrors::default(),
@@ -199,6 +215,13 @@ impl EndDevice {
         self.setup.device.id
     }
 
+    /// The memo has turned out to be an old one. Sessions do without the device until its client sends its settings.
+    pub fn doubt_memo(&mut self) {
+        if self.source == Source::Memo {
+            self.source = Source::OldMemo;
+        }
+    }
+
     /// Whether a later driver would learn all of the client's ratings from this `memo`.
     pub fn is_known_from(&self, memo: Option<&[u8]>) -> bool {
         Memo::decode(memo).nameplate == self.nameplate
@@ -207,7 +230,7 @@ impl EndDevice {
     fn memo(&self, now: Instant) -> Vec<u8> {
         let may_run_longer = self.schedule.time_left(now) > self.setup.timing.longest_hold();
         let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
-        Memo { nameplate: self.nameplate, revert }.encode()
+        Memo { nameplate: self.nameplate, revert, is_doubted: self.source == Source::OldMemo }.encode()
     }
 
     fn measured(&self, nominal_v: Option<f64>, now: Instant) -> Option<(Terminals, bool)> {
@@ -381,8 +404,12 @@ impl EndDevice {
         let by_default = || self.fetched_default_mw.and_then(|mw| self.cap(mw));
         let measured = self.measured(dialect.nominal_v, now.instant);
         let lacks_cap = self.cap(self.default_mw) != self.cap(fallback_mw);
+        let is_doubted = self.source == Source::OldMemo;
+        let cap_mw =
+            cap_mw.filter(|&mw| !is_doubted || mw == 0.0 || matches!(dialect.real, Scale::Absolute(_)));
         Reading {
             contents,
+            doubt: is_doubted.then(|| OLD_SETTINGS.into()),
             resolution: dialect.resolution(),
             lacks_fallback: lacks_cap,
             lacks_cap,

@@ -1,5 +1,6 @@
 //! One client's requests. A server knows of no other device, so it can tell of none.
 
+use crate::end_device::Source;
 use crate::inbound::{
     self, ConnectionPoint, ControlResponse, MeterReadings, SubscriptionRequest, UsagePoint, parse,
 };
@@ -253,6 +254,7 @@ impl Server {
             }
             Kept::Settings => {
                 let set = Some(parse::<inbound::Settings>(body, "DERSettings")?.into());
+                device.source = Source::Client;
                 device.set_nameplate(Nameplate { set, ..device.nameplate }, now);
             }
             Kept::Status => device.condition.take(

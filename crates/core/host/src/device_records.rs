@@ -97,6 +97,14 @@ impl<T: Tap> Host<T> {
         self.devices.get(&device)?.memo.as_deref()
     }
 
+    /// Whether the records of a bus's devices have turned out to come from an old disk. Standbys would have given it newer ones.
+    pub fn is_record_old(&self, bus: BusId) -> bool {
+        self.place_of(bus).map(|place| &self.buses[place]).is_some_and(|bus| {
+            self.shards[bus.shard].guard != crate::shard::Guard::Standbys
+                && bus.running.as_ref().is_some_and(|running| running.controller.has_old_disk())
+        })
+    }
+
     /// Whether its record of a device is on the disk as it stands.
     pub fn is_record_durable(&self, device: DeviceId) -> bool {
         let mut saving = self.saving_devices.iter().filter_map(|&bus| self.place_of(bus));

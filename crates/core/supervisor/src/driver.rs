@@ -122,6 +122,9 @@ pub struct Reading {
     pub soc: Option<f64>,
     /// A mode of its own that is on, and may override a setpoint.
     pub conflict: Option<String>,
+    /// Why its ratings cannot be trusted. It then gets an operator's caps, and no session's setpoint.
+    #[serde(default)]
+    pub doubt: Option<String>,
     /// How long a reading takes when the devices that share its line are read too.
     pub reading_time: Duration,
     /// Whether it closes a connection that is left idle, once that has been tested.

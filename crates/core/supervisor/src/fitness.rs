@@ -21,6 +21,8 @@ pub(crate) fn next_rest(last: Duration, first: Duration) -> Duration {
 pub(crate) struct Fitness {
     reading_time: Option<Duration>,
     refusal: Option<Refusal>,
+    /// As in the last [`Reading`](crate::Reading).
+    pub doubt: Option<String>,
     last_rest: Duration,
     /// Whether it has been spared a rest since it last took a setpoint.
     was_excused: bool,
@@ -104,6 +106,6 @@ impl Fitness {
         let refusal = self.refusal.as_ref().filter(|refusal| refusal.tries >= TRIES);
         let refused =
             refusal.map(|refusal| format!("it did not take its last setpoint: {}", refusal.problem));
-        self.reading_time.map(slow).or(refused)
+        self.reading_time.map(slow).or(refused).or_else(|| self.doubt.clone())
     }
 }

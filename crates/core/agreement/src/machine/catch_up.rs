@@ -64,6 +64,12 @@ impl<P: Payload> Agreement<P> {
         ))
     }
 
+    /// Whether its tree has committed a later session than that of its last vote. That took a vote, so its disk is old.
+    pub fn has_forgotten_a_vote(&self) -> bool {
+        let (newest, tree) = self.membership.commits.newest;
+        self.votes.latest().is_some_and(|vote| vote.tree == tree && vote.session < newest)
+    }
+
     /// Whether every neighbour has answered this bus, which is catching up, and none for a survivor.
     pub(super) fn has_found_no_survivor(&self) -> bool {
         self.peers.iter().all(|peer| peer.recovery_reply.is_some_and(|reply| reply.unknown_up_to.is_none()))

@@ -570,6 +570,11 @@ impl Controller {
         }
     }
 
+    /// Whether its neighbours have shown that it has started from an old disk. That ends with its next vote.
+    pub fn has_old_disk(&self) -> bool {
+        self.voting.agreement.has_forgotten_a_vote()
+    }
+
     /// How many times as fast as the clock the solver's time passed in its last step. Only fast links raise it above 1.
     pub fn time_scale(&self) -> u32 {
         self.iteration.time_scale()

@@ -111,17 +111,23 @@ fn power_factors_rates_in_va_and_barred_directions_count_also_after_a_restart() 
 }
 
 #[test]
-#[should_panic(expected = "an old rating is counted on")]
-fn known_issue_an_old_disk_brings_an_old_rating_back() {
-    let mut rig = client(Battery, "", "");
-    let old = rig.memo.clone();
+fn settings_from_an_old_disk_are_not_counted_on_until_the_client_sends_them_again() {
+    let is_ready = |rig: &mut Rig| {
+        rig.poll();
+        rig.run(10);
+        matches!(rig.facts.condition, feederwide_controller::DeviceCondition::Ready(_))
+    };
+    let restarted = |rig: Rig| Rig::start(rig.setup, rig.memo, rig.now);
+    let mut rig = restarted(client(Battery, "", ""));
+    assert!(is_ready(&mut rig));
+    rig.server.device.doubt_memo();
+    assert!(!is_ready(&mut rig) && rig.problem().contains("old disk"));
+    let mut rig = restarted(rig);
+    assert!(!is_ready(&mut rig));
     let body = format!("<DERSettings>{}<updatedTime>2</updatedTime></DERSettings>", quantity("setMaxW", 500));
-    assert_eq!(rig.ask("PUT", "/der/1/derg", &body).0, 204);
-    rig.run(3);
-    let mut rig = Rig::start(rig.setup, old, rig.now);
-    rig.poll();
-    let found = rig.server.device.carry_out(Request::Read, None, rig.now);
-    assert!(!found.is_ok_and(|it| it.resolution.capability.p_max > 0.0005), "an old rating is counted on");
+    assert_eq!(rig.ask("PUT", "/der/1/derg", &body).0, 201);
+    rig.server.device.doubt_memo();
+    assert!(is_ready(&mut rig));
 }
 
 #[test]
@@ -136,4 +142,31 @@ fn settings_that_take_a_device_out_of_use_outlast_a_restart() {
     let mut rig = Rig::start(rig.setup, rig.memo, rig.now);
     rig.poll();
     assert!(rig.server.device.carry_out(Request::Read, None, rig.now).is_err());
+}
+
+#[test]
+#[should_panic(expected = "an old rating is counted on")]
+fn known_issue_an_old_disk_that_has_missed_no_commit_brings_an_old_rating_back() {
+    let mut rig = client(Battery, "", "");
+    let old = rig.memo.clone();
+    let body = format!("<DERSettings>{}<updatedTime>2</updatedTime></DERSettings>", quantity("setMaxW", 500));
+    assert_eq!(rig.ask("PUT", "/der/1/derg", &body).0, 204);
+    let mut rig = Rig::start(rig.setup, old, rig.now);
+    rig.poll();
+    let found = rig.reading();
+    assert!(
+        found.doubt.is_some() || found.resolution.capability.p_max <= 0.0005,
+        "an old rating is counted on"
+    );
+}
+
+#[test]
+#[should_panic(expected = "its least power factor is ignored")]
+fn known_issue_a_battery_is_not_kept_to_its_least_power_factor() {
+    let factor = "<setMinPFUnderExcited><displacement>8</displacement><multiplier>-1</multiplier></setMinPFUnderExcited>";
+    let resolution = client(Battery, "", factor).reading().resolution;
+    assert!(
+        resolution.cone.is_some() || !resolution.allows(Power { p: 0.0, q: -0.004 }),
+        "its least power factor is ignored"
+    );
 }

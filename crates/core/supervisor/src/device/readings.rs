@@ -42,6 +42,7 @@ impl DeviceVisits {
         let is_new_successor = shows_successor && !self.is_marked_over;
         self.is_marked_over = (self.is_marked_over || shows_successor) && self.mark != Some(contents.holder);
         self.permit.found(contents, turn.now);
+        self.fitness.doubt.clone_from(&reading.doubt);
         self.fitness.note_reading(reading.reading_time, self.timing, turn.now);
         if matches!(change, Some(Change::Rehearse(_))) {
             self.fitness.note_rehearsal(true, self.timing, turn.now);

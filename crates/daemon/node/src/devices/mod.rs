@@ -61,6 +61,8 @@ pub struct Extension {
     only_caps: bool,
     /// What a driver has last noted of its device.
     memo: Option<Vec<u8>>,
+    /// Whether that has turned out to come from an old disk.
+    is_memo_old: bool,
     /// A reading of the host's clocks, as the other hosts correct them.
     clocks: Option<Now>,
 }
@@ -74,8 +76,8 @@ impl Extension {
         Self { restraint, only_caps, ..self }
     }
 
-    pub(crate) fn with(self, memo: Option<&[u8]>, clocks: Now) -> Self {
-        Self { memo: memo.map(Into::into), clocks: Some(clocks), ..self }
+    pub(crate) fn with(self, memo: Option<&[u8]>, is_memo_old: bool, clocks: Now) -> Self {
+        Self { memo: memo.map(Into::into), is_memo_old, clocks: Some(clocks), ..self }
     }
 
     fn time(&self) -> Now {

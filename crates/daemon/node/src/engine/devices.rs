@@ -156,7 +156,7 @@ impl Devices {
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys, host.serial_of(device))
             .under(host.restraint_of(device), asker.only_caps())
-            .with(host.memo_of(device), host.last_time());
+            .with(host.memo_of(device), host.is_record_old(asker.bus), host.last_time());
         running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }

@@ -189,6 +189,9 @@ impl Visits {
             }
             *until = permission.or(*until);
         }
+        if extension.is_memo_old {
+            lock(&server).device.doubt_memo();
+        }
         let mut reading = lock(&server).device.carry_out(request, extension.restraint, extension.time());
         self.open.iter().for_each(|open| open.visited.notify_one());
         if let Err(Failure { cause: Cause::Unready { serial, .. }, .. }) = &mut reading {
