@@ -198,6 +198,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "devices cannot tell which phase is overloaded")]
+    fn known_issue_devices_on_every_phase_give_way_to_one() {
+        let of = |powers: [f64; 3]| {
+            let phases = Some(powers.map(|p| Some(PhaseReading { v_pu: 1.0, i_pu: p, p })));
+            told(
+                Overloads::default(),
+                Measurement { phases, ..Measurement::balanced(1.0, 1.1, 1.1) },
+                Instant::default(),
+            )
+        };
+        assert_ne!(of([1.1, 0.0, 0.0]), of([0.0, 1.1, 0.0]), "devices cannot tell which phase is overloaded");
+    }
+
+    #[test]
     fn an_overloaded_phase_has_its_own_direction() {
         let phases = [-1.1, 0.9, 0.9].map(|p: f64| Some(PhaseReading { v_pu: 1.0, i_pu: p.abs(), p }));
         let measurement = Measurement { phases: Some(phases), ..Measurement::balanced(1.0, 1.1, 0.7) };

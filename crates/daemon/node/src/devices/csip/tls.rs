@@ -178,3 +178,21 @@ impl ServerCertVerifier for Client {
         vec![SCHEME]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an expired certificate is taken")]
+    fn known_issue_a_client_s_certificate_outlasts_its_date() {
+        let mut draft = rcgen::CertificateParams::default();
+        draft.not_after = rcgen::date_time_ymd(2000, 1, 1);
+        let expired = draft.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+        let now = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_800_000_000));
+        assert!(
+            Client(None).verify_client_cert(expired.der(), &[], now).is_err(),
+            "an expired certificate is taken"
+        );
+    }
+}
