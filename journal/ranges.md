@@ -1,7 +1,7 @@
 # A device that cannot be commanded is a range
 
 The limits are proved for everything from 0 to a left-out device's preferred power, and for any setpoint that it may still hold. The other devices make room for that, and the cost is held against an optimum that keeps the same room.
-[Room at any price](#room-at-any-price) has that design, [a later section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong, and [the last](#ranges-from-physical-facts) what a range is made of. The first sections describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
+[Room at any price](#room-at-any-price) has that design, [a later section](#credit-for-room-that-nothing-needed) the ways in which its cost was wrong, and [the next](#ranges-from-physical-facts) what a range is made of. [The last](#insisting-on-room) says when room is given up. The first sections describe two earlier ones, which gave the room up when it cost too much: the first after 35 s, and the second at once.
 
 ## The problem
 
@@ -270,3 +270,25 @@ All sessions were applied in time. The new marks are mostly on voltages beside a
 - **A tree without any commit** takes a device that has been silent since the start to hold nothing. That is wrong for one timer's length, if every disk was just lost too. Such a tree looks like a new fleet, whose first session would otherwise keep room for whole ratings.
 - **The buses that wait for a silent device** are released for up to 50 s, while the commit counts on their setpoints. As buffers they would lose a whole period.
 - **A battery runs empty while sessions fail.** Any power but 0 empties it in some time, and a failed session may change nothing. Ramping it down first would only bring the same unproved state sooner.
+
+## Insisting on room
+
+Room was [given up on a guess](bugs/room-was-given-up-on-a-guess.md), and [for want of time](bugs/a-late-forecast-dropped-all-room.md). Failing such sessions is no answer, since old setpoints then meet a new forecast.
+So the candidates were judged by the plant's seconds outside its limits, beside their marks.
+
+A row is 60 sessions: two unbalanced regions of 400 buses (`generate --region --trees 1`, from 11:30 and 12:30), each under its three scripts of outages. Each was run once.
+The first rows have the real layout and seeds from 942000, on which the choice was made. The last two have slow links and seeds from 943000, which were run afterwards.
+
+| rule | applied | exposed limits | s outside | s to decide, in all |
+| --- | --- | --- | --- | --- |
+| before | 60 | 364 | 264 | 99 |
+| never assumed | 57 | 370 | 265 | 293 |
+| and for 10 s a price of 30, up to twice the estimate of waste | 57 | 352 | 257 | 320 |
+| and a limit that gives up keeps 90% of the room that it had reached | 57 | 635 | 260 | 346 |
+| never assumed, and for 10 s a price of 100, whatever the waste | 57 | 1,088 | 271 | 418 |
+| **the third row, but a very wide unbalanced range is assumed** | 60 | 346 | 257 | 123 |
+| slow links: before | 60 | 352 | 171 | 395 |
+| slow links: **as chosen** | 60 | 347 | 163 | 400 |
+
+A failed session counts as 60 s. We expected harder pressing to expose fewer limits, and it exposed three times as many. The cause was not traced.
+The gain on these regions is small. It is large on the small feeders of the tests, whose room can be made. The fourth row is the commit `Keep the room that a limit had reached`.

@@ -51,8 +51,11 @@ fn the_room_that_a_silent_inverter_may_take_is_not_told_as_free() {
     // Nothing can make up for a cloud over it.
     bench.write("table.csv", &format!("{HEADER}\n1,0,30,,0,30,,,\n1,,50,10,,,,,\n0,,,,,,30,,\n"));
     let said = bench.succeed(&publish(2));
-    assert_says(&said, "but 1 silent devices are only assumed");
-    assert_says(&said, "room to import 0 kW; proved only for what silent devices are assumed to do");
+    assert_says(&said, "but 1 limits are exposed to silent devices");
+    assert_says(&said, "room to import 0 kW");
+    let exposed = &host.bus(0)["applied"]["exposed"][0];
+    assert_eq!(exposed["limit"], "import_max");
+    assert!((0.02..0.03).contains(&exposed["excess"].as_f64().unwrap()), "{exposed}");
 }
 
 /// The proof's allowance for that range costs over 1% here, unless the bound's tolerance counts towards it.

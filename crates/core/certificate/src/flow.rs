@@ -4,11 +4,21 @@
 //! bound's excess, and so is positive at no feasible point.
 
 use crate::{Frozen, USABLE};
-use feederwide_model::{FlowBound, Forecast, Limit};
+use feederwide_model::{FlowBound, FlowExposure, Forecast, Limit, Spread};
 
-/// What the power flow must be proved not to pass.
-pub fn proved_mw(bound: FlowBound) -> f64 {
-    bound.most_mw + USABLE * bound.tolerance_mw
+/// What the power flow must be proved not to pass: at the expected point, or `for_ranges`.
+pub fn proved_mw(spread: &Spread, bound: FlowBound, for_ranges: bool) -> f64 {
+    let usual_mw = bound.most_mw + USABLE * bound.tolerance_mw;
+    match exposure(spread, bound) {
+        Some(FlowExposure { worst, .. }) if for_ranges => bound.most_mw + worst.excess(),
+        Some(FlowExposure { kept_mw, .. }) => usual_mw - kept_mw,
+        None => usual_mw,
+    }
+}
+
+/// What its bus declares of a `bound`, if that lacks room.
+pub fn exposure(spread: &Spread, bound: FlowBound) -> Option<FlowExposure> {
+    spread.flow_exposure[usize::from(bound.kind == Limit::Export)].filter(|_| !bound.is_target)
 }
 
 /// The two numbers of that term.
@@ -24,7 +34,8 @@ impl Toll {
         let with_room = |bound: FlowBound| {
             let room_mw = spread.flow_mw[usize::from(bound.kind == Limit::Export)].linear
                 * spread.up_to_date[Limit::Current as usize];
-            if bound.is_target { bound.most_mw } else { bound.most_mw - f64::from(room_mw) }
+            let kept_mw = exposure(spread, bound).map_or(f64::INFINITY, |exposure| exposure.kept_mw);
+            if bound.is_target { bound.most_mw } else { bound.most_mw - kept_mw.min(room_mw.into()) }
         };
         let is_priced =
             |bound: &FlowBound| (0.0..Forecast::LARGEST).contains(&(bound.kind.sign() * estimated));

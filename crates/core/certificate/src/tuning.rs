@@ -39,6 +39,8 @@ pub const PULL_TO_ESTIMATE: f64 = 1e-6;
 
 /// The voltage is first sought within this share of its likely value.
 pub const SEARCH_SHARE: f64 = 0.25;
+/// Ranges may take it further. It is then sought within so much of each of these shares.
+pub const RANGE_SEARCHES: [(f64, f64); 3] = [(0.4, 1.2), (0.6, 1.35), (0.35, 0.85)];
 /// Each sweep tightens it by a factor of about the product of a voltage drop and a loss, as shares. They stop after this many...
 pub const MAX_SWEEPS: usize = 16;
 /// ...or once one divides the error by less than this...

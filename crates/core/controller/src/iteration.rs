@@ -17,6 +17,7 @@ mod peer;
 mod ranges;
 mod shortfall;
 mod sweep;
+mod waiting;
 mod warm_start;
 
 use crate::DeviceFacts;
@@ -33,6 +34,7 @@ use feederwide_link::{Lane, Link};
 use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver, Spreads};
 use peer::IteratePeer;
+pub(crate) use ranges::RANGE_PATIENCE;
 use shortfall::Shortfall;
 use std::borrow::Cow;
 use std::time::Duration;
@@ -115,6 +117,10 @@ pub(crate) struct Iteration {
     further_tries: usize,
     /// How often this session has become more cautious of the [ranges].
     range_reviews: usize,
+    /// Whether its tree is [waiting] for a bus...
+    is_waiting: bool,
+    /// ...and the age of the session when that last ended.
+    waited: Duration,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
@@ -160,6 +166,8 @@ impl Iteration {
             has_switched: false,
             further_tries: 0,
             range_reviews: 0,
+            is_waiting: false,
+            waited: Duration::ZERO,
             is_slow: false,
             may_be_slow: false,
             unproved: 0,
@@ -223,6 +231,7 @@ impl Iteration {
             }
             self.choose_start(site, &forecast, now);
             (self.started_at, self.further_tries, self.range_reviews) = (now, 0, 0);
+            (self.is_waiting, self.waited) = (false, Duration::ZERO);
         }
         self.session = session;
         self.start_on(site, forecast, now);
@@ -371,6 +380,7 @@ impl Iteration {
         let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let softening_at = self.soften_if_due(site, urgency, now);
+        let waiting_at = self.review_waiting(urgency, now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
         self.needs_step |= urgency == Urgency::SessionOpen && self.shortfall.step_if_due(now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
@@ -419,6 +429,7 @@ impl Iteration {
             .chain(retreat_at)
             .chain(narrowing_at)
             .chain(second_try_at)
+            .chain(waiting_at)
             .chain(review_at)
             .chain(softening_at)
             .filter(|due| *due > now);
@@ -478,6 +489,7 @@ impl Iteration {
             _ => self.time_scaler.time_scale(links.iter().map(link_state), urgency, now),
         };
         self.update_spread(site);
+        self.tell_of_waiting(now);
         let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));

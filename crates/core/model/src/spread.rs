@@ -1,7 +1,7 @@
 //! How far the devices that cannot be commanded may move a feeder from its expected point.
 
 use crate::padded::{self, Matrix, PerPhasor, Vector};
-use crate::{Complex, Declaration, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Power};
+use crate::{Complex, Declaration, InjectionRange, Leg, Legs, Limit, MOST_PHASES, Power, Violation};
 use std::ops::Add;
 
 /// A bus's estimate of how far the [ranges](InjectionRange) of its feeder may move its voltages and its line's currents.
@@ -13,6 +13,8 @@ pub struct Spread {
     pub towards_limits: [[Swing; 3]; Leg::PLACES],
     /// For each [`Limit`], the share of those that rests on news of this session. The rest is left over from the one before.
     pub up_to_date: [f32; 3],
+    /// Whether the proof has yet to fail with all the room, so that only room which cannot be made is given up.
+    pub is_insistent: bool,
     /// Whether the session has so little time left that only cheap room is kept.
     pub is_hurried: bool,
     /// How many steps a limit adds to what it declares, since the proof of its branch needs more room than was estimated.
@@ -25,6 +27,17 @@ pub struct Spread {
     pub current_pu: f64,
     /// How far beyond its limits the bus lets the ranges take it, for want of room. Unlike the rest, this is proved.
     pub exposure: Declaration,
+    /// The same for its bounds on import and on export.
+    pub flow_exposure: [Option<FlowExposure>; 2],
+}
+
+/// What is proved of a bound on real power that lacks room for the ranges.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FlowExposure {
+    /// The room that it still has at the expected point.
+    pub kept_mw: f64,
+    /// The most that the ranges can take it beyond itself.
+    pub worst: Violation,
 }
 
 /// How far one magnitude may move towards its limit, per unit.

@@ -126,6 +126,11 @@ impl Violation {
         Self { tolerances: Reverse((excess / limit.tolerance() - 1e-9).ceil() as u16), limit, bus }
     }
 
+    /// With one tolerance more, which a proof may use beyond what was declared.
+    pub fn with_tolerance(self) -> Self {
+        Self { tolerances: Reverse(self.tolerances().saturating_add(1)), ..self }
+    }
+
     /// The excess in whole tolerances.
     pub fn tolerances(self) -> u16 {
         self.tolerances.0

@@ -3,7 +3,7 @@
 //! The room is a further [`Corner`], which lies as far inside the limit as the ranges can move its magnitude. That corner has a
 //! price, which is above what the devices charge. So it gives way if they cannot make the room, and the limit itself is then
 //! still kept at the expected point. Room is not to be had either at prices so low that wasting power pays, since no cost can be
-//! proved there.
+//! proved there. No bus can tell just where that begins, so a session first [insists](Spread::is_insistent), and lets the proof decide.
 //!
 //! A limit that stays short of its room is *exposed*: its vote says how far the ranges could take it beyond itself. It then keeps
 //! room only for the likeliest other case, in which the silent devices hold the setpoints that they have.
@@ -19,6 +19,8 @@ use crate::session::Task;
 use feederwide_model::{Power, Reach, Spread, Swing};
 
 /// The most that one limit's room may add to the prices at its bus, in typical prices...
+const INSISTENT_PRICE: f64 = 30.0;
+/// ...the most once the proof has failed with that, or for the held setpoints...
 const PRICE: f64 = 3.0;
 /// ...and the most once even the held setpoints have none.
 const LAST_PRICE: f64 = 0.2;
@@ -32,7 +34,8 @@ const SHRUNK: f32 = 0.7;
 
 /// Wasting power pays about where a premium, with this share of that on reactive power, cancels a typical price.
 const REACTIVE_LOSS_SHARE: f64 = 0.5;
-const NEARLY_WASTEFUL: f64 = 0.9;
+pub const NEARLY_WASTEFUL: f64 = 0.9;
+const SURELY_WASTEFUL: f64 = 2.0;
 const SURELY_NOT_WASTEFUL: f64 = 0.3;
 /// Room for held setpoints is far likelier to be needed, and a little waste seldom spoils the proof.
 const WASTE_FOR_HELD: f64 = 2.0;
@@ -40,7 +43,7 @@ const WASTE_FOR_HELD: f64 = 2.0;
 /// The proof may use a limit's tolerance, so it needs no room for this much of one.
 const SPARE: f64 = 0.3;
 /// A limit that lacks room declares so many allowances, which costs nothing...
-const DECLARED_ALLOWANCES: f64 = 2.0;
+pub const DECLARED_ALLOWANCES: f64 = 2.0;
 /// ...unless one takes it less than this many tolerances beyond itself.
 const HARMLESS: f64 = 0.5;
 /// By how many tolerances an estimate may be off when its bus votes. In a deep tree that is before most news has come.
@@ -75,7 +78,11 @@ pub struct Room {
 
 /// How far this `premium` on a bus's prices goes towards making losses free. Above 1 it goes too far.
 pub fn wastefulness(task: Task, scales: &Scales, premium: Power) -> f64 {
-    let most = if task.spread.is_hurried { SURELY_NOT_WASTEFUL } else { NEARLY_WASTEFUL };
+    let most = match task.spread {
+        Spread { is_insistent: true, .. } => SURELY_WASTEFUL,
+        Spread { is_hurried: true, .. } => SURELY_NOT_WASTEFUL,
+        _ => NEARLY_WASTEFUL,
+    };
     -(premium.p + REACTIVE_LOSS_SHARE * premium.q) / (most * scales.prices.typical)
 }
 
@@ -105,10 +112,11 @@ impl Room {
     }
 
     /// A multiplier of `typical` adds one typical price to those of the bus.
-    pub fn corner(&self, at: f64, shape: Shape, typical: f64, is_hurried: bool) -> Corner {
+    pub fn corner(&self, at: f64, shape: Shape, typical: f64, spread: &Spread) -> Corner {
         let price = match self.aim {
+            Aim::Ranges if spread.is_insistent => INSISTENT_PRICE,
             Aim::Ranges | Aim::HeldSetpoints => PRICE,
-            Aim::Part if is_hurried => HURRIED_PRICE,
+            Aim::Part if spread.is_hurried => HURRIED_PRICE,
             Aim::Part => LAST_PRICE,
         };
         Corner::new(at, price * typical, shape, self.state)

@@ -186,12 +186,14 @@ impl Solver {
 
     /// Moves each limit inwards by as much as the ranges of the feeder can move its magnitude outwards. That is not saved.
     pub fn set_spread(&mut self, spread: Spread) {
-        self.spread = Spread { exposure: self.spread.exposure, ..spread };
+        let Spread { exposure, flow_exposure, .. } = self.spread;
+        self.spread = Spread { exposure, flow_exposure, ..spread };
     }
 
     /// Has each limit try again for all of that room.
     pub fn reclaim_room(&mut self) {
         of_any_kind!(&mut self.iterate, iterate => iterate.limits.reclaim_room());
+        of_any_kind!(&mut self.iterate, iterate => iterate.toll.reclaim_room());
     }
 
     /// A change of price that would move most of the tree's devices.
@@ -279,6 +281,7 @@ impl Solver {
             Duration::ZERO
         };
         self.spread.exposure = of_any_kind!(&self.iterate, iterate => iterate.exposure);
+        self.spread.flow_exposure = of_any_kind!(&self.iterate, iterate => iterate.toll.exposure());
         (self.last_step, self.is_best_effort) = (now, site.softness.is_best_effort);
         self.next_step = (is_moving || self.residual() > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale);
     }

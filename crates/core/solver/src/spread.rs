@@ -18,6 +18,7 @@
 
 mod allowance;
 mod message;
+mod path;
 mod withdrawals;
 
 pub use message::SpreadMessage;
@@ -30,6 +31,7 @@ use feederwide_model::{
 };
 use message::{Numbers, Staleness};
 use nalgebra::DMatrix;
+use path::Path;
 use withdrawals::Ledger;
 
 /// The same share for the real power that arrives.
@@ -112,6 +114,11 @@ impl Spreads {
         self.to_tell[port].shortfall = steps;
     }
 
+    /// Likewise marks it as [waiting](SpreadMessage::is_waiting).
+    pub fn tell_partial(&mut self, port: Port) {
+        self.to_tell[port].is_partial = true;
+    }
+
     /// How far the bus itself may be moved.
     pub fn own(&self) -> &Spread {
         &self.own
@@ -159,8 +166,12 @@ impl Spreads {
         if site.line.is_none() {
             return;
         }
-        let voltages = self.voltages(&circuit, &point, &currents);
-        self.tell(site, &circuit, &point, &voltages, &currents);
+        let mut voltages = self.voltages(&circuit, &point, &currents);
+        let path = site.wiring.is_none().then(|| Path::new(&self.heard[0], &circuit, &point, &currents.any));
+        if let Some(path) = &path {
+            voltages.any[0] = path.whole;
+        }
+        self.tell(site, &circuit, &point, (&voltages, path), &currents);
         self.own.up_to_date[..2].fill(voltages.stale.up_to_date());
         self.own.voltage_pu = voltages.any[..MOST_PHASES].iter().map(farthest).fold(0.0, f64::max);
         for Leg { from, to, .. } in all_legs(point.voltage.len()) {
@@ -244,7 +255,7 @@ impl Spreads {
         site: &Site,
         circuit: &Circuit,
         point: &OperatingPoint,
-        voltages: &Changes<LegBoxes>,
+        (voltages, path): (&Changes<LegBoxes>, Option<Path>),
         currents: &Changes<Zonotope>,
     ) {
         let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
@@ -260,8 +271,9 @@ impl Spreads {
         };
         for (port, child) in site.child_ports().zip(&circuit.children) {
             let boxes = through(&child.selection, &voltages.any, voltage, &child.picked(voltage));
+            let of_path = path.iter().flat_map(|path| path.numbers_for(&self.heard[port]));
             self.to_tell[port] = SpreadMessage {
-                any: Numbers::new(all_legs(child.phases).flat_map(|leg| boxes[leg.place()])),
+                any: Numbers::new(all_legs(child.phases).flat_map(|leg| boxes[leg.place()]).chain(of_path)),
                 held: Numbers::of_sum(&voltages.held.mapped(&child.selection), child.phases),
                 stale: voltages.stale,
                 ..SpreadMessage::default()

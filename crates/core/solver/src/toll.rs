@@ -8,12 +8,15 @@
 //!
 //! The estimate follows the toll, so `P` comes to rest on the bound itself, however soft `ρ` is. A [corner](crate::corner)
 //! rests up to a width beyond its limit, which would not do for a target, or for a bound of 0 on a large flow.
+//!
+//! A bound keeps room for the [ranges](crate::spread). It gives up only the part of that which the devices cannot make, and is then exposed.
 
 use crate::corner::softplus;
+use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL};
 use crate::scale::Scales;
 use crate::search::fixed_point;
 use crate::session::Task;
-use feederwide_model::{BusId, FlowBound, Limit, Swing, Violation};
+use feederwide_model::{BusId, FlowBound, FlowExposure, Limit, Spread, Swing, Violation};
 
 /// An excess of this share of the subtree's size doubles the prices in it.
 const SPAN_SHARE: f64 = 0.02;
@@ -33,6 +36,10 @@ const SPARE_SHARE: f64 = 5e-4;
 /// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
 const PATIENCE_S: f64 = 6.0;
 const HOPELESS_TOLL: f64 = 20.0;
+/// The room that is still lacking after so long at such a toll is given up...
+const ROOM_PATIENCE_S: f64 = 1.0;
+/// ...with this share of the subtree's size, which lets the toll fall again.
+const RELIEF_SHARE: f64 = 0.01;
 
 /// The toll as a function of the flow, for one step.
 #[derive(Clone, Copy, Debug)]
@@ -82,6 +89,22 @@ pub struct TollState {
     missed_s: f64,
     /// Which that is, and the least that it has been missed by meanwhile.
     miss: Option<(Limit, f64)>,
+    /// For import, and for export.
+    rooms: [FlowRoom; 2],
+}
+
+/// What one bound has given up of its room in this session.
+#[derive(Clone, Copy, Debug, Default)]
+struct FlowRoom {
+    /// All that it still keeps, unless that is the whole.
+    kept_mw: Option<f64>,
+    /// How long it has been short of its room at a hopeless toll.
+    short_s: f64,
+    exposure: Option<FlowExposure>,
+}
+
+fn way(bound: FlowBound) -> usize {
+    usize::from(bound.kind == Limit::Export)
 }
 
 impl TollState {
@@ -91,11 +114,9 @@ impl TollState {
         let (size, typical_price, margin) = (scales.subtree.size(), scales.prices.typical, scales.inset());
         let mut most_mw = [f64::INFINITY; 2];
         for bound in limit.bounds().filter(|bound| !bound.is_target) {
-            let way = usize::from(bound.kind == Limit::Export);
-            let Swing { linear, allowance, .. } = task.spread.flow_mw[way];
-            let for_proof = (SPARE_SHARE * size + f64::from(allowance) - bound.tolerance_mw).max(0.0);
+            let [for_ranges, for_proof, _] = self.room_mw(task, scales, bound);
             let for_depth = margin.units * margin.unit_share * bound.most_mw.min(size);
-            most_mw[way] = bound.most_mw - for_proof - for_depth - f64::from(linear);
+            most_mw[way(bound)] = bound.most_mw - for_proof - for_depth - for_ranges;
         }
         if let Some(target_mw) = limit.target_mw.map(|mw| mw.min(most_mw[0]).max(-most_mw[1])) {
             most_mw = [target_mw, -target_mw];
@@ -105,12 +126,87 @@ impl TollState {
         Some(Toll { most_mw, estimate: self.estimate, stiffness, typical_price })
     }
 
+    /// The room that a `bound` keeps for the ranges and for the proof, and what more the proof may need than the cost tolerance pays for.
+    fn room_mw(&self, task: Task, scales: &Scales, bound: FlowBound) -> [f64; 3] {
+        let Swing { linear, allowance, .. } = task.spread.flow_mw[way(bound)];
+        let [least, whole] = [0.0, allowance.into()]
+            .map(|mw: f64| (SPARE_SHARE * scales.subtree.size() + mw - bound.tolerance_mw).max(0.0));
+        let (for_ranges, for_proof) = match self.rooms[way(bound)].kept_mw {
+            Some(kept_mw) => (kept_mw.min(linear.into()), least),
+            None => (linear.into(), (scales.allowance_budget() / self.estimate.abs()).min(whole).max(least)),
+        };
+        [for_ranges, for_proof, whole - for_proof]
+    }
+
+    /// Gives up what cannot be had of a `bound`'s room, and says what to declare. Returns whether that needs another step.
+    fn review_room(
+        &mut self,
+        task: Task,
+        scales: &Scales,
+        bound: FlowBound,
+        flow_mw: f64,
+        elapsed_s: f64,
+    ) -> bool {
+        let [wanted_mw, _, unpaid_mw] = self.room_mw(task, scales, bound);
+        let (spread, room, size) = (task.spread, &mut self.rooms[way(bound)], scales.subtree.size());
+        let (left_mw, price) =
+            (-bound.excess_mw(flow_mw), bound.kind.sign() * self.estimate / scales.prices.typical);
+        let is_short = wanted_mw > 0.0
+            && price > HOPELESS_TOLL
+            && left_mw
+                < wanted_mw
+                    + f64::from(spread.flow_mw[way(bound)].allowance) * f64::from(room.kept_mw.is_none());
+        room.short_s = if is_short { room.short_s + elapsed_s } else { 0.0 };
+        let has_failed = spread.is_hurried || spread.shortfall == Spread::MOST_SHORTFALL;
+        let is_wasteful =
+            has_failed && wanted_mw > 0.0 && bound.kind == Limit::Export && price > NEARLY_WASTEFUL;
+        if is_wasteful {
+            room.kept_mw = Some(0.0);
+        } else if room.short_s > ROOM_PATIENCE_S {
+            (room.kept_mw, room.short_s) = (Some((left_mw - RELIEF_SHARE * size).max(0.0)), 0.0);
+        }
+        let excess_mw = |allowances| spread.flow_mw[way(bound)].with_allowance(allowances) - left_mw;
+        let lacks_room = room.kept_mw.is_some() || has_failed || (unpaid_mw > 0.0 && !spread.is_insistent);
+        // The ranges of the last session may be gone.
+        let is_known = spread.up_to_date[Limit::Current as usize] > 0.5;
+        let is_exposed = lacks_room && is_known && excess_mw(DECLARED_ALLOWANCES) > bound.tolerance_mw / 2.0;
+        room.exposure = is_exposed.then(|| FlowExposure {
+            kept_mw: wanted_mw,
+            worst: Violation::new(
+                task.site.bus,
+                bound.kind,
+                excess_mw(DECLARED_ALLOWANCES) + SPARE_SHARE * size + bound.tolerance_mw,
+            ),
+        });
+        is_short || is_wasteful
+    }
+
+    /// What its bounds on import and on export declare.
+    pub fn exposure(&self) -> [Option<FlowExposure>; 2] {
+        self.rooms.map(|room| room.exposure)
+    }
+
+    /// Has each bound try again for all of its room.
+    pub fn reclaim_room(&mut self) {
+        self.rooms = Default::default();
+    }
+
     /// After a step that has found this flow under that `toll`. Returns whether it has further to go.
-    pub fn update(&mut self, task: Task, toll: Option<Toll>, flow_mw: f64, elapsed_s: f64) -> bool {
+    pub fn update(
+        &mut self,
+        task: Task,
+        scales: &Scales,
+        toll: Option<Toll>,
+        flow_mw: f64,
+        elapsed_s: f64,
+    ) -> bool {
         let Some(toll) = toll.filter(|_| flow_mw.is_finite()) else {
             *self = Self::default();
             return false;
         };
+        let bounds = task.forecast.flow_bounds().filter(|bound| !bound.is_target);
+        let is_short =
+            bounds.fold(false, |any, bound| any | self.review_room(task, scales, bound, flow_mw, elapsed_s));
         let lag = toll.at(flow_mw) - self.estimate;
         let most_rise = MOST_RISE_PER_S * (toll.typical_price + self.estimate.abs());
         self.estimate += (2.0 * lag).clamp(-most_rise, most_rise) * elapsed_s.min(0.5);
@@ -126,7 +222,9 @@ impl TollState {
             self.missed_s = (self.missed_s - elapsed_s).max(0.0);
             self.miss.take_if(|_| self.missed_s == 0.0);
         }
-        lag.abs() > AT_REST * toll.typical_price || (self.miss.is_some() && self.missed_s < 1.5 * PATIENCE_S)
+        is_short
+            || lag.abs() > AT_REST * toll.typical_price
+            || (self.miss.is_some() && self.missed_s < 1.5 * PATIENCE_S)
     }
 
     /// Whether the devices cannot keep a bound.

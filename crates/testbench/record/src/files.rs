@@ -385,7 +385,8 @@ fn assumed(cells: [Cell; 12]) -> Result<Row, InputError> {
 }
 
 fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<ExceededRow, InputError> {
-    let limit = limit.text()?.parse().map_err(|_| limit.error("but must be v_max, v_min or i_max"))?;
+    let limit =
+        limit.text()?.parse().map_err(|_| limit.error("but must be the name of a limit, such as v_max"))?;
     let violation = Violation::new(BusId(bus.integer()?), limit, excess.non_negative()?);
     Ok(ExceededRow { session: Session(session.integer()?), violation })
 }

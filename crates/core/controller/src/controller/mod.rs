@@ -6,6 +6,7 @@ mod missing_forecast;
 mod saved;
 
 use crate::iterate_message::IterateMessage;
+use crate::iteration::RANGE_PATIENCE;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::overloads::{OVERLOAD_LANE, Overloads};
 use crate::pending_io::{IoRequest, PendingIo};
@@ -441,7 +442,10 @@ impl Controller {
         let has_last_resort = self.tree_wide.settings().policy > Policy::Strict;
         let last_call_at = has_last_resort.then(|| self.voting.last_call_at(&self.links)).flatten();
         self.iteration.set_last_call(last_call_at.is_some_and(|at| at <= now));
-        let assuming_at = self.voting.assuming_at(&self.links);
+        let may_assume = self.site.softness.is_best_effort;
+        let assuming_at = may_assume
+            .then(|| self.voting.assuming_at(&self.links, self.iteration.postponed(RANGE_PATIENCE)))
+            .flatten();
         self.iteration.set_assuming(&self.site, assuming_at.is_some_and(|at| at <= now));
         let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.urgency(), now);
         if stepped {

@@ -9,7 +9,8 @@
 //! which is the wrong way if the flow may reverse. So where that exposes a bus's own line, a device whose likeliest point
 //! rests on a passing limit or an unread cap is solved at the end of its range that loads the line most.
 //!
-//! A session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
+//! With best effort, a session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
+//! So does any unbalanced bus whose ranges are too wide for its proof.
 
 use super::{Devices, State};
 use crate::Lingering;

@@ -11,22 +11,27 @@ use feederwide_model::{
 use std::time::Duration;
 
 /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. So a session that stays
-/// open tries each of these multiples of the estimate from its age on. At the last it keeps only cheap room.
+/// open tries each of these multiples of the estimate from its age on. After [`LATE`] it keeps only cheap room.
 /// Each change unsettles an unbalanced iterate, so that keeps the first, and declares its [shortfall](super::shortfall).
-const CAUTIONS: [(Duration, f64); 5] = [
+const CAUTIONS: [(Duration, f64); 6] = [
     (Duration::ZERO, 1.0),
     (Duration::from_secs(5), 1.0),
-    (Duration::from_secs(10), 1.5),
+    (INSISTING, 1.5),
     (LATE, 2.0),
     (Duration::from_secs(22), 3.0),
+    (RANGE_PATIENCE, 1.0),
 ];
+/// Until this age, a tree that has time for a second try gives up no room on a guess that its cost cannot be proved.
+const INSISTING: Duration = Duration::from_secs(10);
+/// From this age on, each limit that nearly binds declares the greatest shortfall, in place of caution. Best effort assumes its devices instead.
+pub(crate) const RANGE_PATIENCE: Duration = Duration::from_secs(35);
 /// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
 const CROSSINGS_FOR_CAUTION: u32 = 12;
 
 /// The unbalanced proof seldom covers ranges that move a voltage phasor farther than this. A bus that is moved so far assumes its own
-/// devices for the rest of the session, once it is exposed or has tried for 5 s.
+/// devices for the rest of the session, once it is exposed or has tried for 5 s. Its whole tree would otherwise keep old setpoints.
 const WIDEST_PU: f64 = 0.12;
-/// The same for the magnitude of an exposed balanced bus.
+/// The same for the magnitude of an exposed balanced bus, with best effort.
 const WIDEST_BALANCED_PU: f32 = 0.22;
 
 /// From each of the [`CAUTIONS`] on, the premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it.
@@ -97,11 +102,13 @@ impl Iteration {
         for port in 0..self.peers.len() {
             self.spreads.tell_shortfall(port, self.shortfall.steps(Some(port)));
         }
-        let shortfall = self.shortfall.steps(None);
+        let shortfall =
+            if age < RANGE_PATIENCE { self.shortfall.steps(None) } else { Spread::MOST_SHORTFALL };
+        let is_insistent = age < INSISTING && !self.is_deep && self.has_had_time(INSISTING);
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {
-            Spread { is_hurried: has_had_time && age > LATE, shortfall, ..*self.spreads.own() }
+            Spread { is_insistent, is_hurried: has_had_time && age > LATE, shortfall, ..*self.spreads.own() }
         });
     }
 
@@ -115,7 +122,8 @@ impl Iteration {
         match site.wiring {
             Some(_) => spread.voltage_pu > WIDEST_PU && (is_exposed || self.range_reviews > 0),
             None => {
-                is_exposed
+                site.softness.is_best_effort
+                    && is_exposed
                     && spread.towards_limits[0][..2].iter().any(|swing| swing.linear > WIDEST_BALANCED_PU)
             }
         }
@@ -170,8 +178,9 @@ impl Iteration {
         let has_choices = !problem.left_out.is_empty() || problem.half_circles().next().is_some();
         let &(age, _) =
             CAUTIONS.get(self.range_reviews + 1).filter(|_| has_choices || !self.spreads.own().is_none())?;
-        if self.started_at + age > now {
-            return Some(self.started_at + age);
+        let due = self.started_at + self.postponed(age);
+        if due > now {
+            return Some(due);
         }
         (self.range_reviews, self.needs_step) = (self.range_reviews + 1, true);
         if age == LATE && problem.half_circles().next().is_some() {

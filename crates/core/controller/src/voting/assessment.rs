@@ -17,6 +17,9 @@ const MOST_INFLATION: f64 = 10.0;
 /// The centre only has the iteration's estimate of the money, so it waits for this share of the tolerance.
 const MONEY_MARGIN: f64 = 0.95;
 
+/// A curve's corners must stay plausible, so one whose dead band the ranges would widen by more than this has no slope.
+const WIDEST_CURVE_PU: f64 = 0.2;
+
 /// The ages from which a session's votes are made otherwise.
 ///
 /// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
@@ -194,7 +197,12 @@ pub(super) fn assess(
         }),
     };
     let setpoints = || Plan {
-        setpoints: problem.setpoints(&injections, &own.estimate, slopes, widening_pu(own.site, own.spread)),
+        setpoints: match widening_pu(own.site, own.spread) {
+            [below, above] if below.max(above) > WIDEST_CURVE_PU => {
+                problem.setpoints(&injections, &own.estimate, &vec![0.0; slopes.len()], [0.0; 2])
+            }
+            widening_pu => problem.setpoints(&injections, &own.estimate, slopes, widening_pu),
+        },
         left_out: problem.left_out.clone(),
         stance: problem.stance,
         flow: problem.forecast.flow_limit.map(|limit| {
@@ -203,7 +211,7 @@ pub(super) fn assess(
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),
-        exposed: own.spread.exposure.beyond(own.estimate.declared()).violations(problem.site.bus),
+        exposed: own.exposed(),
         keeps_current_margin: problem.site.softness.current.margin > 0.0
             && own.estimate.declared().of(Limit::Current) == Reach::Kept,
     };

@@ -1,7 +1,7 @@
 //! The certificate of either kind of feeder.
 
 use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, Tactics, unbalanced};
-use feederwide_model::{Forecast, InjectionRange, Port, Power, Site, Spread};
+use feederwide_model::{Forecast, InjectionRange, Port, Power, Site, Spread, Violation};
 use feederwide_solver::{Estimate, Solver};
 use std::time::Duration;
 
@@ -63,6 +63,13 @@ impl Vote<'_> {
         self.either(|_, _| Vec::new(), |own, heard| unbalanced::failing_for_ranges(own, heard, towards))
     }
 
+    /// The limits that lack room for the ranges, each with the most that those can take it beyond itself.
+    pub fn exposed(&self) -> Vec<Violation> {
+        let limits = self.spread.exposure.beyond(self.estimate.declared()).violations(self.site.bus);
+        let flows = self.spread.flow_exposure.into_iter().flatten().map(|exposure| exposure.worst);
+        limits.into_iter().map(Violation::with_tolerance).chain(flows).collect()
+    }
+
     fn either<T>(
         &self,
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,
@@ -79,5 +86,37 @@ impl Vote<'_> {
                 &self.heard,
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{BusId, Declaration, Limit, Line, Reach};
+
+    #[test]
+    fn an_exposed_limit_shows_all_the_excess_that_its_proof_allows() {
+        let line = Some(Line { r_pu: 0.1, x_pu: 0.1, i_max_pu: None });
+        let site = Site { line, v_max_pu: 1.05, ..Site::new(BusId(1)) };
+        let vote = Vote {
+            site: &site,
+            forecast: &Forecast::default(),
+            setpoints: &[],
+            ranges: &[],
+            spread: &Spread {
+                exposure: Declaration([Reach::Beyond(3), Reach::Kept, Reach::Kept]),
+                ..Spread::default()
+            },
+            estimate: Estimate::Balanced(Default::default()),
+            age: Duration::ZERO,
+            tactics: Tactics::USUAL,
+            heard: Vec::new(),
+        };
+        let proved_pu = site.limit_cost(Limit::VoltageHigh).unwrap().bound_for_ranges(
+            Reach::Kept,
+            Reach::Beyond(3),
+            0.95,
+        );
+        assert!((proved_pu..proved_pu + 0.001).contains(&(1.05 + vote.exposed()[0].excess())));
     }
 }

@@ -35,9 +35,7 @@ use std::time::Duration;
 /// The lane that carries the agreement's messages.
 pub(crate) const AGREEMENT_LANE: Lane = 0;
 
-/// From this age on, a session proves the limits only for the expected points of the devices that it leaves out...
-const RANGE_PATIENCE: Duration = Duration::from_secs(35);
-/// ...and far from the centre of a deep tree, from this long before the last call.
+/// Best effort assumes the devices that it leaves out from this long before the last call, if not sooner.
 const SOLVING_AGAIN: Duration = Duration::from_secs(3);
 
 /// What one bus votes for.
@@ -354,10 +352,10 @@ impl Voting {
         self.open_at_age(self.last_call(links)?)
     }
 
-    /// When this bus gives up proving the ranges, unless the session is over. The tree has time to solve again after that.
-    pub fn assuming_at(&self, links: &[Link]) -> Option<Instant> {
+    /// When best effort with this `patience` gives up proving the ranges, unless the session is over. The tree has time to solve again after that.
+    pub fn assuming_at(&self, links: &[Link], patience: Duration) -> Option<Instant> {
         let before_last_call = self.last_call(links).map(|age| age.saturating_sub(SOLVING_AGAIN));
-        self.open_at_age(before_last_call.map_or(RANGE_PATIENCE, |age| age.min(RANGE_PATIENCE)))
+        self.open_at_age(before_last_call.map_or(patience, |age| age.min(patience)))
     }
 
     fn last_call(&self, links: &[Link]) -> Option<Duration> {

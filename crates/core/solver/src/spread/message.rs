@@ -21,7 +21,7 @@ pub struct SpreadMessage {
     pub(super) stale: Staleness,
     /// Those of the sender's subtree. Away from the source, those that the source had heard of.
     pub(super) withdrawals: Withdrawals,
-    /// Whether it may lack the ranges of a bus that has just started.
+    /// Whether it may lack the ranges of a bus that has just started, or has paused.
     pub(super) is_partial: bool,
     /// The [shortfall](feederwide_model::Spread::shortfall) of the receiver, and of all beyond it.
     pub shortfall: u8,
@@ -31,6 +31,11 @@ impl SpreadMessage {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
         !self.has_ranges() && self.withdrawals == Withdrawals::default() && !self.is_partial
+    }
+
+    /// Whether the sender's side waits for a bus that has just started, or has paused.
+    pub fn is_waiting(&self) -> bool {
+        self.is_partial
     }
 
     pub(super) fn has_ranges(&self) -> bool {

@@ -513,8 +513,8 @@ components:
               items:
                 type: object
                 properties:
-                  limit: { type: string, enum: [v_max, v_min, i_max] }
-                  excess: { type: number, description: "The proved bound on the excess: per unit, or as a share of the rating." }
+                  limit: { type: string, enum: [v_max, v_min, i_max, import_max, export_max] }
+                  excess: { type: number, description: "The proved bound on the excess: per unit, as a share of the rating, or in MW." }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
             positions:
               type: object

@@ -6,7 +6,7 @@ use super::timeline::SessionHistory;
 use crate::RecordedRange;
 use feederwide_central as central;
 use feederwide_grid::{LegExtremes, Problem, Room};
-use feederwide_model::{InjectionRange, Limit, Power, Reach, Violation, tolerance};
+use feederwide_model::{BusId, FlowLimit, InjectionRange, Limit, Power, Reach, Violation, tolerance};
 use std::collections::BTreeMap;
 
 /// A vote's estimate of the room that it leaves may be off by so many tolerances.
@@ -25,6 +25,8 @@ pub struct Enclosure<'a> {
     buses: Vec<Vec<LegExtremes>>,
     /// By how much the devices at and below each bus may inject less, and more.
     flows_mw: Vec<[f64; 2]>,
+    /// The bounded flows at the expected point, by their buses.
+    bounded: BTreeMap<BusId, (FlowLimit, f64)>,
 }
 
 impl<'a> Enclosure<'a> {
@@ -52,7 +54,10 @@ impl<'a> Enclosure<'a> {
         for (bus, parent, _) in problem.lines().rev() {
             flows_mw[parent] = [0, 1].map(|way| flows_mw[parent][way] + flows_mw[bus][way]);
         }
-        Some(Self { problem, flows_mw, buses: problem.enclose_legs(&ranges)? })
+        let state = problem.flow_limits().next().and_then(|_| problem.power_flow(committed));
+        let flows = state.iter().flat_map(|state| problem.bounded_flows(state));
+        let bounded = flows.map(|(bus, limit, mw)| (bus, (limit, mw))).collect();
+        Some(Self { problem, flows_mw, bounded, buses: problem.enclose_legs(&ranges)? })
     }
 
     /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
@@ -76,7 +81,24 @@ impl<'a> Enclosure<'a> {
                     needed.min(left - SLACK * cost.kind.tolerance() * cost.limit.at).max(0.0);
             }
         }
+        if let Some(&(limit, flow_mw)) = self.bounded.get(&self.problem.sites()[bus].bus) {
+            for bound in limit.bounds().filter(|bound| !bound.is_target) {
+                let needed_mw = &mut room.flow_mw[usize::from(bound.kind == Limit::Export)];
+                *needed_mw =
+                    needed_mw.min(tolerances * bound.tolerance_mw - bound.excess_mw(flow_mw)).max(0.0);
+            }
+        }
         room
+    }
+
+    fn overstates_flow(&self, bus: usize, declared: Violation) -> bool {
+        let Some(&(limit, flow_mw)) = self.bounded.get(&declared.bus) else { return true };
+        let swing_mw = self.flows_mw[bus][usize::from(declared.limit == Limit::Export)];
+        limit.bounds().filter(|bound| bound.kind == declared.limit && !bound.is_target).all(|bound| {
+            let residual_mw = tolerance::RESIDUAL_PU / tolerance::VOLTAGE_PU
+                * bound.tolerance_mw.max(bound.kind.tolerance());
+            declared.excess() > bound.excess_mw(flow_mw) + (1.0 + LOOSE_SHARE) * swing_mw + residual_mw
+        })
     }
 
     /// One of the `exposed` limits that the ranges cannot take nearly as far as is declared.
@@ -84,7 +106,9 @@ impl<'a> Enclosure<'a> {
         let places = BTreeMap::from_iter(self.problem.sites().iter().map(|site| site.bus).zip(0..));
         exposed.into_iter().find(|declared| {
             let (bus, kind) = (places[&declared.bus], declared.limit);
-            let Some(cost) = self.problem.limited_site(bus).limit_cost(kind) else { return true };
+            let Some(cost) = self.problem.limited_site(bus).limit_cost(kind) else {
+                return self.overstates_flow(bus, *declared);
+            };
             let widest_pu = self.buses[bus].iter().map(|leg| leg.width[0]).fold(0.0, f64::max);
             let residual = tolerance::RESIDUAL_PU / tolerance::VOLTAGE_PU * kind.tolerance();
             self.buses[bus].iter().all(|LegExtremes { worst, width, .. }| {

@@ -357,12 +357,13 @@ impl SessionCheck<'_> {
 
     /// With best effort: the worst limit that is exceeded by more than was declared, and its tolerance.
     fn undeclared_excess(&self, setpoints: &[Power], further: &BTreeSet<Violation>) -> Option<Violation> {
-        let declared = self.own.exceeded.iter().chain(further);
+        let declared =
+            self.own.exceeded.iter().map(|one| one.with_tolerance()).chain(further.iter().copied());
         let declared: BTreeMap<_, _> = declared.map(|one| ((one.bus, one.limit), one.tolerances())).collect();
         let mut violations = (self.problem.is_best_effort() || !further.is_empty())
             .then(|| self.problem.violations(setpoints))?
             .into_iter();
-        violations.find(|one| one.tolerances() - 1 > *declared.get(&(one.bus, one.limit)).unwrap_or(&0))
+        violations.find(|one| one.tolerances() > *declared.get(&(one.bus, one.limit)).unwrap_or(&1))
     }
 
     /// Under the forecast, every device would rest at its proved point. Returns how far the middle of the worst curve is from it.

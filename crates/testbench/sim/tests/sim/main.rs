@@ -33,6 +33,7 @@ mod provisional;
 mod ranges;
 mod real_layout;
 mod restarts;
+mod room;
 mod scenarios;
 mod scripted;
 mod seeds;

@@ -20,10 +20,18 @@ fn losing(share: f64) -> Options {
 /// `verify` then holds the cost against an optimum that keeps the room which its own power flows call for.
 #[test]
 fn room_is_kept_although_it_costs_more_than_the_tolerance() {
-    let (case, options) = (sunny(100, 15, 6).with_solar_fallback(0.0015), losing(0.1));
+    let (case, options) = (sunny(100, 15, 6).with_solar_fallback(0.0015), losing(0.15));
     let Trial { summary, record, .. } = passed(&case, &options);
     let last = verify(&case, &record, &summary.allowances(&options)).unwrap().sessions.pop().unwrap();
     assert!(last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0, "{last:?}");
+}
+
+/// Once its cap has aged, one inverter can raise its lateral by over 0.22 pu.
+#[test]
+fn a_large_silent_inverter_on_a_weak_lateral_is_not_assumed_and_fails_no_session() {
+    let Trial { summary, record, .. } = passed(&sunny(100, 15, 6).with_solar_fallback(0.0015), &losing(0.1));
+    assert_eq!(verdicts(&summary.sessions), [Applied; 6]);
+    assert!(record.assumed.iter().flat_map(|row| row.range).all(|range| !range.is_assumed));
 }
 
 #[test]

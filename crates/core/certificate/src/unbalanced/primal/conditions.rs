@@ -63,16 +63,22 @@ impl Condition {
         Self { excess, obstacle, scope, origin: None }.after(&Substitution::new(phasor, region, scope))
     }
 
-    /// Keeps the real power `voltage · current` within a `bound`.
+    /// Keeps the real power `voltage · current` within a `bound`, as far as the `spread` declares that.
     ///
     /// That is linear in the changes of both, but for their product. For any positive `a`, `|dV·dI| <= (a |dV|² + |dI|² / a) / 2`.
-    pub fn on_flow(bound: FlowBound, voltage: &Enclosure, current: &Enclosure, region: &Region) -> Self {
-        let scope = if bound.is_target { Scope::Expected } else { Scope::Ranges };
+    pub fn on_flow(
+        bound: FlowBound,
+        spread: &feederwide_model::Spread,
+        voltage: &Enclosure,
+        current: &Enclosure,
+        region: &Region,
+        scope: Scope,
+    ) -> Self {
+        let most_mw = crate::flow::proved_mw(spread, bound, scope == Scope::Ranges);
         let reach =
             |x: &Enclosure| (gains(&x.slope) * region.widest() + x.error + x.spread.reach()).norm().max(1e-9);
         let (a, sign) = (reach(current) / reach(voltage), bound.kind.sign());
-        let mut excess =
-            Paraboloid::constant(sign * voltage.value.dot(&current.value) - crate::flow::proved_mw(bound));
+        let mut excess = Paraboloid::constant(sign * voltage.value.dot(&current.value) - most_mw);
         for (own, other, bend) in [(voltage, current, a), (current, voltage, a.recip())] {
             let term = Paraboloid {
                 value: 0.0,

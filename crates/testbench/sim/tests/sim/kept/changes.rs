@@ -191,7 +191,14 @@ fn known_issue_two_hosts_with_a_stopped_clock_log_no_session() {
 #[test]
 #[should_panic(expected = "which no left-out device comes near")]
 fn known_issue_a_reload_in_a_session_overstates_an_exposure() {
-    assert_recovers("exposed-for-a-forgotten-device", with_witnesses(20, Profile::Lan, 7, 57006727));
+    let (case, mut options) =
+        read("exposed-for-a-forgotten-device", with_witnesses(20, Profile::Lan, 7, 57006727));
+    // It must come just before the commit, so each run has it a little later.
+    for _ in 0..100 {
+        checked(&case, &options);
+        let Faults::Scripted(script) = &mut options.faults else { unreachable!() };
+        script.faults[1].after_s += 0.02;
+    }
 }
 
 /// Bus 0 is taken over in session 1, rewired, and handed back.

@@ -1,0 +1,70 @@
+//! The swing of a balanced voltage, with each device counted once.
+//!
+//! One device can raise the drop in one line and lower that in the next, so a sum of the lines' boxes holds swings that no
+//! injections cause. But a device moves a bus by its current times the impedance of the path that the two share. With `Z_j` that of
+//! the whole path from the source to `j`, and `c` a child of `j`:
+//!
+//! ```text
+//! δV_j = A_j - Z_j δI_j          A_c = A_j - Z_j (δI_j without δI_c)
+//! ```
+//!
+//! The terms of each sum are of different devices, so their boxes add up exactly. `A_c` and `Z_j` follow the box of `δV_j` in
+//! the message. Without them, that box stands for `A_c` and the path begins anew, which gives the sum of the lines' boxes.
+
+use super::{Circuit, LegBoxes, OperatingPoint, SpreadMessage, through};
+use feederwide_model::{Complex, Zonotope, padded};
+
+/// An impedance travels in this unit. A message's news is a share of its greatest number, which must not be that.
+const IMPEDANCE_UNIT_PU: f64 = 1e12;
+
+type Extents = [f64; Zonotope::BOX_NUMBERS];
+
+pub(super) struct Path {
+    /// `δV_j`.
+    pub whole: Extents,
+    /// `Z_j`.
+    impedance: Complex,
+    voltage: Complex,
+}
+
+impl Path {
+    /// For a bus that has heard this from `above`, and whose ranges and subtrees can draw these `currents`.
+    pub fn new(
+        above: &SpreadMessage,
+        circuit: &Circuit,
+        point: &OperatingPoint,
+        currents: &Zonotope,
+    ) -> Self {
+        let mut of_others = LegBoxes::default();
+        let upstream;
+        (of_others[0], upstream) = match above.any.all()[..] {
+            [_, _, _, _, ahead, back, left, right, r, x] => ([ahead, back, left, right], Complex::new(r, x)),
+            [ahead, back, left, right] => ([ahead, back, left, right], Complex::ZERO),
+            _ => Default::default(),
+        };
+        let of_others =
+            through(&circuit.ratio, &of_others, point.parent_voltage.as_slice(), point.voltage.as_slice())[0];
+        let line = padded::phasors(&(circuit.impedance * padded::vector(&[Complex::ONE])))[0];
+        let path = Self {
+            whole: of_others,
+            impedance: upstream * IMPEDANCE_UNIT_PU + line,
+            voltage: point.voltage[0],
+        };
+        let own = path.drop(currents);
+        Self { whole: std::array::from_fn(|side| of_others[side] + own[side]), ..path }
+    }
+
+    /// `A_c` and `Z_j`, for the `child` that has said this.
+    pub fn numbers_for(&self, child: &SpreadMessage) -> [f64; 6] {
+        let (its, Complex { re, im }) =
+            (self.drop(&child.any.as_generators(1)), self.impedance / IMPEDANCE_UNIT_PU);
+        let [ahead, back, left, right] = std::array::from_fn(|side| (self.whole[side] - its[side]).max(0.0));
+        [ahead, back, left, right, re, im]
+    }
+
+    fn drop(&self, currents: &Zonotope) -> Extents {
+        currents
+            .extents(0, -self.voltage * self.impedance.conj())
+            .map(|extent| extent * self.impedance.norm())
+    }
+}

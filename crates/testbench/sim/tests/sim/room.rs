@@ -1,0 +1,181 @@
+//! Room for silent devices gives way to neither price nor time, and none is kept that nothing needs.
+
+use crate::obedience::{SOLAR_AND_BATTERY, case_of, losing, small_case};
+use crate::{at_bus, changed, passed, problem_of, script, verdicts, with_script};
+use feederwide_grid::Case;
+use feederwide_model::{FlowLimit, Limit, Power};
+use feederwide_record::Record;
+use feederwide_sim::Verdict::Applied;
+use feederwide_sim::{Options, Trial};
+
+/// Energy costs 80, and losses 50.
+fn feeder(buses: &str, devices: &str, forecast: &str) -> Case {
+    let buses = format!("bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n{buses}");
+    let devices = format!("device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n{devices}");
+    changed(small_case(Some(&buses), &devices, forecast), 1..=3, |conditions| conditions.energy_price = 80.0)
+}
+
+/// Every session is applied, and none assumes a device.
+fn committed(case: &Case, options: &Options) -> Record {
+    let Trial { summary, record, .. } = passed(case, options);
+    assert_eq!(verdicts(&summary.sessions), [Applied; 3], "{:?}", summary.sessions);
+    assert!(record.assumed.iter().flat_map(|row| row.range).all(|range| !range.is_assumed), "it is assumed");
+    record
+}
+
+/// That of device 1, in the last session.
+fn last_setpoint(record: &Record) -> Power {
+    record.setpoints.iter().find(|row| (row.session.0, row.device.0) == (3, 1)).unwrap().setpoint.power()
+}
+
+/// The last commit keeps the limits while device 0 injects each of these.
+fn assert_safe(case: &Case, record: &Record, ends_mw: [f64; 2]) {
+    for p in ends_mw {
+        let found = problem_of(case, 3).assess(&[Power { p, q: 0.0 }, last_setpoint(record)]);
+        assert!(found.worst_excess <= 1.0, "room is lacking at {p} MW: {found}");
+    }
+}
+
+/// If the load stops, the plant takes their voltage far beyond its limit, unless it is curtailed. Buses 2 to 5 are another feeder.
+fn load_beside_a_plant() -> Case {
+    let other = String::from_iter(
+        [(2, 0), (3, 2), (4, 3), (5, 4)]
+            .map(|(bus, parent)| format!("\n{bus},{parent},0.01,0.01,,0.95,1.05")),
+    );
+    feeder(
+        &format!("0,,,,,1.02,1.02\n1,0,0.3,0.24,,0.95,1.05{other}"),
+        "0,1,flex,200,0,200,100,0\n1,1,solar,400,0,-15,10,0",
+        "1,,20,5,,\n5,,1,0,,\n1,0,-200,,-200,0\n1,1,320,,0,320",
+    )
+}
+
+#[test]
+fn room_is_kept_at_prices_that_only_seem_to_pay_for_waste() {
+    let case = load_beside_a_plant();
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [-0.2, 0.0]);
+}
+
+#[test]
+fn room_is_kept_although_only_a_distant_device_can_make_it() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.03,0.01,,0.95,1.05\n2,1,0.5,0.1,,0.95,1.05",
+        "0,2,solar,20,0,0,10,0\n1,1,battery,900,0,160,10,0",
+        "0,,3000,0,,\n2,,100,0,,\n2,0,15,,0,15\n1,1,0,,0,900",
+    );
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [0.0, 0.015]);
+}
+
+#[test]
+fn a_late_forecast_on_another_feeder_takes_no_room() {
+    let case = load_beside_a_plant();
+    for late_s in [12, 25, 36, 42] {
+        let lost = script("who = { devices = [0] }; session = 2", "'unreachable'");
+        let late = at_bus(5, &format!("session = 3; for_s = {late_s}"), "'forecast', delivery = 'late'");
+        assert_safe(&case, &committed(&case, &with_script(&(lost + &late))), [-0.2, 0.0]);
+    }
+}
+
+/// A silent plant gives 100 kW to a load of 150. A battery can stand in for so much of that, and the import is bounded at 60.
+fn bounded_import(battery_kw: u32) -> Case {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.05,0.03,,0.9,1.1\n2,1,0.05,0.03,,0.9,1.1",
+        "0,2,solar,120,0,0,10,0\n1,2,battery,200,0,200,100,0",
+        &format!("1,,150,10,,\n2,0,100,,0,100\n2,1,0,,0,{battery_kw}"),
+    );
+    let bound = FlowLimit { import_max_mw: Some(0.06), ..FlowLimit::default() };
+    changed(case, 1..=3, |conditions| conditions.flow_limits = [(0, bound)].into())
+}
+
+#[test]
+fn a_bound_keeps_its_room_although_the_whole_allowance_is_too_dear() {
+    let case = bounded_import(200);
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [0.0, 0.1]);
+}
+
+#[test]
+fn a_bound_that_cannot_have_its_room_is_exposed_by_little_more_than_it_lacks() {
+    for case in [bounded_import(50), bounded_import(50).unbalanced(1)] {
+        let record = committed(&case, &losing(0, 2));
+        let exposed = record.exposed.last().unwrap().violation;
+        assert!(exposed.limit == Limit::Import && (0.04..0.075).contains(&exposed.excess()), "{exposed:?}");
+        assert!(last_setpoint(&record).p > 0.044, "{:?}", last_setpoint(&record));
+    }
+}
+
+#[test]
+fn a_range_that_is_far_wider_than_the_limits_gets_a_proved_bound() {
+    let case = feeder(
+        "0,,,,,1.02,1.02\n1,0,0.3,0.1,0.2,0.95,1.05",
+        "0,1,flex,900,0,200,100,0\n1,1,solar,1100,0,-15,10,0",
+        "1,,20,5,,\n1,0,-900,,-900,0\n1,1,1000,,0,1000",
+    );
+    assert!(!committed(&case, &losing(0, 2)).exposed.is_empty());
+}
+
+#[test]
+fn no_curve_answers_a_range_that_is_wider_than_any_dead_band() {
+    let case = feeder(
+        "0,,,,,1.02,1.02\n1,0,0.3,0.1,,0.95,1.05",
+        "0,1,flex,900,0,200,100,0\n1,1,solar,1100,,-15,10,30",
+        "1,,20,5,,\n1,0,-900,,-900,0\n1,1,1000,,0,1000",
+    );
+    let record = committed(&case.with_curves(), &losing(0, 2));
+    let of_plant = record.setpoints.iter().filter(|row| row.device.0 == 1);
+    assert_eq!(Vec::from_iter(of_plant.map(|row| row.setpoint.slope > 0.0)), [true, false, false]);
+}
+
+/// If the inverter gave less, it would absorb less too. That raises the voltage behind the transformer, but lowers it at the cable's end.
+fn losing_an_inverter_with_a_fixed_power_factor() -> Record {
+    let case = feeder(
+        "0,,,,,1.02,1.02\n1,0,0.02,0.12,,0.9,1.08\n2,1,0.4,0.04,,0.9,1.08",
+        "0,2,solar,200,-0.48,0,10,0\n1,2,solar,200,0,0,10,0",
+        "2,,20,5,,\n2,0,150,,0,150\n2,1,55,,0,55",
+    );
+    committed(&case, &losing(0, 2))
+}
+
+#[test]
+fn no_room_is_kept_for_a_rise_that_the_next_line_undoes() {
+    let of_neighbour = last_setpoint(&losing_an_inverter_with_a_fixed_power_factor());
+    assert!(of_neighbour.p > 0.0545, "{of_neighbour:?}");
+}
+
+#[test]
+#[should_panic(expected = "the mark is needless")]
+fn known_issue_a_limit_with_its_room_is_exposed_for_what_the_proof_gives_away() {
+    assert!(losing_an_inverter_with_a_fixed_power_factor().exposed.is_empty(), "the mark is needless");
+}
+
+/// Between 70 and 80 kW from the plant would keep the rating whatever the load does.
+#[test]
+#[should_panic(expected = "room is lacking")]
+fn known_issue_a_rating_is_exposed_if_its_room_needs_a_greater_current() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.02,0.02,0.08,0.9,1.1",
+        "0,1,flex,200,0,200,100,0\n1,1,solar,200,0,-15,10,0",
+        "0,,2000,0,,\n1,0,-150,,-200,0\n1,1,160,,0,160",
+    );
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [-0.15, 0.0]);
+}
+
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_a_linear_swing_is_credited_although_the_true_one_is_less() {
+    let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,-20,,0,40";
+    passed(&small_case(None, SOLAR_AND_BATTERY, forecast), &losing(1, 2));
+}
+
+#[test]
+#[should_panic(expected = "it is assumed")]
+fn known_issue_a_very_wide_range_on_an_unbalanced_feeder_is_assumed() {
+    let case = case_of([
+        "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120\n1,0,1,2,0.5,,0.9,1.1,",
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,flex,100,0,200,100,0",
+        "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
+        &format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}",
+            String::from_iter((1..=3).map(|n| format!("\n{n},1,,1,-80,1,,\n{n},1,0,,-90,,-100,0")))
+        ),
+    ]);
+    committed(&case, &losing(0, 2));
+}
