@@ -3,7 +3,7 @@
 //! The room is a further [`Corner`], which lies as far inside the limit as the ranges can move its magnitude. That corner has a
 //! price, which is above what the devices charge. So it gives way if they cannot make the room, and the limit itself is then
 //! still kept at the expected point. Room is not to be had either at prices so low that wasting power pays, since no cost can be
-//! proved there.
+//! proved there. No bus can tell just where that begins, so a session first [insists](Spread::is_insistent), and lets the proof decide.
 //!
 //! A limit that stays short of its room is *exposed*: its vote says how far the ranges could take it beyond itself. It then keeps
 //! room only for the likeliest other case, in which the silent devices hold the setpoints that they have.
@@ -19,6 +19,8 @@ use crate::session::Task;
 use feederwide_model::{Power, Reach, Spread, Swing};
 
 /// The most that one limit's room may add to the prices at its bus, in typical prices...
+const INSISTENT_PRICE: f64 = 30.0;
+/// ...the most once the proof has failed with that, or for the held setpoints...
 const PRICE: f64 = 3.0;
 /// ...and the most once even the held setpoints have none.
 const LAST_PRICE: f64 = 0.2;
@@ -33,6 +35,7 @@ const SHRUNK: f32 = 0.7;
 /// Wasting power pays about where a premium, with this share of that on reactive power, cancels a typical price.
 const REACTIVE_LOSS_SHARE: f64 = 0.5;
 pub const NEARLY_WASTEFUL: f64 = 0.9;
+const SURELY_WASTEFUL: f64 = 2.0;
 const SURELY_NOT_WASTEFUL: f64 = 0.3;
 /// Room for held setpoints is far likelier to be needed, and a little waste seldom spoils the proof.
 const WASTE_FOR_HELD: f64 = 2.0;
@@ -57,8 +60,6 @@ const SHORTFALL_TOLERANCES: f64 = 12.0;
 enum Aim {
     #[default]
     Ranges,
-    /// As much of that as the devices could make.
-    Most,
     HeldSetpoints,
     /// The same, as far as that is cheap.
     Part,
@@ -73,14 +74,15 @@ pub struct Room {
     short_s: f64,
     /// The [linear swing](Swing::linear) that it last tried to make room for.
     tried: f32,
-    /// The room that it had when it gave that up.
-    reached: f32,
 }
 
 /// How far this `premium` on a bus's prices goes towards making losses free. Above 1 it goes too far.
 pub fn wastefulness(task: Task, scales: &Scales, premium: Power) -> f64 {
-    let most = if task.spread.is_hurried { SURELY_NOT_WASTEFUL } else { NEARLY_WASTEFUL };
-    let most = if task.spread.is_insistent { 2.0 } else { most };
+    let most = match task.spread {
+        Spread { is_insistent: true, .. } => SURELY_WASTEFUL,
+        Spread { is_hurried: true, .. } => SURELY_NOT_WASTEFUL,
+        _ => NEARLY_WASTEFUL,
+    };
     -(premium.p + REACTIVE_LOSS_SHARE * premium.q) / (most * scales.prices.typical)
 }
 
@@ -89,7 +91,6 @@ impl Room {
     pub fn wanted(&self, swing: Swing, share: f64, tolerance: f64) -> f64 {
         match self.aim {
             Aim::Ranges => f64::from(swing.linear) + share * Self::allowance(swing, tolerance),
-            Aim::Most => self.reached.max(swing.when_held).min(swing.linear).into(),
             Aim::HeldSetpoints | Aim::Part => swing.when_held.min(swing.linear).into(),
         }
     }
@@ -113,8 +114,8 @@ impl Room {
     /// A multiplier of `typical` adds one typical price to those of the bus.
     pub fn corner(&self, at: f64, shape: Shape, typical: f64, spread: &Spread) -> Corner {
         let price = match self.aim {
-            Aim::Ranges if spread.is_insistent => 30.0,
-            Aim::Ranges | Aim::Most | Aim::HeldSetpoints => PRICE,
+            Aim::Ranges if spread.is_insistent => INSISTENT_PRICE,
+            Aim::Ranges | Aim::HeldSetpoints => PRICE,
             Aim::Part if spread.is_hurried => HURRIED_PRICE,
             Aim::Part => LAST_PRICE,
         };
@@ -127,7 +128,7 @@ impl Room {
     }
 
     /// After a step. Returns whether it needs another.
-    pub fn review(&mut self, swing: Swing, left: f64, is_short: bool, elapsed_s: f64) -> bool {
+    pub fn review(&mut self, swing: Swing, is_short: bool, elapsed_s: f64) -> bool {
         let is_short = is_short && self.aim != Aim::Part;
         self.short_s = (self.short_s + elapsed_s * if is_short { 1.0 } else { -FADING }).max(0.0);
         if self.is_for_ranges() {
@@ -137,12 +138,8 @@ impl Room {
             return true;
         }
         if self.short_s > PATIENCE_S {
-            (self.reached, self.short_s) = ((0.9 * left) as f32, 0.0);
-            self.aim = match self.aim {
-                Aim::Ranges if self.reached > swing.when_held.max(0.0) => Aim::Most,
-                Aim::Ranges | Aim::Most => Aim::HeldSetpoints,
-                Aim::HeldSetpoints | Aim::Part => Aim::Part,
-            };
+            (self.aim, self.short_s) =
+                (if self.is_for_ranges() { Aim::HeldSetpoints } else { Aim::Part }, 0.0);
         }
         is_short
     }
@@ -172,13 +169,8 @@ impl Room {
         // No proof covers the room that an exposed limit still keeps. So it declares nothing until that has been made.
         let has = |room: f64| task.spread.is_hurried || beyond(room) < HARMLESS;
         let lacks_room = match self.aim {
-            Aim::Ranges if short < 1.0 => {
-                ((lacks_allowance && !(task.spread.is_insistent && feederwide_model::knob!("D", 0.0) > 0.0))
-                    || short > 0.0)
-                    && has(swing.linear.into())
-            }
+            Aim::Ranges if short < 1.0 => (lacks_allowance || short > 0.0) && has(swing.linear.into()),
             Aim::Ranges | Aim::HeldSetpoints => has(swing.when_held.min(swing.linear).into()),
-            Aim::Most => has(self.wanted(swing, 0.0, 0.0)),
             Aim::Part => true,
         };
         match lacks_room && swing.allowance > 0.0 && beyond_with(1.0) > HARMLESS {
