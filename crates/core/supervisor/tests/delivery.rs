@@ -135,6 +135,36 @@ fn obeys(told: Power, _: f64) -> Option<Power> {
     Some(told)
 }
 
+fn cap(bench: &mut Bench) -> &mut Bench {
+    let cap = feederwide_supervisor::Cap { export_mw: Some(0.0), import_mw: None };
+    bench.supervisor.restrain(0, Some(feederwide_supervisor::Restraint::Cap(cap)), bench.now);
+    bench
+}
+
+#[test]
+#[should_panic(expected = "it passes for one without a meter")]
+fn known_issue_a_capped_device_counts_as_done_before_it_has_measured() {
+    let mut bench = Bench::new(DeviceKind::Solar, obeys);
+    bench.run(20).response = |_, _| None;
+    let shown = cap(&mut bench).run(20).status().order.unwrap().compliance;
+    assert_ne!(shown, feederwide_supervisor::Compliance::Unmeasured, "it passes for one without a meter");
+}
+
+#[test]
+#[should_panic(expected = "it is not asked after 1 timeouts")]
+fn known_issue_a_silent_device_under_an_order_is_not_asked_again_at_once() {
+    let mut bench = Bench::new(DeviceKind::Solar, obeys);
+    cap(&mut bench).is_silent = true;
+    for timeouts in 0..5 {
+        let mut outputs = Vec::new();
+        (0..2).for_each(|_| _ = bench.supervisor.poll(bench.now, Terms::RENEW_ONLY, &mut outputs));
+        let is_asked = outputs.iter().any(|output| matches!(output, Output::Request(..)));
+        assert!(is_asked, "it is not asked after {timeouts} timeouts");
+        bench.now = bench.now + DeviceTiming::ANSWER_TIME;
+        outputs.into_iter().for_each(|output| bench.take(output));
+    }
+}
+
 fn is_dead(_: Power, _: f64) -> Option<Power> {
     Some(NOTHING)
 }
