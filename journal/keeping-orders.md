@@ -33,7 +33,8 @@ A host with no other host in any of its trees has nobody to deposit with. Its fi
 | --- | --- |
 | its number, with the scope of the whole fleet | Every host gets each lifting. A cap that a host never knew makes it repeat its hand-backs, so any lifting would have wiped an owner's limit anywhere. |
 | all of it | Ninety orders for a subtree of 3,800 buses would fill a copy. |
-| **its scope if that is short, and otherwise a wider one** | chosen. |
+| its scope if that is short, and otherwise a wider one | Built first. [It wiped owners' limits in other shards](bugs/a-lifting-wiped-an-owners-limit.md). |
+| **what it covered of the shard if that is short, and otherwise the whole shard** | chosen. |
 
 An expiry is not final, since the clock may be wrong. The courier turns it into a lifting only where its clock and the host's agree.
 Memory needs a bound against a faulty host, so a shard keeps 8,192 liftings. The courier lifts any older order again as soon as a host reports it.

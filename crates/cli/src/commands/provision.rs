@@ -123,9 +123,11 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
         None => division,
     };
-    if !args.first_fleet && !args.bench {
-        let renumbered = Renumbered::since(replaced, &serials, &division, &names);
-        renumbered.and_then(|it| check_renumbering(&it, replaced, Vec::new())).map_err(bad_input)?;
+    let renumbered =
+        (!args.first_fleet && !args.bench).then(|| Renumbered::since(replaced, &serials, &division, &names));
+    let renumbered = renumbered.transpose().map_err(bad_input)?;
+    if let Some(renumbered) = &renumbered {
+        check_renumbering(renumbered, replaced, Vec::new()).map_err(bad_input)?;
     }
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
@@ -199,8 +201,8 @@ pub fn run(args: &Args) -> Result<Exit> {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
-    if !args.first_fleet && !args.bench {
-        report.extend(carry_orders_over(replaced, &transaction.aside(&args.out)?)?);
+    if let Some(renumbered) = &renumbered {
+        report.extend(carry_orders_over(replaced, &transaction.aside(&args.out)?, renumbered)?);
     }
     report.extend(warning_of_exposure(&division).or_else(|| warning_of_whole_tree(&division)));
     folders::commit(transaction, &report)?;
@@ -208,12 +210,12 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 /// A new node keeps its host's orders, but may have buses that another host had. Returns what to tell the user.
-fn carry_orders_over(replaced: &Path, out: &Path) -> Result<Vec<String>> {
+fn carry_orders_over(replaced: &Path, out: &Path, renumbered: &Renumbered) -> Result<Vec<String>> {
     if !replaced.join(ROSTER_FILE).exists() {
         return Ok(Vec::new());
     }
     let book = Book::in_folder(&replaced.join(MEMORY_DIR));
-    let is_followed = book.pass_on(&out.join(MEMORY_DIR))?;
+    let is_followed = book.pass_on(&out.join(MEMORY_DIR), renumbered)?;
     let advice = "The former fleet's orders are carried over. Run `order status` as the new nodes start, to deliver them.";
     let warning = format!(
         "warning: the new log of orders is only a copy. Until the new nodes run, give `order` the new {MEMORY_DIR} as its --memory."

@@ -51,6 +51,10 @@ fn ordered_devices(host: &Host) -> Vec<u64> {
         .collect()
 }
 
+fn register([first, second]: [&str; 2]) -> String {
+    format!("device,bus,serial,address,unit\n0,1,{first},127.0.0.1:502,1\n1,2,{second},127.0.0.1:502,2\n")
+}
+
 fn copy(bench: &Bench, from: &str, to: &str, files: &[&str]) {
     fs::create_dir_all(bench.path(to)).unwrap();
     files
@@ -205,9 +209,6 @@ fn a_new_fleet_has_the_orders_that_the_former_took_until_it_stopped() {
 #[test]
 fn a_device_under_an_order_is_neither_renumbered_nor_removed() {
     let bench = chain_of(2);
-    let register = |[first, second]: [&str; 2]| {
-        format!("device,bus,serial,address,unit\n0,1,{first},127.0.0.1:502,1\n1,2,{second},127.0.0.1:502,2\n")
-    };
     bench.write("register.csv", &register(["A", "B"]));
     bench.provision(1, "--links lan --register register.csv");
     bench.exits("order cap bundles --kw 0 --device 0 --wait-s 1", 1);
@@ -258,4 +259,15 @@ fn a_switched_out_device_that_has_not_complied_is_counted() {
     hosts[0].start();
     wait_until("it is counted", || hosts[0].status()["noncompliant_devices"] == 1);
     wait_until("it is a problem", || hosts[0].shown().contains("have not complied with an order"));
+}
+
+#[test]
+fn a_late_order_follows_its_inverter_into_a_renumbered_fleet() {
+    let bench = chain_of(2);
+    bench.write("register.csv", &register(["A", "B"]));
+    bench.provision(1, "--links lan --register register.csv");
+    bench.write("register.csv", &register(["B", "A"]));
+    bench.succeed("provision case --hosts hosts --out new --register register.csv");
+    bench.exits("order cap bundles --kw 0 --device 0 --wait-s 1", 1);
+    bench.refuses("change case --bundles new --remove-device 1", "an order caps device 1");
 }

@@ -111,6 +111,23 @@ impl Scope {
             || self.devices.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
+    fn grow(&mut self, children: &BTreeMap<BusId, Vec<BusId>>) {
+        let Some(buses) = self.buses.as_mut().filter(|_| self.is_subtree) else { return };
+        let mut open = Vec::from_iter(buses.iter().copied());
+        while let Some(bus) = open.pop() {
+            open.extend(children.get(&bus).into_iter().flatten().filter(|&&child| buses.insert(child)));
+        }
+    }
+
+    /// It then covers the same of these `devices` with the shortest lists, and grows no further.
+    fn narrow_to(&mut self, devices: &[(BusId, &Device)]) {
+        let covered = devices.iter().filter(|(bus, device)| self.covers(*bus, device));
+        let (buses, ids): (BTreeSet<_>, BTreeSet<_>) = covered.map(|(bus, device)| (*bus, device.id)).unzip();
+        self.buses = self.buses.is_some().then_some(buses);
+        self.devices = self.devices.is_some().then_some(ids);
+        self.is_subtree = false;
+    }
+
     /// Each host is sent only its own part of the lists.
     fn join(&mut self, other: &Self) {
         if let Some((own, more)) = self.buses.as_mut().zip(other.buses.as_ref()) {
@@ -309,11 +326,25 @@ impl OrderBook {
 
     /// Adds to each subtree all that it feeds, given the `children` of each bus.
     pub fn grow_subtrees(&mut self, children: &BTreeMap<BusId, Vec<BusId>>) {
-        let subtrees = self.standing.values_mut().filter(|order| order.scope.is_subtree);
-        for buses in subtrees.filter_map(|order| order.scope.buses.as_mut()) {
-            let mut open = Vec::from_iter(buses.iter().copied());
-            while let Some(bus) = open.pop() {
-                open.extend(children.get(&bus).into_iter().flatten().filter(|&&child| buses.insert(child)));
+        self.standing.values_mut().for_each(|order| order.scope.grow(children));
+    }
+
+    /// Has each lifting that is new since `before` list just what its order covered of the shard's `devices`. That order
+    /// is as it stood then, or else as it was `told`.
+    pub fn narrow_liftings<'a>(
+        &mut self,
+        before: &Self,
+        told: impl IntoIterator<Item = (u64, &'a StandingOrder)>,
+        devices: &[(BusId, &Device)],
+        children: &BTreeMap<BusId, Vec<BusId>>,
+    ) {
+        for (number, order) in told.into_iter().filter(|&(number, _)| !before.is_lifted(number)) {
+            let Some(lifting) = self.lifted.get_mut(&number) else { continue };
+            let mut order = before.standing.get(&number).unwrap_or(order).clone();
+            if !order.scope.is_empty() {
+                order.scope.grow(children);
+                order.scope.narrow_to(devices);
+                *lifting = order.lifted();
             }
         }
     }

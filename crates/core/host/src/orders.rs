@@ -159,14 +159,30 @@ impl<T: Tap> Host<T> {
         self.devices.get_mut(&id).filter(is_too_low).map(|record| record.cap_mw = highest_mw).is_some()
     }
 
-    /// Replaces the book of the shard with this `home` by one that has grown from it, if it has.
-    fn amend_book(&mut self, home: HostId, mut book: OrderBook, now: Instant, out: &mut Vec<Output>) {
+    /// Replaces the book of the shard with this `home` by one that has grown from it by what it was `told`, if it has.
+    fn amend_book<'a>(
+        &mut self,
+        home: HostId,
+        mut book: OrderBook,
+        told: impl IntoIterator<Item = (u64, &'a StandingOrder)>,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        self.list_devices();
         let empty = OrderBook::default();
         let before = self.orders.books.get(&home).unwrap_or(&empty);
         if book == *before {
             return;
         }
-        book.grow_subtrees(&self.children());
+        let (children, own) =
+            (self.children(), self.orders.devices.values().filter(|(own, ..)| *own == home));
+        book.grow_subtrees(&children);
+        book.narrow_liftings(
+            before,
+            told,
+            &Vec::from_iter(own.map(|(_, bus, device)| (*bus, device))),
+            &children,
+        );
         let new_caps = book.caps_not_in(before);
         if let Some(shard) = self.shards.iter().position(|shard| shard.home == home) {
             self.doubt_hand_backs(shard, &new_caps, now, out);

@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use feederwide_grid::Names;
 use feederwide_model::{BusId, Device, DeviceId, Site};
 use feederwide_node::{DevicesConfig, files};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -22,12 +23,14 @@ pub struct Numbering {
 }
 
 /// The numbers that have left their devices or buses, or have gone to others.
-#[derive(Default, PartialEq)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Renumbered {
     /// By their names, and by their serial numbers in the register.
     pub devices: BTreeSet<DeviceId>,
     /// By their names.
     pub buses: BTreeSet<BusId>,
+    /// The new number of each of those devices that has a serial number of its own.
+    pub successors: BTreeMap<DeviceId, DeviceId>,
 }
 
 impl Renumbered {
@@ -38,8 +41,20 @@ impl Renumbered {
         let left = BTreeMap::from_iter(former.difference(&present).cloned());
         let moved = present.difference(former).filter_map(|(serial, is)| Some([*left.get(serial)?, *is]));
         let devices = devices.into_iter().map(DeviceId).chain(moved.flatten()).collect();
-        Ok(Self { devices, buses: buses.into_iter().map(BusId).collect() })
+        let (was, is) = (sole_owners(former), sole_owners(&present));
+        let pairs = was.into_iter().filter_map(|(serial, was)| was.zip(*is.get(serial)?));
+        let successors = pairs.filter(|(was, is)| was != is).collect();
+        Ok(Self { devices, buses: buses.into_iter().map(BusId).collect(), successors })
     }
+}
+
+/// The device of each serial number, unless several share it.
+fn sole_owners(serials: &Serials) -> BTreeMap<&str, Option<DeviceId>> {
+    let mut owners = BTreeMap::new();
+    for (serial, device) in serials {
+        owners.entry(serial.as_str()).and_modify(|owner| *owner = None).or_insert(Some(*device));
+    }
+    owners
 }
 
 /// Devices after their serial numbers, which two makers may both have given.

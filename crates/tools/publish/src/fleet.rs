@@ -125,6 +125,11 @@ impl Fleet {
         }
     }
 
+    /// Whether that is certain. An early release's roster lists only the batteries that have a capacity.
+    pub(crate) fn knows_kind_of(&self, device: DeviceId) -> bool {
+        !self.solar.is_empty() || !self.flex.is_empty() || self.batteries.contains(&device)
+    }
+
     /// The buses whose home is the host at `place`.
     pub fn own_buses(&self, place: usize) -> &BTreeSet<BusId> {
         &self.hosts[place].own_buses

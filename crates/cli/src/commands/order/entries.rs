@@ -23,7 +23,14 @@ pub struct Entries<'a> {
 impl<'a> Entries<'a> {
     pub fn new(book: &'a Book) -> Self {
         let user = ["SUDO_USER", "USER"].into_iter().find_map(|name| std::env::var(name).ok());
-        let known = or_warn(book.orders()).into_iter().map(|order| (order.number, order)).collect();
+        // These hold for no device, and can only be lifted.
+        let misnumbered = book.misnumbered().unwrap_or_default().into_iter();
+        let misnumbered = misnumbered.map(|number| Order { is_lifted: false, ..Order::lifting(number) });
+        let known = or_warn(book.orders())
+            .into_iter()
+            .chain(misnumbered)
+            .map(|order| (order.number, order))
+            .collect();
         Self { book, user: user.unwrap_or_default(), known, own: BTreeMap::new(), surveyed: None }
     }
 

@@ -121,8 +121,15 @@ pub fn run(command: &Command) -> Result<Exit> {
             "The case in {folder} is not what {host} runs, so this order may be for the wrong devices. Give it anew with the present case, and then lift this one."
         )?;
     }
+    let misnumbered = book.misnumbered().unwrap_or_default();
+    for number in &misnumbered {
+        say!(
+            "Order {number} of the former fleet is not delivered, since it names devices or buses that have other numbers here. Give it anew, and then lift that one."
+        )?;
+    }
+    let is_any_lost = matches!(command, Command::Status { .. }) && !misnumbered.is_empty();
     delivery.out.iter().try_for_each(|path| report::write(&fleet, &audit, path))?;
-    let is_done = audit.is_complete() && standing.broker_problem.is_none() && doubt.is_none();
+    let is_done = audit.is_complete() && standing.broker_problem.is_none() && doubt.is_none() && !is_any_lost;
     Ok(if is_done { Exit::Success } else { Exit::CheckFailed })
 }
 

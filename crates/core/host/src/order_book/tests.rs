@@ -226,3 +226,12 @@ fn in_every_history_of_three_books_a_device_ends_under_just_the_log_s_orders() {
     }
     assert!(seen.len() > 10_000, "{} states", seen.len());
 }
+
+#[test]
+#[should_panic(expected = "its hand-back is repeated")]
+fn known_issue_a_long_lifting_covers_its_whole_shard() {
+    let others = Scope { devices: Some((0..5).map(DeviceId).collect()), ..Scope::default() };
+    let book = book_of([(1, capping(0.0, others)), (1, lifting())]);
+    let caps = book.caps_not_in(&OrderBook::default());
+    assert!(!caps.iter().any(|cap| cap.covers(BusId(1), &INVERTER)), "its hand-back is repeated");
+}

@@ -63,7 +63,13 @@ impl<T: Tap> Host<T> {
             Ok(0)
         }));
         for (home, book) in books {
-            self.amend_book(home, book, now.instant, out);
+            self.amend_book(
+                home,
+                book,
+                orders.iter().map(|(number, order)| (*number, order)),
+                now.instant,
+                out,
+            );
         }
         self.orders.delivered.retain(|_, &mut (_, until)| time < until);
         for ((&(number, ref order), before), outcome) in orders.iter().zip(before).zip(&mut outcomes) {

@@ -99,9 +99,10 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) {
         let mut book = self.orders.books.get(&home).cloned().unwrap_or_default();
-        for other in others {
-            book.merge(&other, self.order_time(), self.failover.has_standbys());
+        let others = Vec::from_iter(others);
+        for other in &others {
+            book.merge(other, self.order_time(), self.failover.has_standbys());
         }
-        self.amend_book(home, book, now, out);
+        self.amend_book(home, book, others.iter().flat_map(OrderBook::entries), now, out);
     }
 }

@@ -169,10 +169,21 @@ impl Standing<'_> {
     /// The numbers of the `wanted` orders that each device must show. One that is switched out shows only caps.
     fn expected(&self, wanted: &[&Order]) -> BTreeMap<DeviceId, Vec<u64>> {
         let mut expected = BTreeMap::<_, Vec<_>>::new();
+        // Where the roster lacks a device's kind, a host that has taken the orders knows which of them bear on it.
+        let unknown_at =
+            |host: usize| self.hosts[host].devices.iter().filter(|&&it| !self.fleet.knows_kind_of(it));
+        let judges = (0..self.hosts.len())
+            .filter(|&host| unknown_at(host).next().is_some() && self.has_confirmed(host));
+        let left_to_hosts = BTreeSet::from_iter(judges.flat_map(unknown_at));
         for order in wanted {
+            let is_for_any_kind = order.action == Action::HandBack && order.kind.is_none();
+            let bears_on = |device: &DeviceId| {
+                is_for_any_kind
+                    || (!left_to_hosts.contains(device) && order.bears_on(self.fleet.kind_of(*device)))
+            };
             let unnamed = self.placed.keys().take_while(|_| order.devices.is_none());
             let is_covered = |device: &&DeviceId| match self.placed.get(device) {
-                Some(&bus) => order.names(bus, **device) && order.bears_on(self.fleet.kind_of(**device)),
+                Some(&bus) => order.names(bus, **device) && bears_on(device),
                 None => order.action != Action::HandBack,
             };
             let covered = order.devices.iter().flatten().chain(unnamed).filter(is_covered);

@@ -1,7 +1,10 @@
 //! The orders that have been given, as a log with a line for each giving and each lifting.
 
 use anyhow::{Context, Result};
+use feederwide_model::DeviceId;
+use feederwide_node::files;
 use feederwide_node::orders::Order;
+use feederwide_provision::Renumbered;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -22,12 +25,18 @@ struct Entry {
     unix_s: f64,
     user: String,
     order: Order,
+    /// It is in a former fleet's numbers, which mean other devices or buses in this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_misnumbered: bool,
 }
 
 const FILE: &str = "orders.jsonl";
 
 /// Beside it, a hard link to the log of the fleet that this one replaces, for as long as that may still take orders.
 const FORMER_FILE: &str = "former-orders.jsonl";
+
+/// Beside that, how the two fleets' numbers differ, if they do.
+const RENUMBERED_FILE: &str = "renumbered.json";
 
 impl Book {
     /// The one in `dir`, which need not exist yet.
@@ -53,9 +62,12 @@ impl Book {
 
     /// Begins a new fleet's in `dir` with all that this has. Returns whether it will also have all that this gets until
     /// that [leaves](Self::leave_former) it, which takes one file system.
-    pub fn pass_on(&self, dir: &Path) -> Result<bool> {
+    pub fn pass_on(&self, dir: &Path, renumbered: &Renumbered) -> Result<bool> {
         let new = Self::in_folder(dir);
-        new.append(|_| self.entries())?;
+        new.append(|_| Ok(self.entries()?.into_iter().map(|entry| entry.after(renumbered)).collect()))?;
+        if *renumbered != Renumbered::default() {
+            files::write_json(&dir.join(RENUMBERED_FILE), renumbered, files::PUBLIC)?;
+        }
         let is_begun = self.exists() || self.append(|_| Ok(Vec::new())).is_ok();
         Ok(is_begun && fs::hard_link(&self.path, dir.join(FORMER_FILE)).is_ok())
     }
@@ -117,26 +129,58 @@ impl Book {
 
     /// Every order: those that have not been lifted, and then the others, each by when it was entered.
     pub fn orders(&self) -> Result<Vec<Order>> {
-        let mut orders = Vec::from_iter(self.entries()?.into_iter().rev().map(|entry| entry.order));
+        let entries = self.entries()?.into_iter().filter(|entry| !entry.is_misnumbered);
+        let mut orders = Vec::from_iter(entries.rev().map(|entry| entry.order));
         orders.sort_by_key(|order| !order.is_lifted);
         let mut seen = BTreeSet::new();
         orders.retain(|order| seen.insert(order.number));
         orders.reverse();
         Ok(orders)
     }
+
+    /// The former fleet's orders in force that are not among those, since nothing tells which devices they mean in this one.
+    pub fn misnumbered(&self) -> Result<BTreeSet<u64>> {
+        let (unclear, clear): (Vec<_>, Vec<_>) =
+            self.entries()?.into_iter().partition(|entry| entry.is_misnumbered);
+        let in_force = unclear.iter().filter(|entry| entry.order.is_in_force(crate::now_unix_s()));
+        let mut numbers = BTreeSet::from_iter(in_force.map(|entry| entry.order.number));
+        clear.iter().for_each(|entry| _ = numbers.remove(&entry.order.number));
+        Ok(numbers)
+    }
 }
 
 impl Entry {
     fn new(order: &Order, user: &str) -> Self {
-        Self { unix_s: crate::now_unix_s(), user: user.into(), order: order.clone() }
+        Self { unix_s: crate::now_unix_s(), user: user.into(), order: order.clone(), is_misnumbered: false }
+    }
+
+    /// In the numbers of the next fleet.
+    fn after(mut self, Renumbered { devices, buses, successors }: &Renumbered) -> Self {
+        let is_lost = |id: &DeviceId| devices.contains(id) && !successors.contains_key(id);
+        let is_unclear = self.order.devices.iter().flatten().any(is_lost)
+            || self.order.buses.as_ref().is_some_and(|own| !own.is_disjoint(buses));
+        if is_unclear && self.order.is_lifted {
+            self.order = Order::lifting(self.order.number);
+        } else if is_unclear {
+            self.is_misnumbered = true;
+        } else if let Some(named) = &mut self.order.devices {
+            *named = named.iter().map(|id| *successors.get(id).unwrap_or(id)).collect();
+        }
+        self
     }
 }
 
 fn read(path: &Path) -> Result<Vec<Entry>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        read => Ok(entries_in(&read.with_context(|| path.display().to_string())?)),
+    let entries = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        read => entries_in(&read.with_context(|| path.display().to_string())?),
+    };
+    let numbers = path.with_file_name(RENUMBERED_FILE);
+    if !(path.ends_with(FORMER_FILE) && numbers.exists()) {
+        return Ok(entries);
     }
+    let renumbered: Renumbered = files::read_json(&numbers)?;
+    Ok(entries.into_iter().map(|entry| entry.after(&renumbered)).collect())
 }
 
 /// A line that a loss of power has torn was never confirmed, and is passed over.
@@ -174,11 +218,30 @@ mod tests {
     }
 
     #[test]
+    fn a_late_order_of_the_former_fleet_follows_its_device_or_is_held_back() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [former, new] = folders.each_ref().map(|folder| Book::in_folder(folder.path()));
+        let (devices, successors) = ([2, 3].map(DeviceId).into(), [(DeviceId(2), DeviceId(3))].into());
+        former
+            .pass_on(folders[1].path(), &Renumbered { devices, successors, ..Renumbered::default() })
+            .unwrap();
+        let of = |number, device| Order { devices: Some([DeviceId(device)].into()), ..order(number, false) };
+        (1..=3).for_each(|number| former.give(&mut of(number, number), "").unwrap());
+        for _ in 0..2 {
+            assert_eq!(new.orders().unwrap(), [of(1, 1), of(2, 3)]);
+            assert_eq!(new.misnumbered().unwrap(), BTreeSet::from([3]));
+            new.leave_former().unwrap();
+        }
+        new.lift(&[Order::lifting(3)], "").unwrap();
+        assert!(new.misnumbered().unwrap().is_empty());
+    }
+
+    #[test]
     fn a_new_fleet_s_log_follows_the_former_s_until_it_leaves_it() {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let [former, new] = folders.each_ref().map(|folder| Book::in_folder(folder.path()));
         former.give(&mut order(1, false), "").unwrap();
-        assert!(former.pass_on(folders[1].path()).unwrap());
+        assert!(former.pass_on(folders[1].path(), &Renumbered::default()).unwrap());
         former.lift(&[order(1, true)], "").unwrap();
         former.give(&mut order(2, false), "").unwrap();
         assert_eq!(new.orders().unwrap(), [order(2, false), order(1, true)]);

@@ -9,12 +9,16 @@ use serde_json::json;
 
 /// Hosts 0 and 1 each have the bus and the inverter of their number.
 fn fleet() -> Fleet {
+    fleet_with_solar(&[0, 1])
+}
+
+fn fleet_with_solar(solar: &[u64]) -> Fleet {
     let hosts = [0, 1].map(|it| {
         json!({"name": it.to_string(), "address": "", "number": it, "standbys": [], "own_buses": [it], "buses": [it], "trees": []})
     });
     let buses = [0, 1].map(|it| json!({"bus": it, "devices": [it], "is_source": true}));
     let (roster, folder) = (
-        json!({"hosts": hosts, "buses": buses, "unsupplied": [], "solar": [0, 1]}),
+        json!({"hosts": hosts, "buses": buses, "unsupplied": [], "solar": solar}),
         tempfile::tempdir().unwrap(),
     );
     std::fs::write(folder.path().join("roster.json"), roster.to_string()).unwrap();
@@ -81,5 +85,18 @@ fn a_device_must_show_every_order_that_covers_it() {
         standing.load(vec![cap(1, false), cap(2, false)], 0.0);
         standing.note_report(0, &standing.message(0), showing(shown));
         assert_eq!(Audit::new(&standing, Subject::Numbers(&[1, 2].into())).is_complete(), is_complete);
+    }
+}
+
+#[test]
+fn a_roster_without_kinds_leaves_it_to_a_host_which_devices_a_cap_bears_on() {
+    for (solar, is_complete) in [(&[][..], true), (&[0], false)] {
+        let fleet = fleet_with_solar(solar);
+        let mut standing = Standing::new(&fleet);
+        standing.load(vec![Order { devices: None, ..cap(1, false) }], 0.0);
+        standing.note_report(0, &standing.message(0), showing(vec![1]));
+        assert!(!Audit::new(&standing, Subject::All).is_complete());
+        standing.note_report(1, &standing.message(1), OrderReport::default());
+        assert_eq!(Audit::new(&standing, Subject::All).is_complete(), is_complete);
     }
 }

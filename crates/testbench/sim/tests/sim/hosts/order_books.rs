@@ -1,10 +1,10 @@
 //! No host loses an order or a lifting, and none takes a false one. Every check reads the devices' own registers.
 
-use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, is_within, order, watch};
+use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, give, is_within, order, watch};
 use super::switching::switched_out;
 use super::*;
 use feederwide_host::{Demand, Scope, StandingOrder};
-use feederwide_supervisor::Cap;
+use feederwide_supervisor::{Cap, Change, Request};
 use rand::{Rng, SeedableRng};
 
 fn five_hosts(has_standbys: bool) -> Fleet {
@@ -179,5 +179,44 @@ fn known_issue_a_host_without_any_neighbour_loses_its_orders_with_its_disk() {
     fleet.start(0);
     fleet.run_for(120);
     fleet.run_session(1);
+    assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
+}
+
+#[test]
+fn a_lifting_leaves_the_owners_setpoints_of_other_devices_alone() {
+    let mut fleet = Fleet::new(chains(&[8]), &Vec::from_iter(0..8), true);
+    let others = Vec::from_iter(0..7);
+    give(&mut fleet, 1, &order(&others, Demand::HandBack, FOR_GOOD));
+    fleet.run_for(60);
+    let reaches_last =
+        |&machine: &usize| fleet.machines[machine].config.buses.iter().any(|bus| bus.site.bus == BusId(7));
+    let drivers = Vec::from_iter((0..8).filter(reaches_last));
+    // No host hears of the second order before its lifting.
+    for (number, until) in [(2, FOR_GOOD), (2, LIFTED), (3, LIFTED)] {
+        for device in others.iter().copied().map(DeviceId) {
+            let holder = fleet.rig.ask_device(device, Request::Read).unwrap().unwrap().contents.holder;
+            let change = Change::Park(feederwide_model::Power { p: 0.001, q: 0.0 });
+            let until = fleet.now() + Duration::from_secs(1);
+            fleet.rig.ask_device(device, Request::Write { change, holder, until }).unwrap().unwrap();
+        }
+        let mut below = order(&[7], Demand::Cap(Cap { export_mw: Some(0.0), import_mw: None }), until);
+        below.scope.is_subtree = true;
+        drivers.iter().for_each(|&machine| fleet.rig.order(machine, number, &below));
+        watch(&mut fleet, 8, &others, 1.0, &format!("after order {number} until {until:?}"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cap is lost")]
+fn known_issue_a_host_without_standbys_loses_its_orders_with_its_disk_and_its_token() {
+    let mut fleet = five_hosts(false);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    fleet.kill(2);
+    fleet.wipe(2);
+    fleet.machines[2].config.own_key = feederwide_controller::Key([1; 32]);
+    fleet.start(2);
+    fleet.run_for(120);
+    fleet.run_session(2);
     assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
 }

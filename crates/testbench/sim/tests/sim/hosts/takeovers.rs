@@ -183,3 +183,27 @@ fn a_device_that_nobody_reaches_holds_up_no_drain() {
     fleet.run_for(15);
     assert!(fleet.rig.drain(2));
 }
+
+#[test]
+#[should_panic(expected = "it is still needed")]
+fn known_issue_a_device_that_has_just_died_holds_up_a_drain() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.machines[2].out_of_reach.insert(2);
+    fleet.rig.drain(2);
+    fleet.run_for(100);
+    assert!(fleet.rig.drain(2), "it is still needed");
+}
+
+#[test]
+#[should_panic(expected = "only it reaches a device")]
+fn known_issue_a_drain_counts_unreached_devices_and_does_not_compare_them() {
+    let mut fleet = Fleet::new(chains(&[6]), &[0, 1, 2, 2, 3, 4], true);
+    fleet.run_session(1);
+    for (number, machine) in fleet.machines.iter_mut().enumerate() {
+        machine.out_of_reach.insert(if number == 2 { 2 } else { 3 });
+    }
+    fleet.run_for(30);
+    fleet.rig.drain(2);
+    fleet.run_for(30);
+    assert!(!fleet.rig.drain(2), "only it reaches a device");
+}
