@@ -412,10 +412,3 @@ def test_a_relative_path_is_read_from_the_working_folder(circuit, monkeypatch):
     expected_kw = from_opendss(master).forecast.p_kw.sum()
     monkeypatch.chdir(master.parent)
     assert from_opendss(master.name).forecast.p_kw.sum() == expected_kw
-
-
-@pytest.mark.parametrize("vmaxpu, least_kw, most_kw", [(1.05, 195, 350), (1.2, 0, 0)])
-def test_the_source_knows_what_loads_that_change_their_law_can_add_to_its_flow(circuit, vmaxpu, least_kw, most_kw):
-    buses = from_opendss(circuit(f"{LOAD} vminpu=0.8 vmaxpu={vmaxpu}"), v_min_pu=0.9, v_max_pu=1.1).buses
-    source = buses[buses["parent"].isna()].iloc[0]
-    assert least_kw <= 3000 * source["v_max_pu"] * source.get("jump_i_pu", 0) <= most_kw

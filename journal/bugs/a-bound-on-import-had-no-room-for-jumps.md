@@ -6,8 +6,9 @@ Found by judging a run on real processes by OpenDSS.
 
 **Cause.** The import left room for a load's change of law only at voltages and ratings.
 
-**Fix.** It gives every bus the further current in `jump_i_pu`, and a bound keeps room for that. The column was there for rated lines, so bundles keep their format. A target has no side on which to keep room.
+**Attempt.** 867fe0b6 gave every bus the further current in `jump_i_pu`, and had each bound keep room for that. The room is for all loads at the end of the band at once, which took over a third of this bound.
+It came off both bounds and not off a target, so an import of 0 to 600 kW became a contradiction, and every session failed on a feeder that stays near 1 pu. That is worse than the bug, so it was undone.
 
-**Cost.** The room is for all loads at the end of the band at once, and above their peaks. With a band that ends 0.05 pu beyond their `Vmaxpu`, that took over a third of this bound. Loads whose law holds throughout the band take none.
+**Still open.** The room must follow from the voltages that a session proves, and not from the band.
 
-**Tests.** `physics::a_bound_on_import_keeps_room_for_loads_that_jump` and `test_the_source_knows_what_loads_that_change_their_law_can_add_to_its_flow`.
+**Test.** `physics::known_issue_a_bound_on_import_keeps_no_room_for_loads_that_jump`.

@@ -11,3 +11,5 @@ Found by tests of the tools on real processes.
 **Cost.** None.
 
 **Test.** `a_latest_table_that_is_stamped_ahead_serves_from_when_it_came_or_is_named`.
+
+The first fix let such a table serve a second time once its stamp had come, over a newer post. It now keeps the time from which it has served.

@@ -6,6 +6,6 @@ Found by trying the operator's commands on real processes.
 
 **Cause.** Hosts that did not answer were dropped from the count, and a group misses a member only after 3 s.
 
-**Fix.** The status names the members of a host's groups, and each must answer. So `drain` now needs access to all of them.
+**Fix.** The status names the members of a host's groups, and each must answer. So `drain` now needs access to all of them. The first fix did not ask hosts whose buses are all switched out, and so took them to be down.
 
-**Test.** `a_silent_host_counts_only_if_it_is_of_the_same_groups`.
+**Test.** `a_member_that_does_not_answer_counts_as_down` and `a_running_host_whose_buses_are_all_switched_out_does_not_hold_up_a_drain`.

@@ -46,7 +46,7 @@ impl FleetAccess {
         self.with_route(Fleet::read_with_idle_hosts(&self.roster)?, false)
     }
 
-    /// The same for the history, which each of those is asked for directly.
+    /// The same for the history or a drain, about which each of those is asked directly.
     pub fn open_whole(&self) -> Result<(Fleet, Route)> {
         self.with_route(Fleet::read_with_idle_hosts(&self.roster)?, true)
     }

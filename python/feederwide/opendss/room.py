@@ -80,21 +80,6 @@ def record_sizes(case, customers, drawn):
     allowed = 1 + (CURRENT_HEADROOM if "jump_i_pu" in buses else (buses["jump_headroom"] + NEGLIGIBLE_PU / widest).min())
     sizes = pd.DataFrame({"jump_kva": kva_at_buses(jumps_of(customers, drawn)), "jump_of_kva": peaks_of(case.forecast, customers)})
     case.buses = buses.join(sizes.dropna().assign(jump_allowed=allowed).round(6), on="bus")
-    if (further := allowed * real_currents(buses, jumps_of(customers, drawn))).any():
-        case.buses["jump_i_pu"] = buses.get("jump_i_pu", further).fillna(further).round(9)
-        case.buses = case.buses.fillna(dict.fromkeys(["jump_headroom", "jump_down_pu", "jump_up_pu"], 0))
-
-
-def real_currents(buses, jumps):
-    """What the real power of the jumps at and beyond each bus adds to the current of a phase. A bound on a flow keeps room for that."""
-    bands = buses.set_index("bus")
-    gaps = [OUTWARDS[jump.end] * (jump.edge - bands.at[jump.bus, LIMITS[jump.end]]) for jump in jumps.itertuples()]
-    jumps = jumps[np.array(gaps) < 0]
-    kw = jumps.assign(kw=abs(jumps["further"].to_numpy().real)).groupby(["bus", "end"])["kw"].sum().groupby("bus").max()
-    beyond = defaultdict(float, kw.items())
-    for bus, parent in buses[["bus", "parent"]].dropna().sort_values("bus", ascending=False).to_numpy():  # parents are numbered first
-        beyond[parent] += beyond[bus]
-    return MARGIN * buses["bus"].map(beyond) / 1000 / buses["v_max_pu"] / buses["phases"].astype(str).str.len()
 
 
 def peaks_of(forecast, customers):

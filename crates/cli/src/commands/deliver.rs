@@ -3,8 +3,6 @@
 use crate::exit::{Exit, blame_bundle};
 use anyhow::Result;
 use feederwide_provision::delivery::{Attempt, Delivery, Patience};
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -41,8 +39,6 @@ impl Options {
     pub fn deliver(&self, bundles: &Path) -> Result<Exit> {
         let until = Instant::now() + Duration::from_secs(self.wait_s.into());
         let patience = Patience { until, login: LOGIN_TIME, pause: RETRY_AFTER };
-        // The logins have process groups of their own, which the terminal's signals do not reach.
-        let mut signals = Signals::new([SIGINT, SIGTERM])?;
         let mut delivery = Delivery::new(bundles, &self.login, patience);
 
         while let Some(news) = delivery.advance().map_err(blame_bundle)? {
@@ -53,10 +49,6 @@ impl Options {
                     Attempt::Failed(why) => say!("  {name} has not taken its bundle yet: {why}")?,
                 }
             }
-            anyhow::ensure!(
-                signals.pending().count() == 0,
-                "interrupted. To go on, run `feederwide deliver`"
-            );
             std::thread::sleep(LOOK_EVERY);
         }
         let lacking = Vec::from_iter(delivery.lacking()).join(" ");

@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
-    let (fleet, route) = hosts.open(true).map_err(bad_input)?;
+    let (fleet, route) = hosts.open_whole().map_err(bad_input)?;
     let place =
         fleet.names().position(|name| name == host).with_context(|| format!("the roster has no host {host}"));
     let client = [route.clients[place.map_err(bad_input)?].clone()];
@@ -51,10 +51,16 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
         std::thread::sleep(Duration::from_millis(500));
     }
     let status = ask_all(client, |own| async move { own.status().await })?.remove(0).context(host.clone())?;
-    let others = route.clients.iter().zip(fleet.names()).filter(|(_, name)| name != host);
-    let others =
-        ask_all(others.map(|(other, _)| other.clone()), |other| async move { other.status().await })?;
-    if let Some(objection) = objection(&status, &Vec::from_iter(others.into_iter().map(Result::ok))) {
+    // An older release does not name the members of its groups.
+    let places = status
+        .group_hosts
+        .as_ref()
+        .map(|hosts| Vec::from_iter(hosts.iter().flat_map(|&it| fleet.place_of(it))));
+    let others = fleet.names().enumerate().filter(|(_, name)| name != host).map(|(place, _)| place);
+    let members = others.filter(|place| places.as_ref().is_none_or(|places| places.contains(place)));
+    let members =
+        ask_all(members.map(|place| route.clients[place].clone()), |it| async move { it.status().await })?;
+    if let Some(objection) = objection(&status, &Vec::from_iter(members.into_iter().map(Result::ok))) {
         say!("{host} runs no bus, but do not stop it: {objection}.")?;
         return Ok(Exit::CheckFailed);
     }
@@ -62,32 +68,24 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
     Ok(Exit::Success)
 }
 
-/// Why a host that runs no bus is still needed, by its `own` status and by those of all the `others` that have answered.
-fn objection(own: &NodeStatus, others: &[Option<NodeStatus>]) -> Option<String> {
+/// Why a host that runs no bus is still needed, by its `own` status and by any answers of its groups' other `members`.
+fn objection(own: &NodeStatus, members: &[Option<NodeStatus>]) -> Option<String> {
     let failover = own.failover.as_ref()?;
-    let heard = || others.iter().flatten().filter_map(|other| Some((other.drain, other.failover.as_ref()?)));
-    let groups = BTreeSet::from_iter(failover.shards.iter().map(|shard| shard.home));
-    let members =
-        || heard().filter(|(_, other)| other.shards.iter().any(|shard| groups.contains(&shard.home)));
-    // A host that has only just stopped is not yet missed by its groups. An older release does not name their members.
-    let silent = match &own.group_hosts {
-        Some(hosts) => hosts.iter().filter(|&&host| !members().any(|(_, other)| other.host == host)).count(),
-        None => others.len() - heard().count(),
-    };
-    // A host that has been drained may be stopped at any moment.
-    let absent = members().filter(|(drain, other)| {
-        *drain != DrainState::InService || failover.hosts_down.contains(&other.host)
-    });
-    if let count @ 1.. = silent + absent.count() {
+    // A host that has only just stopped is not yet missed by its groups, and one that is drained may stop at any moment.
+    let absent = members.iter().filter(|it| it.as_ref().is_none_or(|it| it.drain != DrainState::InService));
+    if let count @ 1.. = absent.count().max(failover.hosts_down.len()) {
         return Some(format!(
             "{count} other hosts of its groups are down or drained, or do not answer, so it may cost those their majority"
         ));
     }
-    // Only those that can run a shard hear its whole group, and know which seats count.
+    // Only those that can run a shard hear its whole group, and know which seats count. They show none that has no supply.
     let is_needed = |home: &&HostId| {
-        let views = members().flat_map(|(_, other)| &other.shards).filter(|shard| shard.home == **home);
-        views.filter_map(|shard| shard.spare_members.or(shard.failures_tolerated)).min().unwrap_or(0) == 0
+        let views = members.iter().flatten().flat_map(|it| &it.failover).flat_map(|it| &it.shards);
+        views
+            .filter(|shard| shard.home == **home)
+            .any(|shard| shard.spare_members.or(shard.failures_tolerated) == Some(0))
     };
+    let groups = BTreeSet::from_iter(failover.shards.iter().map(|shard| shard.home));
     groups.iter().find(is_needed).map(|home| {
         format!("the group of host {home} bears no failure, for a vacant seat or hosts that do not hear each other")
     })
@@ -103,17 +101,12 @@ mod tests {
         let shard = json!({ "home": 0, "role": "standby", "holder": 1, "failures_tolerated": 0, "spare_members": spare_members });
         let failover =
             json!({ "host": host, "shards": [shard], "hosts_down": [], "takeovers": 0, "rejected": 0 });
-        let group_hosts = Some((0..3).filter(|&other| other != host).map(HostId).collect());
-        NodeStatus {
-            failover: serde_json::from_value(failover).unwrap(),
-            group_hosts,
-            ..NodeStatus::default()
-        }
+        NodeStatus { failover: serde_json::from_value(failover).unwrap(), ..NodeStatus::default() }
     }
 
     #[test]
-    fn a_silent_host_counts_only_if_it_is_of_the_same_groups() {
-        assert_eq!(objection(&member(0, 1), &[Some(member(1, 1)), Some(member(2, 1)), None]), None);
+    fn a_member_that_does_not_answer_counts_as_down() {
+        assert_eq!(objection(&member(0, 1), &[Some(member(1, 1)), Some(member(2, 1))]), None);
         assert!(objection(&member(0, 1), &[Some(member(1, 1)), None]).unwrap().contains("do not answer"));
     }
 

@@ -159,3 +159,17 @@ fn a_drain_and_its_end_are_synced_off_the_event_loop() {
         assert!(!trace.lines().any(|line| line.starts_with(&format!("{} ", host.pid()))), "{trace}");
     }
 }
+
+#[test]
+fn a_running_host_whose_buses_are_all_switched_out_does_not_hold_up_a_drain() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"; 4].into_iter());
+    bench.write(
+        "case/switches.csv",
+        "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,0,1,true,0.004,0.004,\n",
+    );
+    let hosts = bench.provision_buses(&["0", "1", "2", "3", "4"].map(String::from), "--links lan --failover");
+    bench.succeed("change case --bundles bundles --open 1");
+    start_all(&hosts);
+    assert_says(&bench.succeed(&format!("drain bundles {}", hosts[0].name())), "may be stopped");
+}

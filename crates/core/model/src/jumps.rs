@@ -4,7 +4,7 @@
 //! shares a line with them. No bus can tell how heavy the others are, so a forecast says that in its
 //! [`jump_factor`](Forecast::jump_factor), and each bus then keeps further from its limits in that session.
 
-use crate::{Connection, FlowLimit, Forecast, PhaseLoad, Site, tolerance};
+use crate::{Connection, Forecast, PhaseLoad, Site, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// What the jumps of loads mean to one bus.
@@ -96,14 +96,6 @@ impl Site {
             Some(_) => self.narrowed(jump_factor).map(drop),
             None => Ok(()),
         }
-    }
-
-    /// A `limit` on the real power that arrives, with its bounds lowered by what jumps can add to that in such a session.
-    pub fn flow_limit_for_jumps(&self, limit: FlowLimit, jump_factor: Option<f64>) -> FlowLimit {
-        let current_pu =
-            self.jumps.as_ref().map_or(0.0, |jumps| jumps.current_pu) * jump_factor.unwrap_or(1.0);
-        let phases = self.wiring.as_ref().map_or(1, |wiring| wiring.phases.count());
-        limit.narrowed([phases as f64 * self.v_max_pu * current_pu; 2])
     }
 
     /// The same with the limits of a session that has this `jump_factor`.

@@ -50,6 +50,8 @@ pub(crate) struct StepRecord {
     pub unfinished: Option<(Session, Position)>,
     /// Where it was last found, if it was then under remote control. Only an order moves it from there.
     pub parked_at: Option<Position>,
+    /// Whether it has since shown a position outside its range, so that it may be at either.
+    pub has_leapt: bool,
     /// The order in force, once it has been met. A restarted controller repeats it, which must not undo a move by hand.
     pub met: Option<(Session, Position)>,
 }
@@ -70,7 +72,7 @@ tagged! {
 
     enum Service { 0 Running, 1 Asleep, 2 Out, 3 Unclear } else Self::Unclear;
 
-    struct StepRecord { 0 doubted_at, 1 open, 2 is_accepted, 3 unseen, 4 taken_back, 5 unfinished, 6 parked_at, 7 met };
+    struct StepRecord { 0 doubted_at, 1 open, 2 is_accepted, 3 unseen, 4 taken_back, 5 unfinished, 6 parked_at, 7 met, 8 has_leapt };
 
     struct Move { 0 session, 1 from, 2 to };
 }

@@ -59,6 +59,8 @@ pub(crate) struct StepperVisits {
     resting_at: Option<Position>,
     /// See [`StepRecord::parked_at`].
     parked_at: Option<Position>,
+    /// See [`StepRecord::has_leapt`].
+    has_leapt: bool,
     stuck_until: Instant,
     /// The steps that have not shown since it was last seen to move.
     misses: u8,
@@ -124,6 +126,7 @@ impl StepperVisits {
             unrecorded_travel: stepper.travel().unwrap_or_default(),
             resting_at: None,
             parked_at: None,
+            has_leapt: false,
             stuck_until: now,
             misses: 0,
             doubted_at: None,
@@ -152,9 +155,10 @@ impl StepperVisits {
             unfinished,
             parked_at,
             met,
+            has_leapt,
         }) = record.steps
         {
-            (self.parked_at, self.met) = (parked_at, met);
+            (self.parked_at, self.met, self.has_leapt) = (parked_at, met, has_leapt);
             let reply = if is_accepted { Reply::Accepted } else { Reply::Lost };
             let travel = self.stepper.travel().or((!is_accepted).then_some(USUAL_TRAVEL)).unwrap_or_default();
             self.step = open.map(|open| Step::new(open, now + self.timing.write_delay + travel, reply));
@@ -183,6 +187,7 @@ impl StepperVisits {
             doubted_at: self.doubted_at,
             parked_at: self.parked_at,
             met: self.met,
+            has_leapt: self.has_leapt,
             open: intent.or(self.step.map(Step::moves)),
             is_accepted: self.step.is_some_and(|step| step.reply != Reply::Lost),
             unseen: unseen_left,
@@ -250,7 +255,8 @@ impl StepperVisits {
                          indicator, or confirm the position by switching it to local control for a minute",
                         reading.contents.position
                     );
-                    self.lose_sight(DeviceCondition::OutOfReach, problem, since, turn);
+                    self.has_leapt = true;
+                    self.lose_sight(problem, since, turn);
                 }
                 Ok(reading) => {
                     self.take_reading(&reading, since, is_alone(since), turn);
@@ -265,7 +271,7 @@ impl StepperVisits {
                         | Cause::Stranger(problem)
                         | Cause::Unready { problem, .. },
                     ..
-                }) => self.lose_sight(self.condition_when_silent(), problem, since, turn),
+                }) => self.lose_sight(problem, since, turn),
             }
         }
         let is_unblocked = self.awaits_lease && self.permit.allows_change(terms, now);
@@ -295,12 +301,12 @@ impl StepperVisits {
     }
 
     /// A request that was made at `asked` has not shown where it stands.
-    fn lose_sight(&mut self, condition: DeviceCondition, problem: String, asked: Instant, turn: &mut Turn) {
+    fn lose_sight(&mut self, problem: String, asked: Instant, turn: &mut Turn) {
         self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= asked);
         self.permit.lost();
         (self.read_due, self.awaits_lease) = (turn.now + DeviceTiming::RETRY_AFTER, false);
         self.reporter.status.position = None;
-        self.report(condition, Some(problem), turn);
+        self.report(self.condition_when_silent(), Some(problem), turn);
     }
 
     /// A case may allow less than the equipment has. But only local control or a step of its own takes it beyond that.
@@ -313,7 +319,7 @@ impl StepperVisits {
 
     /// One that is not known to be under remote control may be moving unseen.
     fn condition_when_silent(&self) -> DeviceCondition {
-        let known = self.parked_at.and_then(|at| match self.step {
+        let known = self.parked_at.filter(|_| !self.has_leapt).and_then(|at| match self.step {
             Some(Step { reply: Reply::Lost, .. }) => None,
             Some(Step { reply: Reply::Accepted, to, .. }) if self.doubted_at.is_none() => Some(to),
             _ => Some(at),
@@ -372,7 +378,7 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
-        self.parked_at = (!reading.is_local).then_some(at);
+        (self.parked_at, self.has_leapt) = ((!reading.is_local).then_some(at), false);
         if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
             self.end_step(step, at, now);
         }

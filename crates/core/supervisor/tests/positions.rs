@@ -117,7 +117,10 @@ fn a_leap_out_of_the_range_is_believed_only_under_local_control() {
     site.wait();
     site.position = -5;
     assert_eq!(site.wait(), Some(DeviceCondition::OutOfReach));
-    site.is_local = true;
+    site.restart();
+    site.is_silent = true;
+    assert_eq!(site.wait(), Some(DeviceCondition::OutOfReach));
+    (site.is_local, site.is_silent) = (true, false);
     assert_eq!(site.wait(), Some(DeviceCondition::Fixed(-5)));
     site.is_local = false;
     assert_eq!(site.wait(), Some(DeviceCondition::Movable(-5)));

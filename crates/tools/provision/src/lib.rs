@@ -46,7 +46,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
+use feederwide_model::{BusId, Connection, DeviceId, Fingerprint, Forecast, HostId, Policy, Session, Site};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, FlowRow, HttpConfig, LinksConfig,
     NodeConfig, Row, Submission,
@@ -57,6 +57,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
 pub const FORECASTS_FILE: &str = "forecasts.jsonl";
@@ -106,6 +107,8 @@ pub struct Division<'a> {
     past: Past,
     /// The devices whose numbers, if the case still has them, stand for other equipment than before.
     replaced: BTreeSet<DeviceId>,
+    /// By bus index, for unbalanced buses: the first session with a load there, and its connection.
+    first_loads: OnceLock<BTreeMap<usize, (Session, Connection)>>,
     occasion: Occasion,
 }
 
@@ -135,6 +138,7 @@ impl<'a> Division<'a> {
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
             past: Past::default(),
             replaced: BTreeSet::new(),
+            first_loads: OnceLock::new(),
             occasion: Occasion::real(),
         })
     }
@@ -236,12 +240,14 @@ impl<'a> Division<'a> {
     ) -> Submission {
         let (mut covered, mut rows, mut jump_factor, mut jump_ratio) = (Vec::new(), Vec::new(), None, None);
         let mut flow_limits = Vec::new();
-        for (site, forecast) in buses.iter().filter_map(|&bus| Some((&self.case.sites()[bus], at(bus)?))) {
+        for (bus, forecast) in buses.iter().filter_map(|&bus| Some((bus, at(bus)?))) {
+            let site = &self.case.sites()[bus];
             covered.push(site.bus);
             jump_factor = forecast.jump_factor;
             let ratio = jump_factor.and(site.peaks()).map(|peaks| peaks.ratio(&forecast.phase_loads));
             jump_ratio = ratio.into_iter().chain(jump_ratio).reduce(f64::max);
             rows.extend(Row::all_of(site, &forecast));
+            rows.extend(self.row_without_load(bus, session).filter(|_| forecast.phase_loads.is_empty()));
             flow_limits.extend(FlowRow::of(site.bus, &forecast));
         }
         Submission {
@@ -254,6 +260,29 @@ impl<'a> Division<'a> {
             flow_limits,
             ..Submission::default()
         }
+    }
+
+    /// A case may leave out a load that has ended, but a node takes one away only for a row with 0.
+    fn row_without_load(&self, bus: usize, session: Session) -> Option<Row> {
+        let first_loads = self.first_loads.get_or_init(|| {
+            let mut first = BTreeMap::new();
+            for session in self.case.sessions() {
+                for (&bus, parts) in &self.case.conditions(session).phase_loads {
+                    parts
+                        .iter()
+                        .take(1)
+                        .for_each(|part| _ = first.entry(bus).or_insert((session, part.connection)));
+                }
+            }
+            first
+        });
+        let &(_, connection) = first_loads.get(&bus).filter(|(first, _)| *first < session)?;
+        Some(Row {
+            bus: self.case.sites()[bus].bus,
+            connection: Some(connection),
+            q_kvar: Some(0.0),
+            ..Row::default()
+        })
     }
 
     /// The devices with a capacity at these buses.

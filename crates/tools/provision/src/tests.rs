@@ -514,3 +514,28 @@ fn bundles_from_a_backup_use_no_revision_again() {
     });
     assert!(second.0 > first.0 && second.1 > first.1, "the second change has a higher revision");
 }
+
+#[test]
+fn a_load_that_a_case_leaves_out_later_gets_a_row_with_zero() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, text) in [
+        (
+            "buses",
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,1,,,,1,1,0\n1,0,1,0.1,0.1,,0.9,1.1,",
+        ),
+        (
+            "devices",
+            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,solar,5,,0,1,1",
+        ),
+        ("sessions", "session,energy_price,loss_price\n1,70,50\n2,70,50"),
+        (
+            "forecast",
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,1,9,0,,\n1,1,0,1,0,,0,0\n2,1,0,1,0,,0,0",
+        ),
+    ] {
+        fs::write(dir.path().join(format!("{name}.csv")), text).unwrap();
+    }
+    let case = Case::read(dir.path()).unwrap();
+    let second = Division::new(&case, Host::on_loopback(1, 0, 1)).unwrap().submission(Session(2), &[0, 1]);
+    second.check_loads(&[BusId(1)].into()).unwrap();
+}

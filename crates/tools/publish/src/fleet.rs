@@ -78,7 +78,8 @@ impl Fleet {
         if is_unsupplied { Outcome::Unsupplied } else { Outcome::Unanswered }
     }
 
-    pub(crate) fn place_of(&self, host: HostId) -> Option<usize> {
+    /// The place of a host among the [`names`](Self::names).
+    pub fn place_of(&self, host: HostId) -> Option<usize> {
         self.places.get(&host).copied()
     }
 

@@ -173,9 +173,17 @@ impl<'a> Tables<'a> {
             tables.extend(found.into_iter().flat_map(|table| table.map_err(|error| problem = Some(error))));
         }
         let former = self.former_latest();
+        let copy = Stored::at(former.clone(), None).ok();
+        // It was written before it came, whatever its writer's clock says. The copy shows that it has served from then.
+        for latest in tables.iter_mut().filter(|table| table.is_latest()) {
+            let came_s =
+                latest.named_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed();
+            if is_wanted(came_s) || copy.as_ref().is_some_and(|copy| copy.from_s == came_s) {
+                latest.from_s = latest.from_s.min(came_s);
+            }
+        }
         let latest_s = tables.iter().find(|table| table.is_latest()).map(|table| table.from_s);
         if let Some(latest_s) = latest_s.or(problem.as_ref().map(|_| i64::MAX)) {
-            let copy = Stored::at(former.clone(), None).ok();
             tables.extend(copy.map(|copy| Stored { from_s: copy.from_s.min(latest_s), ..copy }));
         }
         tables.retain(|table| is_wanted(table.from_s));
@@ -258,14 +266,6 @@ fn tables_in(folder: &Path, is_wanted: impl Fn(i64) -> bool) -> Result<Vec<Resul
         };
         match Stored::at(path.clone(), from_s) {
             Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => None,
-            Ok(mut latest) if from_s.is_none() => {
-                // It was written before it came, whatever its writer's clock says.
-                let came_s = latest.named_at.duration_since(UNIX_EPOCH).ok()?.as_secs().cast_signed();
-                if came_s < latest.from_s && is_wanted(came_s) {
-                    latest.from_s = came_s;
-                }
-                Some(Ok(latest))
-            }
             table => Some(table.with_context(|| path.display().to_string())),
         }
     };

@@ -5,11 +5,10 @@ use crate::Host;
 use anyhow::{Context, Result};
 use feederwide_node::parcel::Parcel;
 use feederwide_node::{Endpoint, files};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{File, TryLockError};
 use std::io::{Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
@@ -67,7 +66,7 @@ impl Login {
         input.write_all(&serde_json::to_vec(parcel)?)?;
         input.rewind()?;
         let mut shell = Command::new("sh");
-        shell.args(["-c", command]).process_group(0);
+        shell.args(["-c", command]);
         shell.env("HOST", host.address.parse::<Endpoint>()?.bare_host()).env("NAME", &host.name);
         let shell = shell.stdin(input).stdout(Stdio::null()).stderr(errors.try_clone()?).spawn()?;
         Ok(Self { began: Instant::now(), digest: parcel.digest(), shell, errors, _turn: turn })
@@ -94,7 +93,23 @@ impl Drop for Login {
     /// It does not wait for the end, since a process that hangs in a disk outlasts any signal.
     fn drop(&mut self) {
         if matches!(self.shell.try_wait(), Ok(None)) {
-            let _ = kill_process_group(Pid::from_child(&self.shell), Signal::KILL);
+            kill_with_descendants(Pid::from_child(&self.shell));
         }
     }
+}
+
+/// A login has no process group of its own, since the terminal must be able to prompt for it and to end it.
+fn kill_with_descendants(process: Pid) {
+    // It then starts no more, and its children's numbers cannot pass to other processes.
+    let _ = kill_process(process, Signal::STOP);
+    let as_parent = format!("\nPPid:\t{}\n", process.as_raw_pid());
+    for entry in std::fs::read_dir("/proc").into_iter().flatten().flatten() {
+        if let Some(other) = entry.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?))
+            && std::fs::read_to_string(entry.path().join("status"))
+                .is_ok_and(|status| status.contains(&as_parent))
+        {
+            kill_with_descendants(other);
+        }
+    }
+    let _ = kill_process(process, Signal::KILL);
 }

@@ -117,3 +117,10 @@ fn a_login_that_hangs_holds_up_no_other_host_and_is_ended_with_all_that_it_has_s
     assert_eq!(finish(&mut delivery), ["n0"]);
     fleet.run("flock --timeout 100 held true");
 }
+
+#[test]
+fn a_login_stays_in_the_process_group_that_the_terminal_reaches() {
+    let fleet = Fleet::new();
+    assert_eq!(finish(&mut fleet.begin(&fleet.script("cat /proc/$$/status > $NAME"), 100)), [""; 0]);
+    assert!(fleet.has("n0", &format!("NSpgid:\t{}\n", rustix::process::getpgrp().as_raw_pid())));
+}

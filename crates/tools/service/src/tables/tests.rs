@@ -104,6 +104,9 @@ fn a_latest_table_that_is_stamped_ahead_serves_from_when_it_came_or_is_named() {
         let came_s = file.metadata().unwrap().ctime();
         assert_eq!(tables.serving_at(came_s), "good");
         assert!(tables.due_at(came_s - 360).problem.unwrap().to_string().contains("check the clocks"));
+        tables.keep_latest(&tables.due_at(came_s).tables[0], b"good").unwrap();
+        tables.post("newer", None, came_s + 3500, 0).unwrap();
+        assert_eq!(tables.serving_at(came_s + 3700), "newer");
     });
 }
 
