@@ -59,3 +59,9 @@ A supervisor's `Terms` were begun in one file, and changed in three more. One fu
 
 While a standby is unheard, a holder must assume that it renews a lost device for 500 s. A stall of 2.5 s copied that time into the device's own timer, where it stayed after the standby was heard. So a tree stayed under local control for 542 s.
 A stall now puts the former holders' last write off by no more than its own length (`a_stall_puts_off_the_wait...`). Adding the length alone would be wrong the other way: after a pause of an hour, a new lease would be followed by another hour.
+
+## Harmful facts and displaced settings
+
+What a device did without a setpoint, and whether its timer works, lay outside the record. Silence or a restart reset both to the harmless value. They have tags of their own, which 0.3.0 passes over and drops.
+The SunSpec driver keeps its knowledge in the record's `memo`, which a 0.3.0 standby does keep. A test tries every history of three steps, with silence or a restart after each.
+The supervisors that only cap, or release a bus that is switched out, still save nothing.

@@ -12,7 +12,7 @@ pub struct DeviceFacts {
     pub cap_mw: Option<f64>,
     /// Its limits when it last answered, which may have passed since.
     pub limits: Capability,
-    /// The least and the most that it has been measured to inject while it would not obey, or else what it now injects without a setpoint.
+    /// The least and the most that it has been measured to inject while it would not obey, or was without a setpoint.
     pub seen: Option<[Power; 2]>,
     /// Whether a curve that is not the node's sets its reactive power while it has no setpoint.
     pub has_foreign_curve: bool,

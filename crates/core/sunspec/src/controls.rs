@@ -38,6 +38,8 @@ pub(crate) struct Controls {
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
+    /// The switch of a foreign limit that those put back.
+    pub restored_switch: Option<Register>,
     pub spares: Spares,
     pub rivals: Rivals,
     pub capability: Capability,
@@ -234,7 +236,7 @@ impl Controls {
             Change::Bridge(bridge) => self.bridge(writer, bridge).await,
             Change::Fallback => {
                 self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await?;
-                writer.ensure_all(&self.leftovers).await?;
+                self.undo_leftovers(writer).await?;
                 writer.ensure_all(&self.rivals.switches).await?;
                 self.fallback_curve(writer).await
             }
@@ -294,6 +296,13 @@ impl Controls {
             self.real.enable(writer).await?;
         }
         Ok(())
+    }
+
+    async fn undo_leftovers(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        writer.ensure_all(&self.leftovers).await?;
+        // Only a write of its switch ends the timer that the driver has started.
+        let Some(switch) = self.restored_switch else { return Ok(()) };
+        writer.set(switch, ENABLED).await
     }
 
     /// Those of real and of reactive power.
@@ -371,7 +380,7 @@ impl Controls {
             control.prepare(writer, control.counts_within(ceiling_mw.unwrap_or(f64::MAX))).await?;
             control.enable(writer).await?;
         }
-        writer.ensure_all(&self.leftovers).await
+        self.undo_leftovers(writer).await
     }
 
     async fn adjust(&self, writer: &mut Writer<'_>, mw: f64) -> Result<(), Fault> {
@@ -406,7 +415,7 @@ impl Controls {
             writer.set(self.real.enable, DISABLED).await?;
             self.real.enable(writer).await?;
         }
-        writer.ensure_all(&self.leftovers).await
+        self.undo_leftovers(writer).await
     }
 
     /// A limit that keeps the fallback cap is always on, and its timer is restarted before it gets a value. An order's value

@@ -132,6 +132,7 @@ async fn controls_704(
         cap_problem,
         spares: Spares { are_borrowed: !leftovers.is_empty(), ..spares },
         leftovers,
+        restored_switch: None,
         rivals: Rivals::default(),
         capability,
         cone: older.cone,
@@ -185,6 +186,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         cap_problem,
         leftovers: Vec::new(),
         spares: Spares { rating_mw: device.most_p(), ..Spares::default() },
+        restored_switch: None,
         rivals: Rivals::default(),
         capability,
         cone: older.cone,
@@ -197,7 +199,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     })
 }
 
-/// What undoes a cap that the case no longer has. Only this driver leaves a limit that has a timer, and reverts to being on.
+/// What undoes a cap that the case no longer has. Such a limit has a timer, and reverts to being on. The memo may know better.
 fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
     let is_ours = model.w_max_lim_pct_ena_rvrt.is_some_and(|after| i32::from(after.to_repr()) == ENABLED)
         && model.w_max_lim_pct_rvrt_tms.is_some_and(|timer_s| timer_s > 0);

@@ -17,6 +17,7 @@
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `ratings`, `older` | the limits that a device publishes |
+//! | `memo` | what outlasts the driver: the models that a device had, and the settings that it has displaced |
 //! | `rivals` | functions that may override a setpoint |
 //! | `quirks` | how one device departs from the standard |
 //! | `quantity` | a number with its scale factor |
@@ -36,6 +37,7 @@ mod fault;
 mod functions;
 mod line;
 mod measuring;
+mod memo;
 mod meter;
 mod models;
 mod older;

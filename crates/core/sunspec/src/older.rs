@@ -144,7 +144,7 @@ pub(crate) struct OlderLimit {
 pub(crate) struct Mirroring {
     /// What the last reading found, if there was one.
     last: Option<Option<f64>>,
-    is_mirror: bool,
+    pub is_mirror: bool,
 }
 
 impl OlderLimit {

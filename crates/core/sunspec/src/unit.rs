@@ -3,6 +3,7 @@
 use crate::connection::{Connection, Snapshot};
 use crate::controls::Controls;
 use crate::measuring::{Measured, Sensors};
+use crate::memo::Memo;
 use crate::models::Models;
 use crate::older::Mirroring;
 use crate::quirks::Quirks;
@@ -69,6 +70,8 @@ pub struct Unit {
     began: Now,
     expected: Snapshot,
     quirks: Quirks,
+    /// Nothing until it has been recalled, or the device has answered.
+    memo: Option<Memo>,
     mirroring: Mirroring,
     known_points: KnownPoints,
 }
@@ -78,6 +81,8 @@ pub struct Opened {
     pub(crate) connection: Connection,
     pub(crate) controls: Controls,
     sensors: Sensors,
+    /// Until the memo has taken note of the discovery.
+    models: Option<Models>,
     serial: Option<String>,
 }
 
@@ -89,9 +94,18 @@ impl Unit {
             restraint: None,
             began: now,
             expected: Snapshot::new(),
+            memo: None,
             quirks: Quirks::default(),
             mirroring: Mirroring::default(),
             known_points: KnownPoints::default(),
+        }
+    }
+
+    /// Takes up the [`memo`](Reading::memo) of a former driver, unless this one knows better.
+    pub fn recall(&mut self, memo: &[u8]) {
+        if self.memo.is_none() {
+            self.memo = Memo::open(memo);
+            self.mirroring.is_mirror = self.memo.as_ref().is_some_and(|memo| memo.is_mirror);
         }
     }
 
@@ -110,10 +124,11 @@ impl Unit {
         let mut connection = Connection::new(line, self.quirks.longest_read.at(self.began.instant));
         let models = Models::list(&mut connection).await?.of_device(self.target.device.kind)?;
         let serial = models.identify(&mut connection, serial).await?;
+        let restraint = self.restraint.map(|it| self.memo.as_ref().map_or(it, |memo| memo.tighten(it)));
         let mut controls =
-            discovery::discover(&mut connection, &models, &self.target.under(self.restraint)).await?;
-        controls.keep_to(self.restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
-        Ok(Opened { connection, controls, sensors: Sensors::of(&models), serial })
+            discovery::discover(&mut connection, &models, &self.target.under(restraint)).await?;
+        controls.keep_to(restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
+        Ok(Opened { connection, controls, sensors: Sensors::of(&models), models: Some(models), serial })
     }
 
     /// Gives registers the values that they were `found` with, in that order, whoever has claimed the device.
@@ -137,12 +152,18 @@ impl Unit {
     /// step, so they are right also if the caller gives up on this.
     pub async fn carry_out(
         &mut self,
-        Opened { connection, controls, sensors, serial }: &mut Opened,
+        Opened { connection, controls, sensors, models, serial }: &mut Opened,
         request: Request,
         permission: &Permission,
         unpaused_since: Instant,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
+        let memo = self.memo.get_or_insert_default();
+        if let Some(models) = models.take() {
+            memo.check_models(&models, self.began.instant)?;
+            memo.note_power_factors(&models, controls, self.restraint == Some(Restraint::HandBack));
+            memo.note_limit(connection, &models, &self.target.device, controls).await?;
+        }
         let mut measured = Measured::default();
         if let Request::Write { change, holder, until } = request {
             connection.forget();
@@ -166,6 +187,8 @@ impl Unit {
         self.expected = connection.snapshot(&controls.watched()).await?;
         let Measured { terminals, lacks_q_meter, service, soc } = measured;
         let mut reading = controls.read(connection, &mut self.mirroring).await?;
+        memo.is_mirror = self.mirroring.is_mirror;
+        reading.memo = memo.seal();
         // That is about the case's cap. An order that the device cannot keep by itself is shown as not lasting.
         reading.fallback_problem.take_if(|_| {
             self.target.under(self.restraint).device.fallback_mw != self.target.device.fallback_mw

@@ -14,7 +14,7 @@
 //! not told. They are dropped when a session cannot be solved, since the limits of the network are then broken anyway.
 
 use crate::Service;
-use crate::delivery::{Measured, Miss, SETTLING};
+use crate::delivery::{Measured, Miss};
 use crate::fitness::next_rest;
 use feederwide_model::{ACCURACY_SHARE, Capability, Device, DeviceKind, Instant, Power};
 use std::time::Duration;
@@ -54,48 +54,6 @@ pub(crate) struct Ability {
     is_needed: bool,
     /// At the last reading.
     pub measured: Option<Measured>,
-}
-
-/// What a device injects without a setpoint. A session that leaves it out allows for that, whatever its forecast prefers.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Unordered {
-    /// From when it has had the time to leave its last setpoint.
-    settled_at: Instant,
-    power: Option<Power>,
-    /// Whether it is above the cap that it reads back.
-    pub ignores_cap: bool,
-}
-
-impl Unordered {
-    pub fn note(
-        &mut self,
-        device: &Device,
-        is_driven: bool,
-        cap_mw: Option<f64>,
-        at: Option<Measured>,
-        now: Instant,
-    ) {
-        if is_driven {
-            self.settled_at = now + SETTLING;
-        }
-        let tolerance = ACCURACY_SHARE * device.s_max_mva;
-        let power = at.filter(|_| self.settled_at <= now).map(Measured::power);
-        self.ignores_cap = power.zip(cap_mw).is_some_and(|(power, cap_mw)| power.p > cap_mw + tolerance);
-        // It wavers, and a commit is void once the device is beyond what that was proved for.
-        self.power = power.map(|power| unforeseen(device, power)).map(|power| {
-            self.power
-                .filter(|last| (last.p - power.p).hypot(last.q - power.q) <= tolerance / 2.0)
-                .unwrap_or(power)
-        });
-    }
-
-    pub fn note_lost(&mut self) {
-        (self.power, self.ignores_cap) = (None, false);
-    }
-
-    pub fn seen(&self) -> Option<[Power; 2]> {
-        self.power.map(|power| [power; 2])
-    }
 }
 
 /// How far a power goes in each direction of [`Learnt::reach`].
@@ -243,7 +201,7 @@ impl Ability {
 }
 
 /// What a session would not allow for by itself. It allows for all the sun of an inverter that keeps no cap.
-fn unforeseen(device: &Device, power: Power) -> Power {
+pub(crate) fn unforeseen(device: &Device, power: Power) -> Power {
     if device.kind == DeviceKind::Solar {
         Power { p: 0.0, q: power.q - device.q_per_p.unwrap_or(0.0) * power.p }
     } else {
@@ -252,7 +210,7 @@ fn unforeseen(device: &Device, power: Power) -> Power {
 }
 
 /// `ends`, widened to `power` if that is more than `slack` beyond them.
-fn enclosing(ends @ [least, most]: [Power; 2], power: Power, slack: f64) -> [Power; 2] {
+pub(crate) fn enclosing(ends @ [least, most]: [Power; 2], power: Power, slack: f64) -> [Power; 2] {
     let beyond = [least.p - power.p, power.p - most.p, least.q - power.q, power.q - most.q];
     if beyond.iter().all(|&by| by <= slack) {
         return ends;

@@ -12,6 +12,7 @@ mod writes;
 pub(crate) use wanted::Goal;
 
 use crate::ability::Ability;
+use crate::conduct::ConductWatch;
 use crate::delivery::{Judge, Measured, Miss, Told};
 use crate::fitness::Fitness;
 use crate::holdover::Renewals;
@@ -175,6 +176,7 @@ pub(crate) struct DeviceVisits {
     fitness: Fitness,
     judge: Judge,
     pub ability: Ability,
+    conduct: ConductWatch,
     found: Found,
     pub shedding: Shedding,
     restrained: restraint::Restrained,
@@ -232,6 +234,7 @@ impl DeviceVisits {
             fitness: Fitness::default(),
             judge: Judge::default(),
             ability: Ability::default(),
+            conduct: ConductWatch::default(),
             found: Found::default(),
             shedding: Shedding::new(device),
             restrained: Default::default(),
@@ -266,6 +269,7 @@ impl DeviceVisits {
         record.is_untimed &= !self.device.has_timer();
         (self.ability, self.recalled_age) =
             (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
+        self.lapse.faults = record.timer_faults;
         self.reporter.recall(record);
     }
 
@@ -420,6 +424,9 @@ impl DeviceVisits {
         let outlasts_wait = lingering.is_some() && self.lapse.may_linger(now, terms);
         self.reporter.set_prospects(lingering, outlasts_wait, self.restrained.bars_setpoints(), turn.out);
         self.reporter.record.learnt = self.ability.learnt;
+        if self.device.has_timer() {
+            self.reporter.record.timer_faults = self.lapse.faults;
+        }
         self.reporter.save(turn.out);
         self.extend_write(turn);
         // A request can take many round trips. Only a timer of our own tells that from a stall.

@@ -26,6 +26,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(50);
 /// A device that has shown a setpoint counts as silent only when it has missed this many readings in a row.
 const MISSED_READINGS: u8 = 3;
 
+/// Why a device's timer cannot be counted on. That outlasts restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct TimerFaults {
+    /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
+    pub has_outstayed: bool,
+    /// Whether it has been found with our setpoint and no timer, and none has been started since.
+    pub is_untimed: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
     timing: DeviceTiming,
@@ -42,10 +51,7 @@ pub(crate) struct Lapse {
     woke_at: Instant,
     /// How many more readings it must miss before the setpoint that it last showed is left to its timer.
     readings_owed: u8,
-    /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
-    has_outstayed: bool,
-    /// Whether it has been found with our setpoint and no timer, and none has been started since.
-    is_untimed: bool,
+    pub faults: TimerFaults,
     /// Whether a former holder can no longer be renewing a setpoint in it.
     has_shut_formers_out: bool,
     /// If it was last found without a setpoint: since when it has been, and when that last was.
@@ -63,8 +69,7 @@ impl Lapse {
             stalled: Default::default(),
             woke_at: now,
             readings_owed: 0,
-            has_outstayed: false,
-            is_untimed: false,
+            faults: TimerFaults::default(),
             has_shut_formers_out: false,
             idle: None,
         }
@@ -80,7 +85,7 @@ impl Lapse {
 
     /// Whether it has shown no longer timer than ours, and no dead one, since it was last released.
     pub fn is_as_configured(&self) -> bool {
-        self.found_revert <= self.timing.revert && !self.has_outstayed
+        self.found_revert <= self.timing.revert && !self.faults.has_outstayed
     }
 
     /// It may hold a setpoint under a timer of this length.
@@ -108,7 +113,7 @@ impl Lapse {
     pub fn note_found(&mut self, is_marked: bool, is_in_force: bool, now: Instant, terms: Terms) {
         let was_idle = self.idle.is_some();
         self.idle = (!is_in_force).then(|| [self.idle.map_or(now, |[since, _]| since), now]);
-        self.is_untimed &= is_in_force;
+        self.faults.is_untimed &= is_in_force;
         self.readings_owed = if is_in_force { MISSED_READINGS } else { 0 };
         let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
         if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
@@ -177,19 +182,20 @@ impl Lapse {
     /// The device was asked at this time, and had a setpoint in force that `lasts` so long.
     pub fn note_in_force(&mut self, asked: Instant, lasts: Option<Duration>, terms: Terms) {
         self.note_timer(lasts.unwrap_or_default());
-        self.has_outstayed |= self.is_timer_out(asked, terms);
+        self.faults.has_outstayed |= self.is_timer_out(asked, terms);
     }
 
     /// It has been found to hold our setpoint with no timer at all, or a write that starts one has been read back.
     pub fn set_untimed(&mut self, is_untimed: bool) {
-        self.is_untimed = is_untimed;
+        self.faults.is_untimed = is_untimed;
     }
 
     /// The device was asked at this time, and had none. Returns whether it will stay so.
     pub fn note_released(&mut self, asked: Instant, terms: Terms) -> bool {
         let is_settled = self.is_settled(asked, terms);
         if is_settled {
-            (self.timer_started_by, self.has_outstayed, self.found_revert) = (None, false, Duration::ZERO);
+            (self.timer_started_by, self.faults.has_outstayed, self.found_revert) =
+                (None, false, Duration::ZERO);
         }
         is_settled
     }
@@ -201,7 +207,10 @@ impl Lapse {
 
     /// The same, if it stays silent until then.
     fn lapses_by(&self, at: Instant, terms: Terms) -> bool {
-        self.is_settled(at, terms) && self.is_timer_out(at, terms) && !self.has_outstayed && !self.is_untimed
+        self.is_settled(at, terms)
+            && self.is_timer_out(at, terms)
+            && !self.faults.has_outstayed
+            && !self.faults.is_untimed
     }
 
     /// From when a reading can be relied on, because no write is under way.

@@ -13,6 +13,7 @@
 //! | `fitness` | whether a device that answers can be counted on to take a setpoint |
 //! | `delivery` | whether it is measured to do as it is told |
 //! | `ability` | what sessions can count on it for, after that |
+//! | `conduct` | what it does without a setpoint |
 //! | `shedding` | how far real power gives way to an overload, or to a voltage at its limit |
 //! | `orders` | an operator's caps and hand-backs |
 //! | `device` | the visits to one device |
@@ -21,6 +22,7 @@
 //! | `status` | what operators, the log and the controller are told |
 
 mod ability;
+mod conduct;
 mod delivery;
 mod device;
 mod driver;

@@ -2,6 +2,8 @@
 
 use crate::Service;
 use crate::ability::Learnt;
+use crate::conduct::Conduct;
+use crate::lapse::TimerFaults;
 use feederwide_controller::tagged;
 use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Session, UnixTime};
 use std::time::Duration;
@@ -24,6 +26,8 @@ pub struct DeviceRecord {
     /// The [`memo`](crate::Reading::memo) of its driver.
     pub memo: Option<Vec<u8>>,
     pub(crate) learnt: Learnt,
+    pub(crate) conduct: Conduct,
+    pub(crate) timer_faults: TimerFaults,
     /// Of a stepper that has been watched.
     pub(crate) steps: Option<StepRecord>,
     /// Whether all of ours has been taken out of it for an operator's order. What it holds from then on is its owner's.
@@ -66,7 +70,11 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 40 has_foreign_curve };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 40 has_foreign_curve };
+
+    struct Conduct { 0 power, 1 ignores_cap };
+
+    struct TimerFaults { 0 has_outstayed, 1 is_untimed };
 
     struct Learnt { 0 service, 1 reach, 2 gave_nothing, 3 seen, 4 rest_s };
 

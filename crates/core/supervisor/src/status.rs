@@ -1,6 +1,6 @@
 //! What is known of each device, and when the controller and the log are told of it.
 
-use crate::ability::Unordered;
+use crate::ability::enclosing;
 use crate::{Delivery, DeviceRecord, Output};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Lingering};
 use feederwide_model::{DeviceId, Instant, KW_PER_MW, Position};
@@ -114,7 +114,6 @@ pub(crate) struct Reporter {
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceFacts>,
     pub record: DeviceRecord,
-    pub unordered: Unordered,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     is_handed_back: bool,
@@ -130,7 +129,6 @@ impl Reporter {
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
             record: DeviceRecord::default(),
-            unordered: Unordered::default(),
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
@@ -146,12 +144,15 @@ impl Reporter {
     /// One that has gone beyond its setpoint may go beyond its cap too.
     pub fn facts(&self, condition: DeviceCondition) -> DeviceFacts {
         let (seen, limits) = (self.record.learnt.seen, self.record.limits.unwrap_or_default());
-        let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.unordered.ignores_cap);
+        let cap_mw = self.record.cap_mw.filter(|_| seen.is_none() && !self.record.conduct.ignores_cap);
         DeviceFacts {
             condition,
             cap_mw,
             limits,
-            seen: seen.or(self.unordered.seen()),
+            seen: seen
+                .into_iter()
+                .chain(self.record.conduct.power)
+                .reduce(|one, other| other.into_iter().fold(one, |ends, end| enclosing(ends, end, 0.0))),
             has_foreign_curve: self.record.has_foreign_curve,
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,

@@ -209,9 +209,13 @@ fn what_a_device_does_without_a_setpoint_is_told_once_it_has_had_time_to_leave_t
     const OWN: Power = Power { p: 0.45, q: 0.0 };
     let mut battery = Bench::new(DeviceKind::Battery, |_, _| Some(OWN));
     assert_eq!(battery.run(2).facts.seen, Some([OWN; 2]));
-    assert_eq!(battery.tell(OWN.p, 0.0).facts.seen, None);
+    battery.response = |_, _| Some(NOTHING);
+    assert_eq!(battery.tell(0.0, 0.0).facts.seen, Some([OWN; 2]));
     battery.supervisor.command(Ticket(0), &Order::Release, &[]);
-    assert_eq!([10, 20].map(|seconds| battery.run(seconds).facts.seen), [None, Some([OWN; 2])]);
+    assert_eq!(
+        [10, 20].map(|seconds| battery.run(seconds).facts.seen),
+        [Some([OWN; 2]), Some([NOTHING, OWN])]
+    );
 
     let mut inverter = Bench::new(DeviceKind::Solar, |_, _| Some(OWN));
     for (cap_mw, counted_on) in [(0.44, Some(0.44)), (0.2, None)] {
@@ -398,4 +402,62 @@ fn a_device_that_does_not_measure_is_unverified_and_only_then_is_a_mode_of_its_o
     assert_eq!(outcome(|_, _| None, false), (Delivery::Unverified, true));
     assert_eq!(outcome(|told, _| Some(Power { q: 0.0, ..told }), true), (Delivery::Unverified, true));
     assert_eq!(outcome(is_dead, true), (Delivery::Missed, true));
+}
+
+/// Every history of three steps, with silence, a new supervisor or both after any of them. A restart, a reload and a takeover
+/// all give that the record and nothing else.
+#[test]
+fn neither_silence_nor_a_restart_narrows_what_a_device_may_do() {
+    let steps: [fn(&mut Bench); 6] = [
+        |bench| bench.response = |_, _| Some(Power { p: 0.7, q: 0.2 }),
+        |bench| bench.response = |_, _| Some(Power { p: -0.4, q: -0.3 }),
+        |bench| bench.response = obeys,
+        |bench| bench.registers.cap_mw = Some(0.2),
+        |bench| _ = bench.tell(0.1, 0.0),
+        |bench| bench.supervisor.command(Ticket(0), &Order::Release, &[]),
+    ];
+    for (kind, history) in (0..6 * 6 * 6).flat_map(|n| [(DeviceKind::Solar, n), (DeviceKind::Battery, n)]) {
+        for (is_silent, restarts) in [(true, false), (true, true), (false, true)] {
+            let mut bench = Bench::new(kind, obeys);
+            for step in [history / 36, history / 6 % 6, history % 6] {
+                steps[step](&mut bench);
+                let before = bench.run(30).facts;
+                bench.is_silent = is_silent;
+                let after = if restarts { bench.restart() } else { &mut bench }.run(9).facts;
+                let holds = |[least, most]: [Power; 2], end: &Power| {
+                    (least.p..=most.p).contains(&end.p) && (least.q..=most.q).contains(&end.q)
+                };
+                let is_as_wide =
+                    before.seen.iter().flatten().all(|end| after.seen.is_some_and(|ends| holds(ends, end)))
+                        && after.cap_mw.unwrap_or(1.0) >= before.cap_mw.unwrap_or(1.0);
+                assert!(is_as_wide, "{kind:?}, history {history}: {before:?} became {after:?}");
+                bench.is_silent = false;
+            }
+        }
+    }
+}
+
+#[test]
+fn what_a_device_is_long_measured_not_to_do_is_forgotten() {
+    let mut battery = Bench::new(DeviceKind::Battery, |_, _| Some(Power { p: 0.7, q: 0.0 }));
+    battery.run(9).response = is_dead;
+    assert_eq!([600, 1300].map(|seconds| battery.run(seconds).facts.seen.unwrap()[1].p), [0.7, 0.0]);
+}
+
+#[test]
+fn a_setpoint_that_has_lost_its_timer_does_not_lapse_for_a_restart() {
+    use feederwide_supervisor::{Change, Claim, DeviceState, Request};
+    let mut bench = Bench::new(DeviceKind::Battery, obeys);
+    let clear = Request::Write { change: Change::Claim(Claim(0)), holder: Claim(30), until: Instant::NEVER };
+    let now = bench.tell(0.5, 0.0).now;
+    bench.registers.serve(now, clear).unwrap().unwrap();
+    bench.supervisor.probe();
+    // Without the lease it is read, and gets no new timer.
+    for _ in 0..4 {
+        let mut outputs = Vec::new();
+        bench.supervisor.poll(now, Terms::RENEW_ONLY, &mut outputs);
+        outputs.into_iter().for_each(|output| bench.take(output));
+    }
+    bench.is_silent = true;
+    assert_eq!(bench.restart().run(120).status().state, DeviceState::Unconfirmed);
 }

@@ -152,3 +152,9 @@ fn a_bad_request_is_refused_with_its_reason_and_changes_nothing() {
     }
     assert_eq!((rig.reading(), rig.ask("GET", "/mup?l=9", "")), before);
 }
+
+/// A client sends its status only as that changes, so the saved one must stand.
+#[test]
+fn a_new_server_does_not_take_a_client_to_be_running() {
+    assert_eq!(Rig::settled().reading().service, feederwide_supervisor::Service::Unclear);
+}

@@ -216,7 +216,7 @@ fn describe_controls(
         findings.add(
             "modes",
             Verdict::Note,
-            format!("{} is on, and a node would switch it off for good", switch.name),
+            format!("{} is on, and a node would switch it off", switch.name),
         );
     }
     if reading.contents.is_in_force {

@@ -7,6 +7,7 @@ mod functions;
 mod halves;
 mod limits;
 mod makes;
+mod memo;
 mod meters;
 mod older;
 mod orders;

@@ -78,7 +78,6 @@ impl DeviceVisits {
                     self.reporter.status.set_measured(None);
                     (self.reporter.status.delivery, self.found.held_mw) = (None, None);
                     self.reporter.record.set_age(self.recalled_age + (turn.now - self.read_at));
-                    self.reporter.unordered.note_lost();
                     self.lapse.note_missed(asked);
                     self.permit.lost();
                     self.fitness.note_lost();

@@ -48,6 +48,7 @@ impl DeviceVisits {
             self.fitness.note_rehearsal(true, self.timing, turn.now);
         }
         if is_driven {
+            self.conduct.note_driven(turn.now);
             self.lapse.note_in_force(asked, contents.lasts, turn.terms);
             if self.reporter.status.state == DeviceState::Lapsed {
                 self.reporter.status.state = DeviceState::Unconfirmed;
@@ -62,9 +63,10 @@ impl DeviceVisits {
             self.reporter.status.set_measured(Some(reading));
             let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
-            self.reporter.unordered.note(&self.device, is_driven, reading.cap_mw, measured, turn.now);
-        } else if is_driven {
-            self.reporter.unordered.note(&self.device, is_driven, reading.cap_mw, None, turn.now);
+            if let Some(power) = measured.map(Measured::power) {
+                let (known, is_free) = (&mut self.reporter.record.conduct, self.restrained.cap().is_none());
+                self.conduct.note(known, &self.device, power, reading.cap_mw, is_free, turn.now);
+            }
         }
         let limits = Some(self.own_limits());
         // An order may be lifted at any time, and its cap then gives way to the case's.

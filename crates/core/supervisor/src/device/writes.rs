@@ -127,6 +127,10 @@ impl DeviceVisits {
             Change::Park(power) => self.restrained.parked_at = Some(power),
             Change::Renew | Change::Release | Change::Bridge(_) | Change::Fallback | Change::Rehearse(_) => {}
         }
+        // It needs time to come down to a new cap too.
+        if self.found.lacks_cap && matches!(change, Change::Fallback | Change::Park(_)) {
+            self.conduct.note_new_cap(turn.now);
+        }
         // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
         if matches!(change, Change::Hold(..)) {
             self.reporter.status.state = DeviceState::Unconfirmed;

@@ -2,7 +2,6 @@
 
 use crate::BusStatus;
 use crate::devices::{DeviceState, DeviceStatus};
-use crate::orders::Compliance;
 use feederwide_controller::Phase;
 use feederwide_model::{ACCURACY_SHARE, BusId, Device, DeviceId, DeviceKind, KW_PER_MW, Session};
 use std::collections::BTreeMap;
@@ -45,8 +44,7 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
     }
     for device in &bus.devices {
         let row = devices.entry(device.device).or_insert(blank);
-        (row.state, row.told_kw) =
-            (Some(device.state.into()), device.kept_kw.or(device.fallback_kw).or(row.told_kw));
+        (row.state, row.told_kw) = (Some(device.state.into()), device.held_kw);
         (row.p_kw, row.q_kvar, row.v_pu) = (device.p_kw, device.q_kvar, device.v_pu);
     }
     let is_forecast_fresh = bus.has_fresh_forecast(unix_s);
@@ -56,11 +54,6 @@ pub(super) fn rows_of(bus: &BusStatus, models: &[Device], unix_s: f64, span_s: f
         (row.kind, row.why) = (Some(model.kind.into()), Some(why(bus, status)));
         row.available_kw = bus.preferred_mw.get(place).filter(|_| is_forecast_fresh).map(|mw| mw * KW_PER_MW);
         if model.kind == DeviceKind::Solar {
-            let order = status
-                .and_then(|status| status.order)
-                .filter(|order| order.compliance >= Compliance::Exceeding);
-            row.told_kw =
-                row.told_kw.into_iter().chain(order.and_then(|order| order.export_kw)).reduce(f64::min);
             row.curtailed_kw = curtailed_kw(row, model).filter(|_| !status.is_some_and(is_out_of_reach));
         }
     }
@@ -88,7 +81,9 @@ fn is_set_by_order(status: &DeviceStatus) -> bool {
         let least_kw = order
             .export_kw
             .map_or(f64::MAX, |kw| kw * (1.0 - ACCURACY_SHARE) - status.step_kw.unwrap_or(0.0));
-        is_handed_back || status.fallback_kw.is_none_or(|kw| kw >= least_kw)
+        is_handed_back
+            || status.state == DeviceState::Following
+            || status.held_kw.is_none_or(|kw| kw >= least_kw)
     })
 }
 
@@ -100,7 +95,7 @@ fn why(bus: &BusStatus, status: Option<&DeviceStatus>) -> &'static str {
         DeviceState::Following if status.shed_kw.is_some() => "shedding",
         DeviceState::Following if matches!(bus.phase, Phase::Failed | Phase::InDoubt) => "old_setpoint",
         DeviceState::Following => "setpoint",
-        DeviceState::Unconfirmed if status.fallback_kw.is_none() => "changeover",
+        DeviceState::Unconfirmed if status.held_kw.is_none() || bus.applied.is_some() => "changeover",
         _ => "fallback",
     }
 }
@@ -137,7 +132,8 @@ mod tests {
 
     #[test]
     fn a_setpoint_counts_only_while_it_is_followed() {
-        let following = DeviceStatus { state: DeviceState::Following, ..Default::default() };
+        let following =
+            DeviceStatus { state: DeviceState::Following, held_kw: Some(3.0), ..Default::default() };
         assert_eq!(told_curtailed_and_why(following), (Some(3.0), Some(5.0), "setpoint"));
         let silent =
             DeviceStatus { state: DeviceState::Lapsed, problem: Some(String::new()), ..Default::default() };
@@ -154,10 +150,10 @@ mod tests {
     #[test]
     fn a_loss_is_charged_to_the_least_cap() {
         let under = |kw| {
-            let (state, fallback_kw) = (DeviceState::Released, Some(1.5));
+            let (state, held_kw) = (DeviceState::Unconfirmed, Some(f64::min(kw, 1.5)));
             told_curtailed_and_why(DeviceStatus {
                 state,
-                fallback_kw,
+                held_kw,
                 order: order(Some(kw)),
                 ..Default::default()
             })

@@ -121,6 +121,12 @@ impl Visits {
             self.open = None;
             self.unit.begin_visit(clock::read());
             self.unit.restraint = extension.restraint;
+            // The record may still be that of a device which this one has replaced.
+            if let Some(memo) =
+                extension.memo.as_deref().filter(|_| self.serial.is_none() || self.serial == extension.serial)
+            {
+                self.unit.recall(memo);
+            }
         }
         let mut writes = Writes::None;
         let outcome = self.carry_out(request, extension, &mut writes).await;

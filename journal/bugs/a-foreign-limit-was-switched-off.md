@@ -1,0 +1,13 @@
+# A foreign limit was switched off
+
+Found by tests on real processes.
+
+**Seen.** An installer's limit that reverted to itself was switched off. A cap of 6 kW raised an owner's limit of 1 kW, and its lifting removed that.
+
+**Cause.** Any limit that reverted to being on passed for the node's, and nothing remembered what a cap had displaced.
+
+**Fix.** The memo says whose the limit beside `WSet` is. A cap is no looser than a foreign one, which is put back afterwards. Without a memo, only a timer near the device's claim is the node's.
+
+**Cost.** None. A limit that carries the setpoints, or that keeps a `fallback_kw` from the start, is still overwritten.
+
+**Test.** `a_foreign_limit_is_counted_on_and_outlasts_a_looser_cap`.
