@@ -130,6 +130,9 @@ impl Memo {
                 is_displaced: false,
             }),
         };
+        if let (Limit::Foreign { mw, .. }, Some(_)) = (self.limit, controls.ceiling_mw) {
+            controls.capability.p_max = controls.capability.p_max.min(mw);
+        }
         if let (Limit::Foreign { values, is_displaced, .. }, false) = (self.limit, is_used) {
             (controls.spares.limit, controls.is_limit_foreign) = (None, true);
             controls.leftovers.retain(|(register, _)| !registers.contains(register));

@@ -198,9 +198,10 @@ fn a_battery_that_is_slow_to_reverse_is_counted_on_again_once_it_has_arrived() {
     let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
         Some(Power { p: told.p.max(1.0 - 0.015 * time_s), ..told })
     });
-    assert!(bench.tell(-1.0, 0.0).run(40).has_problem() && bench.facts.seen.is_some());
+    let without_setpoint = bench.facts.seen;
+    assert!(bench.tell(-1.0, 0.0).run(40).has_problem() && bench.facts.seen != without_setpoint);
     assert_eq!(bench.run(90).range(), WHOLE);
-    assert_eq!((bench.facts.seen, bench.status().delivery_problem), (None, None));
+    assert_eq!((bench.facts.seen, bench.status().delivery_problem), (without_setpoint, None));
 }
 
 /// As one that refuses writes does, in a local mode of its own.
@@ -209,8 +210,8 @@ fn what_a_device_does_without_a_setpoint_is_told_once_it_has_had_time_to_leave_t
     const OWN: Power = Power { p: 0.45, q: 0.0 };
     let mut battery = Bench::new(DeviceKind::Battery, |_, _| Some(OWN));
     assert_eq!(battery.run(2).facts.seen, Some([OWN; 2]));
+    assert_eq!(battery.tell(OWN.p, 0.0).facts.seen, Some([OWN; 2]));
     battery.response = |_, _| Some(NOTHING);
-    assert_eq!(battery.tell(0.0, 0.0).facts.seen, Some([OWN; 2]));
     battery.supervisor.command(Ticket(0), &Order::Release, &[]);
     assert_eq!(
         [10, 20].map(|seconds| battery.run(seconds).facts.seen),
