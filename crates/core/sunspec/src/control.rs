@@ -109,6 +109,16 @@ impl Control {
         Some(())
     }
 
+    /// Whether the device has answered that it does not take what this is to revert to.
+    pub fn is_reversion_refused(&self, fault: &Fault) -> bool {
+        let refused = match fault {
+            Fault::ReadBack { point, .. } => point,
+            Fault::Modbus { verb: "write", point, error } if error.is_final() => point,
+            _ => return false,
+        };
+        self.reversion.iter().flatten().any(|register| register.name == *refused)
+    }
+
     /// The register's value for this many MW or Mvar. Nothing is rounded, since the proof is about exactly these.
     pub fn counts_of(&self, quantity: f64) -> Result<i32, Fault> {
         let counts = self.levels.count(quantity).ok_or(Fault::inexpressible(self.value.name, quantity))?;

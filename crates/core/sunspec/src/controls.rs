@@ -66,9 +66,13 @@ pub(crate) enum CapProblem {
 }
 
 impl Controls {
-    /// Has the device keep to an operator's cap when its timers run out. An inverter has that as its fallback cap already.
+    /// Notes an operator's cap. An inverter has that as its fallback cap already.
     pub fn keep_to(&mut self, order: Cap, device: &Device) {
         (self.order, self.ceiling_mw) = (order, order.export_mw.filter(|_| device.has_timer()));
+    }
+
+    /// Has a battery or a load under an operator's cap revert to no power.
+    pub fn rest_under(&mut self, order: Cap, device: &Device) {
         if order != Cap::default() && device.has_timer() && device.kind != DeviceKind::Solar {
             self.real.revert_to(0);
         }

@@ -66,6 +66,8 @@ pub struct Unit {
     target: Target,
     /// What an operator has ordered. It counts from the next discovery.
     pub restraint: Option<Restraint>,
+    /// That under which it has refused to revert to no power. Only renewals then hold it to a cap.
+    refused_to_rest_under: Option<Restraint>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
     expected: Snapshot,
@@ -92,6 +94,7 @@ impl Unit {
         Self {
             target,
             restraint: None,
+            refused_to_rest_under: None,
             began: now,
             expected: Snapshot::new(),
             memo: None,
@@ -127,6 +130,10 @@ impl Unit {
         let restraint = self.restraint.map(|it| self.memo.as_ref().map_or(it, |memo| memo.tighten(it)));
         let mut controls =
             discovery::discover(&mut connection, &models, &self.target.under(restraint)).await?;
+        if self.restraint != self.refused_to_rest_under {
+            controls
+                .rest_under(self.restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
+        }
         controls.keep_to(restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), models: Some(models), serial })
     }
@@ -180,7 +187,11 @@ impl Unit {
                 quirks: &mut self.quirks,
             };
             controls.spares.are_borrowed |= matches!(change, Change::Bridge(_));
-            controls.write(writer, change).await?;
+            controls.write(writer, change).await.inspect_err(|fault| {
+                if controls.real.is_reversion_refused(fault) {
+                    self.refused_to_rest_under = self.restraint;
+                }
+            })?;
         } else {
             measured = sensors.read(connection, self.target.device.kind, &mut self.known_points).await?;
         }

@@ -121,6 +121,49 @@ fn a_battery_under_a_cap_reverts_to_no_power_until_the_cap_is_lifted() {
     }
 }
 
+#[test]
+fn a_battery_that_refuses_revert_values_is_held_to_a_cap_by_its_host() {
+    for refused in [at(CONTROLS, Model704::W_SET_ENA_RVRT), at(CONTROLS, Model704::W_SET_RVRT)] {
+        for has_setpoint in [false, true] {
+            let rig = Rig::new();
+            rig.put(CONTROLS, Model704::W_SET_RVRT, 900);
+            rig.put(CONTROLS, Model704::W_SET_ENA_RVRT, 0);
+            rig.served().rule = Box::new(move |addresses| !addresses.contains(&refused));
+            let mut bench = Bench::starting_at(&rig, BATTERY);
+            if has_setpoint {
+                bench.apply(setpoint());
+            }
+            bench.restrain(export_cap(0.0005));
+            bench.run(3.0);
+            assert_eq!(bound_w(&rig.served().words), Some(if has_setpoint { 500 } else { 0 }));
+            assert!(!bench.status().order.unwrap().is_lasting);
+
+            rig.served().rule = Box::new(|_| true);
+            bench.restrain(export_cap(0.0004));
+            assert!(bench.status().order.unwrap().is_lasting);
+        }
+    }
+}
+
+#[test]
+fn a_restart_keeps_a_battery_s_setpoint_whose_revert_values_are_for_other_orders() {
+    for (before, after) in [(None, export_cap(0.005)), (export_cap(0.005), None)] {
+        for device in [BATTERY, Device { q_per_p: Some(0.0), ..BATTERY }] {
+            let rig = Rig::new();
+            let mut bench = Bench::starting_at(&rig, device);
+            bench.apply(setpoint());
+            bench.restrain(before);
+            rig.served().history.clear();
+            bench = Bench::starting_at(&rig, device);
+            bench.restrain(after);
+            bench.run(60.0);
+            assert_eq!(bench.status().state, DeviceState::Following, "{after:?}");
+            assert!(rig.served().history.iter().all(|words| bound_w(words) == Some(1000)));
+            assert_eq!(rig.word(Model704::W_SET_ENA_RVRT), u16::from(after.is_some()));
+        }
+    }
+}
+
 /// Tells it for a minute of a line that exports too much.
 fn overload(bench: &mut Bench) {
     for _ in 0..60 {

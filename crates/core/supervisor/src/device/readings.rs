@@ -162,6 +162,12 @@ impl DeviceVisits {
             && (holder != Claim::default() || (is_whole && is_in_force && !self.device.has_timer()))
         {
             (self.ordered, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
+            // What it reverts to may be for other orders than the present ones.
+            self.adjusted.is_due = self.device.kind != DeviceKind::Solar
+                && self.device.has_timer()
+                && reading.is_whole_but_for_cap
+                && !reading.is_half
+                && !is_whole;
         }
         if self.mark == Some(holder) && self.holder != holder {
             (self.holder, self.lasts) = (holder, lasts);
