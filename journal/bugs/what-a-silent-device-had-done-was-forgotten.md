@@ -10,6 +10,8 @@ Found by tests on real processes.
 
 **Set aside.** A lifetime would bring the bug back in a long silence.
 
+**The check of widths** knew nothing of measurements, and failed seeds 6 and 62 with erratic meters. Sparing all such runs would have hidden wrong ranges. So the simulator records each extreme that a lying meter shows, and the check allows that device that power from that time.
+
 **Cost.** Such a device takes room for as long as it is silent.
 
 **Test.** `neither_silence_nor_a_restart_narrows_what_a_device_may_do`.

@@ -93,6 +93,7 @@ impl Circumstances {
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
             stopped_clocks: recorded.stopped_clocks,
             clock_leaps: recorded.clock_leaps,
+            false_readings: recorded.false_readings,
             order: recorded.order,
         })
     }

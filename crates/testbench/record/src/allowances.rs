@@ -62,9 +62,24 @@ pub struct Allowances {
     /// When they jumped forward, which can cut short the wait of a bus that is out of touch.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clock_leaps: Vec<ClockLeap>,
+    /// Each new extreme that the lying meter of a device has shown. Its range may take those in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub false_readings: Vec<FalseReading>,
     /// The cap that an operator ordered, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order: Option<crate::OrderedCap>,
+}
+
+/// A real power that a device's meter has shown, whatever the device gave.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FalseReading {
+    /// Whose meter it is.
+    pub device: DeviceId,
+    /// From when it could be read.
+    pub at_s: f64,
+    /// What it showed.
+    pub mw: f64,
 }
 
 /// What holds in one tree, and excuses nothing in another.
@@ -225,6 +240,7 @@ impl Default for Allowances {
             undatable: Vec::new(),
             stopped_clocks: Vec::new(),
             clock_leaps: Vec::new(),
+            false_readings: Vec::new(),
             order: None,
         }
     }

@@ -22,7 +22,8 @@ mod verify;
 mod votes;
 
 pub use allowances::{
-    AFTERMATH_S, Allowances, ClockLeap, FaultTimes, Hit, Outage, Shard, StoppedClock, TreeAllowances,
+    AFTERMATH_S, Allowances, ClockLeap, FalseReading, FaultTimes, Hit, Outage, Shard, StoppedClock,
+    TreeAllowances,
 };
 pub use buffers::is_buffer;
 pub use entry::{Entry, What};

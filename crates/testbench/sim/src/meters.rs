@@ -4,6 +4,7 @@ use crate::Options;
 use feederwide_grid::Case;
 use feederwide_model::{Measurement, Power, Terminals};
 use feederwide_plant::Readings;
+use feederwide_record::FalseReading;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -47,6 +48,8 @@ pub(crate) struct Erratic<'a> {
     behaviours: Vec<Behaviour>,
     readings: Readings,
     count: u32,
+    /// For each device, the readings that were beyond all its earlier ones.
+    pub extremes: Vec<Vec<FalseReading>>,
 }
 
 impl<'a> Erratic<'a> {
@@ -57,11 +60,12 @@ impl<'a> Erratic<'a> {
             behaviours: vec![Behaviour::Dead; case.sites().len()],
             readings: Readings::none(case),
             count: 0,
+            extremes: vec![Vec::new(); case.network().devices().len()],
         })
     }
 
-    pub fn read(&mut self) -> &Readings {
-        let Self { case, random, behaviours, readings, count } = self;
+    pub fn read(&mut self, at_s: f64) -> &Readings {
+        let Self { case, random, behaviours, readings, count, extremes } = self;
         *count += 1;
         for ((site, behaviour), reading) in case.sites().iter().zip(behaviours).zip(&mut readings.buses) {
             if random.random_bool(CHANGE_CHANCE) {
@@ -82,10 +86,14 @@ impl<'a> Erratic<'a> {
                 Behaviour::Loaded(share) => carrying(rating * (share + random.random_range(0.0..0.02))),
             };
         }
-        for ((_, device), terminals) in case.network().devices().iter().zip(&mut readings.devices) {
+        let devices = case.network().devices().iter().zip(extremes);
+        for (((_, device), extremes), terminals) in devices.zip(&mut readings.devices) {
             let p = [device.s_max_mva * random.random_range(-0.1..1.1), f64::NAN][random.random_range(0..2)];
             let has_turn = u64::from(*count / LYING_READINGS) % TURNS == device.id.0 % TURNS;
             let p = if has_turn { p } else { f64::NAN };
+            if p.is_finite() && (extremes.iter().all(|it| it.mw < p) || extremes.iter().all(|it| it.mw > p)) {
+                extremes.push(FalseReading { device: device.id, at_s, mw: p });
+            }
             *terminals = Some(Terminals { power: Power { p, q: 0.0 }, v_pu: None });
         }
         readings

@@ -156,6 +156,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             clock_leaps: self.clock_leaps,
+            false_readings: run.erratic.iter().flat_map(|erratic| erratic.extremes.concat()).collect(),
             order: self.watch.order.map(|order| order.finish(run.now().as_secs_f64())),
             ..Summary::default()
         };

@@ -147,6 +147,7 @@ impl Part<'_> {
         all.started_s = all.started_s.min(own.started_s);
         all.stopped_clocks.extend(own.stopped_clocks);
         all.clock_leaps.extend(own.clock_leaps);
+        all.false_readings.extend(own.false_readings);
         if let Some(mut order) = own.order {
             if let Some(earlier) = all.order.take() {
                 order.devices.extend(earlier.devices);

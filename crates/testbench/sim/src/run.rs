@@ -53,7 +53,7 @@ pub(crate) struct Run<'a> {
     /// The links' totals at the start of the open session, and at the start of its last fifth.
     bytes_at_start: Vec<u64>,
     bytes_at_tail: Vec<u64>,
-    erratic: Option<Erratic<'a>>,
+    pub(crate) erratic: Option<Erratic<'a>>,
 }
 
 impl<'a> Run<'a> {
@@ -150,7 +150,8 @@ impl<'a> Run<'a> {
             }
         }
         let stretch = self.stretch(end, viewer);
-        if let Some(readings) = self.erratic.as_mut().map(Erratic::read) {
+        let now_s = self.now().as_secs_f64();
+        if let Some(readings) = self.erratic.as_mut().map(|erratic| erratic.read(now_s)) {
             self.engine.visit(|machine, queue| machine.measure(&self.posed, readings, queue));
         }
         Some(stretch)

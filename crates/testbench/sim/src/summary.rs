@@ -4,7 +4,9 @@ use crate::{Faults, HostCost, Meters, Options, Outcome, Takeover, Traffic, Verdi
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{BusId, Policy};
 use feederwide_plant::{Score, Totals};
-use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, ServedRow, StoppedClock, TreeAllowances};
+use feederwide_record::{
+    Allowances, Breach, ClockLeap, FalseReading, FaultTimes, ServedRow, StoppedClock, TreeAllowances,
+};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -41,6 +43,9 @@ pub struct Summary {
     /// When they had it jump forward.
     #[serde(skip)]
     pub clock_leaps: Vec<ClockLeap>,
+    /// The extremes that erratic meters showed for the devices.
+    #[serde(skip)]
+    pub false_readings: Vec<FalseReading>,
     /// The operator's cap, if there was one.
     #[serde(skip)]
     pub order: Option<feederwide_record::OrderedCap>,
@@ -83,6 +88,7 @@ impl Summary {
             by_tree: self.by_tree.clone(),
             stopped_clocks: self.stopped_clocks.clone(),
             clock_leaps: self.clock_leaps.clone(),
+            false_readings: self.false_readings.clone(),
             order: self.order.clone(),
         }
     }

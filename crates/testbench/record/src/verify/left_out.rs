@@ -35,7 +35,10 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
         let detail = format!("device {device} fell back at {time_s:.3} s, although nothing had failed");
         history.breach(Promise::SafeFailure, Session(0), detail)
     });
-    in_sessions.chain(unexplained).chain(super::widths::check(history, faults)).collect()
+    in_sessions
+        .chain(unexplained)
+        .chain(super::widths::check(history, faults, &allowances.false_readings))
+        .collect()
 }
 
 /// A fault has hidden the device, or another that lingers at an adjacent bus. Or an order leaves it no setpoint.

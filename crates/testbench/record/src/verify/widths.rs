@@ -6,7 +6,7 @@
 use super::applied::has_setpoint;
 use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
-use crate::AFTERMATH_S;
+use crate::{AFTERMATH_S, FalseReading};
 use feederwide_model::tolerance::{DEADLINE, DEVICE_MW};
 use feederwide_model::{
     ControlMode, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session, Setpoint,
@@ -24,11 +24,11 @@ struct Past {
 }
 
 /// The first breach in each session.
-pub fn check(history: &History, faults: &Faults) -> Vec<Breach> {
+pub fn check(history: &History, faults: &Faults, shown: &[FalseReading]) -> Vec<Breach> {
     let (mut pasts, mut breaches) = (vec![Past::default(); history.tree.devices.len()], Vec::new());
     for (&session, own) in &history.sessions {
         if !own.ranges.is_empty()
-            && let Some(device) = too_wide(history, faults, session, own, &pasts)
+            && let Some(device) = too_wide(history, faults, shown, session, own, &pasts)
         {
             let detail = format!(
                 "the range of device {} is wider than what it may be doing",
@@ -49,6 +49,7 @@ pub fn check(history: &History, faults: &Faults) -> Vec<Breach> {
 fn too_wide(
     history: &History,
     faults: &Faults,
+    shown: &[FalseReading],
     session: Session,
     own: &SessionHistory,
     pasts: &[Past],
@@ -68,7 +69,7 @@ fn too_wide(
         let since_s = past.told_s.unwrap_or(faults.since_issue(Session(1), 0.0).start);
         let may_be_unsure =
             faults.hit_host(bus, since_s..span_s.end) || changed_s.get(&bus) >= Some(&since_s);
-        let possible = if may_be_unsure {
+        let mut possible = if may_be_unsure {
             anything(device, forecast)
         } else {
             // A setpoint may linger for long only behind buffers, and `left_out` sees that those are needed.
@@ -80,6 +81,8 @@ fn too_wide(
             let may_hold = has_buffers || since_s > lately_s || has_setpoint(history, at, lately_s);
             past.known(device, forecast, span_s.end, may_hold, may_leave_band)
         };
+        let shown = shown.iter().filter(|it| it.device == device.id && it.at_s <= span_s.end);
+        possible.extend(shown.map(|it| believed(device, forecast, it.mw)));
         // The far corners of the step to a held setpoint come with the shape of a range.
         let range = claimed.of(device);
         let unheld = InjectionRange { to_held: Power::default(), ..range }.corners();
@@ -90,6 +93,16 @@ fn too_wide(
         )
     };
     own.ranges.iter().find(|&(&at, claimed)| !is_explained(at, claimed)).map(|(&at, _)| at)
+}
+
+/// What a device may do, if its meter is right to show `mw`. An inverter above its cap may give all its sun.
+fn believed(device: &Device, forecast: DeviceRange, mw: f64) -> Power {
+    let p = match device.kind {
+        DeviceKind::Solar if device.fallback_mw.is_some_and(|cap_mw| mw > cap_mw) => forecast.p_ref,
+        DeviceKind::Solar => 0.0,
+        DeviceKind::Battery | DeviceKind::Flex => mw,
+    };
+    Power { p, q: device.q_per_p.unwrap_or(0.0) * p }
 }
 
 fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
