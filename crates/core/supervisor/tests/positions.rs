@@ -125,3 +125,16 @@ fn a_leap_out_of_the_range_is_believed_only_under_local_control() {
     site.is_local = false;
     assert_eq!(site.wait(), Some(DeviceCondition::Movable(-5)));
 }
+
+#[test]
+#[should_panic(expected = "it is believed where the old disk has it")]
+fn known_issue_a_silent_stepper_is_believed_where_an_old_disk_has_it() {
+    let mut site = Site::new();
+    site.wait();
+    let old_disk = site.saved.clone();
+    site.order(1, 2);
+    assert_eq!(site.wait(), Some(DeviceCondition::Movable(2)));
+    (site.saved, site.is_silent) = (old_disk, true);
+    site.restart();
+    assert_ne!(site.wait(), Some(DeviceCondition::Fixed(0)), "it is believed where the old disk has it");
+}

@@ -254,3 +254,14 @@ fn the_limit_is_back_at_an_order_s_cap_before_the_setpoint_runs_out() {
 fn known_issue_a_kill_before_a_renewal_s_last_write_lets_an_inverter_pass_its_cap() {
     assert!(setpoint_outlasts_limit(3), "it is free for one write");
 }
+
+/// The next supervisor has no order, and no record of the parking.
+#[test]
+#[should_panic(expected = "it stays at the lifted cap")]
+fn known_issue_parking_that_no_order_explains_is_kept_as_a_setpoint() {
+    let (rig, device) = (Rig::new(), Device { control: ControlMode::Untimed, ..DEVICE });
+    Bench::starting_at(&rig, device).restrain(export_cap(0.002));
+    assert_eq!(bound_w(&rig.served().words), Some(2000));
+    Bench::starting_at(&rig, device).run(120.0);
+    assert_eq!(bound_w(&rig.served().words), None, "it stays at the lifted cap");
+}
