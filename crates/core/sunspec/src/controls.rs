@@ -35,6 +35,8 @@ pub(crate) struct Controls {
     pub order: Cap,
     /// That on export, in a device with timers. The separate limit is lifted no further for parking, since the setpoint's timer may run out first.
     pub ceiling_mw: Option<f64>,
+    /// How far a session's setpoint lifts it: out of the way, or to a foreign limit whose place it has taken.
+    pub lifted_mw: f64,
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
@@ -278,7 +280,7 @@ impl Controls {
     fn is_out_of_the_way(&self, limit: &Control, mw: f64) -> bool {
         self.ceiling_mw
             .into_iter()
-            .chain([f64::MAX])
+            .chain([self.lifted_mw])
             .any(|most| limit.counts_of(mw).ok() == Some(limit.counts_within(most)))
     }
 
@@ -381,7 +383,7 @@ impl Controls {
         }
         // A separate cap is lifted only once the setpoint is in force.
         if let Some(control) = &self.separate_cap {
-            control.prepare(writer, control.counts_within(ceiling_mw.unwrap_or(f64::MAX))).await?;
+            control.prepare(writer, control.counts_within(ceiling_mw.unwrap_or(self.lifted_mw))).await?;
             control.enable(writer).await?;
         }
         self.undo_leftovers(writer).await
@@ -406,7 +408,7 @@ impl Controls {
             self.real.set_value(writer, counts).await?;
         }
         if let Some(limit) = unset_limit {
-            limit.prepare(writer, limit.counts_within(f64::MAX)).await?;
+            limit.prepare(writer, limit.counts_within(self.lifted_mw)).await?;
             if self.ceiling_mw.is_some() {
                 self.renew(writer).await?;
             }

@@ -132,6 +132,7 @@ impl Memo {
         };
         if let (Limit::Foreign { mw, .. }, Some(_)) = (self.limit, controls.ceiling_mw) {
             controls.capability.p_max = controls.capability.p_max.min(mw);
+            controls.lifted_mw = mw;
         }
         if let (Limit::Foreign { values, is_displaced, .. }, false) = (self.limit, is_used) {
             (controls.spares.limit, controls.is_limit_foreign) = (None, true);

@@ -196,9 +196,10 @@ fn a_full_battery_can_be_told_to_discharge_and_is_then_tried_for_charging() {
 #[test]
 fn a_battery_that_is_slow_to_reverse_is_counted_on_again_once_it_has_arrived() {
     let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
-        Some(Power { p: told.p.max(1.0 - 0.015 * time_s), ..told })
+        Some(if told == NOTHING { told } else { Power { p: told.p.max(1.0 - 0.015 * time_s), ..told } })
     });
-    let without_setpoint = bench.facts.seen;
+    let without_setpoint = bench.tell(0.0, 0.0).facts.seen;
+    assert_eq!(without_setpoint, Some([NOTHING; 2]));
     assert!(bench.tell(-1.0, 0.0).run(40).has_problem() && bench.facts.seen != without_setpoint);
     assert_eq!(bench.run(90).range(), WHOLE);
     assert_eq!((bench.facts.seen, bench.status().delivery_problem), (without_setpoint, None));

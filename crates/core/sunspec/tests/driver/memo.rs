@@ -48,6 +48,7 @@ fn a_foreign_limit_is_counted_on_and_outlasts_a_looser_cap() {
         bench.restrain(export_cap(0.006));
         bench.unit = restarted(&mut bench.unit);
         bench.restrain(Some(Restraint::HandBack));
+        assert!(rig.served().history.iter().all(|words| words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] == 20));
         assert!(rig.served().history.iter().all(|words| bound_w(words).is_some_and(|watts| watts <= 2000)));
         assert_eq!(bound_w(&rig.served().words), Some(2000));
         assert_eq!(i32::from(rig.word(Model704::W_MAX_LIM_PCT_RVRT_TMS)), timer_s);
