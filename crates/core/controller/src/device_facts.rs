@@ -16,6 +16,8 @@ pub struct DeviceFacts {
     pub seen: Option<[Power; 2]>,
     /// Whether a curve that is not the node's sets its reactive power while it has no setpoint.
     pub has_foreign_curve: bool,
+    /// Whether an order's cap has left it set to give no power once its timer runs out.
+    pub rests_idle: bool,
     /// The older setpoint that it may still hold, since it cannot be released.
     pub lingering: Option<Lingering>,
     /// Whether it may keep that for longer than its neighbours can wait.
@@ -49,6 +51,7 @@ impl From<DeviceCondition> for DeviceFacts {
             limits,
             seen: None,
             has_foreign_curve: false,
+            rests_idle: false,
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,

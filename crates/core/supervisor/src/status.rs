@@ -154,6 +154,7 @@ impl Reporter {
                 .chain(self.record.conduct.power)
                 .reduce(|one, other| other.into_iter().fold(one, |ends, end| enclosing(ends, end, 0.0))),
             has_foreign_curve: self.record.has_foreign_curve,
+            rests_idle: self.record.rests_idle && seen.is_none(),
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,
             is_handed_back: self.is_handed_back,

@@ -126,6 +126,9 @@ impl Devices {
 impl State {
     /// What it prefers, under the cap that it probably has, and as it was last said or measured to give that.
     fn likeliest_mw(&self, device: &Device, forecast: DeviceRange) -> f64 {
+        if self.rests_idle {
+            return 0.0;
+        }
         let case_cap_mw = device.fallback_mw.filter(|_| self.strains_limit);
         let capped = Device { fallback_mw: self.cap_mw.or(case_cap_mw).or(self.former_cap_mw), ..*device };
         self.within_limits(device, forecast, capped.fallback(forecast).p)
@@ -363,6 +366,18 @@ mod tests {
         };
         assert!(bus.devices.set_bounds(0, facts));
         assert_eq!(bus.kilowatts(), [0.0, 30.0, 30.0]);
+    }
+
+    #[test]
+    fn a_silent_battery_that_an_order_has_set_to_rest_is_expected_to_give_nothing() {
+        let mut bus = Bus::with_one(DeviceKind::Battery, CHARGING).lost(None);
+        let p_mw = bus.left_out().range.p_mw;
+        for (rests_idle, expected_mw) in [(true, 0.0), (false, CHARGING.p_ref)] {
+            let facts = crate::DeviceFacts { rests_idle, ..DeviceCondition::OutOfReach.into() };
+            assert!(bus.devices.set_bounds(0, facts));
+            let range = bus.left_out().range;
+            assert_eq!((range.p_mw, range.expected.p), (p_mw, expected_mw));
+        }
     }
 
     #[test]

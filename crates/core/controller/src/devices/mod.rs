@@ -94,6 +94,7 @@ struct State {
     /// The least and the most that it was measured to inject while it would not obey.
     seen: Option<[Power; 2]>,
     has_foreign_curve: bool,
+    rests_idle: bool,
     lingering: Option<Lingering>,
     outlasts_wait: bool,
     /// The most that has lingered while this session was open. News of a range that shrinks would not cross a deep tree in time.
@@ -182,7 +183,9 @@ impl Devices {
         (state.lingering, state.outlasts_wait) = (lingering, outlasts_wait);
         state.lingered = state.lingered.max(lingering);
         let had_foreign_curve = std::mem::replace(&mut state.has_foreign_curve, facts.has_foreign_curve);
-        before != (cap_mw, state.former_cap_mw, limits, seen) || had_foreign_curve != state.has_foreign_curve
+        let rested_idle = std::mem::replace(&mut state.rests_idle, facts.rests_idle && !is_handed_back);
+        before != (cap_mw, state.former_cap_mw, limits, seen)
+            || (had_foreign_curve, rested_idle) != (state.has_foreign_curve, state.rests_idle)
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
