@@ -113,4 +113,4 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Standard words](words.md): the key to the terms that older passages use.
 
 ## Bugs
-The folder `journal/bugs` has an entry for each bug found in 0.2.0: how it showed, its cause, the fix and what that cost, and the test that shows it.
+The folder `journal/bugs` has an entry for each bug: how it showed, its cause, the fix and what that cost, and the test that shows it.
