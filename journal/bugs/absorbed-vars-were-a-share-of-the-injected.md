@@ -6,10 +6,10 @@ Found by tests of the drivers on real processes.
 
 **Cause.** Model 123 does not say which rating a negative `VArMaxPct` is of, and the driver guessed.
 
-**Fix.** The mode is declined where the two differ, as in model 704.
+**Fix.** Where the two differ, the mode has no negative shares.
 
-**Rejected.** Counting each side of its own rating gives the other kind of make 176%.
+**Rejected.** Counting each side of its own rating gives the other kind of make 176%. Declining the whole mode (c7fc01ea) refused the device, so it took no operator's cap either, and an upgrade freed it from one.
 
-**Cost.** Such a device needs a `q_per_p`.
+**Cost.** Such a device absorbs nothing, so sessions may curtail more.
 
 **Test.** `no_share_is_counted_of_a_reactive_rating_that_differs_by_direction`.

@@ -138,6 +138,23 @@ impl TollState {
         [for_ranges, for_proof, whole - for_proof]
     }
 
+    /// Two bounds would cross if their rooms were wider than the window between them, so each then keeps only its share of
+    /// that. Returns whether this `bound` has given up room.
+    fn share_window(&mut self, task: Task, scales: &Scales, bound: FlowBound) -> bool {
+        let both = task.forecast.flow_limit.and_then(|limit| limit.import_max_mw.zip(limit.export_max_mw));
+        let Some((import_mw, export_mw)) = both else { return false };
+        let window_mw = (import_mw + export_mw - RELIEF_SHARE * scales.subtree.size()).max(0.0);
+        let wanted_mw = task.spread.flow_mw.map(|swing| f64::from(swing.linear));
+        let share_mw = window_mw * wanted_mw[way(bound)] / (wanted_mw[0] + wanted_mw[1]);
+        let kept_mw = &mut self.rooms[way(bound)].kept_mw;
+        let is_cramped = wanted_mw[0] + wanted_mw[1] > import_mw + export_mw
+            && kept_mw.is_none_or(|kept_mw| kept_mw > share_mw + SPARE_SHARE * scales.subtree.size());
+        if is_cramped {
+            *kept_mw = Some(share_mw);
+        }
+        is_cramped
+    }
+
     /// Gives up what cannot be had of a `bound`'s room, and says what to declare. Returns whether that needs another step.
     fn review_room(
         &mut self,
@@ -147,6 +164,7 @@ impl TollState {
         flow_mw: f64,
         elapsed_s: f64,
     ) -> bool {
+        let is_cramped = self.share_window(task, scales, bound);
         let [wanted_mw, _, unpaid_mw] = self.room_mw(task, scales, bound);
         let (spread, room, size) = (task.spread, &mut self.rooms[way(bound)], scales.subtree.size());
         let (left_mw, price) =
@@ -178,7 +196,7 @@ impl TollState {
                 excess_mw(DECLARED_ALLOWANCES) + SPARE_SHARE * size + bound.tolerance_mw,
             ),
         });
-        is_short || is_wasteful
+        is_short || is_wasteful || is_cramped
     }
 
     /// What its bounds on import and on export declare.

@@ -162,13 +162,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     };
     let older = OlderRatings::read(unit, models, device).await?;
     let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?);
-    let reactive = || {
-        choose(
-            device,
-            [vars()],
-            "VArPct in model 123 with one rating for both directions, and so needs a `q_per_p`",
-        )
-    };
+    let reactive = || choose(device, [vars()], "VArPct in model 123 or its rating, and so needs a `q_per_p`");
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
     let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));

@@ -96,11 +96,12 @@ fn w_max_121(ratings: &Model121) -> Option<f64> {
     (ratings.w_max != u16::MAX).then(|| scaled(ratings.w_max, ratings.w_max_sf))
 }
 
-/// The model does not say which quadrant's rating a negative share is of, so the two must be the same.
-fn var_max_121(ratings: &Model121) -> Option<f64> {
+/// The model does not say which quadrant's rating a negative share is of. So unless the two are the same, it has none.
+fn shares_of_var_max(scale: i16, ratings: &Model121) -> Option<Levels> {
     let injected = ratings.v_ar_max_q1?;
+    let levels = per_cent(scale, scaled(injected, ratings.v_ar_max_sf?))?;
     let is_same = |absorbed: i16| absorbed == 0 || absorbed.unsigned_abs() == injected.unsigned_abs();
-    ratings.v_ar_max_q4.is_none_or(is_same).then_some(scaled(injected, ratings.v_ar_max_sf?))
+    Some(if ratings.v_ar_max_q4.is_none_or(is_same) { levels } else { Levels { least: 0.0, ..levels } })
 }
 
 pub(crate) fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Option<Control> {
@@ -121,12 +122,16 @@ pub(crate) fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Mode
     let shown =
         model.v_ar_w_max_pct.and(Some(VArPctMod::WMax)).or(model.v_ar_max_pct.and(Some(VArPctMod::VArMax)));
     let mode = shown.unwrap_or(model.v_ar_pct_mod?);
-    let (value, full) = match mode {
-        VArPctMod::WMax => (Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), w_max_121(ratings)?),
-        VArPctMod::VArMax => (Register::of("VArMaxPct", at, Model123::V_AR_MAX_PCT), var_max_121(ratings)?),
+    let scale = model.v_ar_pct_sf?;
+    let (value, levels) = match mode {
+        VArPctMod::WMax => {
+            (Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), per_cent(scale, w_max_121(ratings)?)?)
+        }
+        VArPctMod::VArMax => {
+            (Register::of("VArMaxPct", at, Model123::V_AR_MAX_PCT), shares_of_var_max(scale, ratings)?)
+        }
         _ => return None,
     };
-    let levels = per_cent(model.v_ar_pct_sf?, full)?;
     let mode = (Register::of("VArPct_Mod", at, Model123::V_AR_PCT_MOD), mode.to_repr().into());
     let at_once = (Register::of("VArPct_WinTms", at, Model123::V_AR_PCT_WIN_TMS), 0);
     Some(Control {

@@ -137,9 +137,11 @@ fn no_share_is_counted_of_a_reactive_rating_that_differs_by_direction() {
     let (rig, settings, controls) = Rig::of_model_123();
     rig.put(controls, Model123::V_AR_W_MAX_PCT, i16::MIN.into());
     rig.put(settings, Model121::V_AR_MAX_Q1, 4400);
-    for (absorbed, is_driven) in [(-4400, true), (4400, true), (i16::MIN, true), (0, true), (-2500, false)] {
+    for (absorbed, may_absorb) in [(-4400, true), (4400, true), (i16::MIN, true), (0, true), (-2500, false)] {
         rig.put(settings, Model121::V_AR_MAX_Q4, absorbed.into());
-        assert_eq!(rig.unit(DEVICE).read().is_ok(), is_driven, "{absorbed}");
+        let resolution = rig.unit(DEVICE).read().unwrap().resolution;
+        assert_eq!(resolution.q.unwrap().least < 0.0, may_absorb, "{absorbed}");
+        assert!(may_absorb || resolution.capability.q_min >= 0.0);
     }
 }
 

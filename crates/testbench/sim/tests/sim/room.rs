@@ -103,6 +103,19 @@ fn a_bound_that_cannot_have_its_room_is_exposed_by_little_more_than_it_lacks() {
 }
 
 #[test]
+fn two_bounds_share_a_window_that_is_narrower_than_a_range() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.05,0.03,,0.95,1.05\n2,1,0.05,0.03,,0.95,1.05",
+        "0,2,solar,100,0,-15,10,0\n1,1,solar,200,0,-15,10,0",
+        "1,,100,10,,\n2,0,80,,0,80\n1,1,160,,0,160",
+    );
+    let window = FlowLimit { import_max_mw: Some(0.05), export_max_mw: Some(0.02), ..FlowLimit::default() };
+    let case = changed(case, 1..=3, |conditions| conditions.flow_limits = [(0, window)].into());
+    let exposed = committed(&case, &losing(0, 2)).exposed;
+    assert!(!exposed.is_empty() && exposed.iter().all(|row| row.violation.excess() < 0.035), "{exposed:?}");
+}
+
+#[test]
 fn a_range_that_is_far_wider_than_the_limits_gets_a_proved_bound() {
     let case = feeder(
         "0,,,,,1.02,1.02\n1,0,0.3,0.1,0.2,0.95,1.05",
