@@ -141,7 +141,9 @@ fn no_share_is_counted_of_a_reactive_rating_that_differs_by_direction() {
         rig.put(settings, Model121::V_AR_MAX_Q4, absorbed.into());
         let resolution = rig.unit(DEVICE).read().unwrap().resolution;
         assert_eq!(resolution.q.unwrap().least < 0.0, may_absorb, "{absorbed}");
-        assert!(may_absorb || resolution.capability.q_min >= 0.0);
+        let range = feederwide_model::DeviceRange { p_ref: 0.002, p_min: 0.0, p_max: 0.002 };
+        let (least, _) = resolution.confine(DEVICE, range).unwrap().0.q_range(0.0);
+        assert!(may_absorb || kw(least) == 0.0, "sessions may ask for {least} Mvar");
     }
 }
 

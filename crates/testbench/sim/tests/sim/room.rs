@@ -192,3 +192,22 @@ fn known_issue_a_very_wide_range_on_an_unbalanced_feeder_is_assumed() {
     ]);
     committed(&case, &losing(0, 2));
 }
+
+/// A case in the folder `cases`, whose device 0 falls silent after the first session.
+fn commit_with_a_silent_device(name: &str) {
+    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sim/cases").join(name);
+    let lost = script("who = { devices = [0] }; session = 1; after_s = 200", "'unreachable'");
+    committed(&Case::read(&folder).unwrap(), &with_script(&lost));
+}
+
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_room_for_a_bound_on_export_costs_more_than_is_proved() {
+    commit_with_a_silent_device("dear-export");
+}
+
+#[test]
+#[should_panic(expected = "has not converged")]
+fn known_issue_the_iteration_does_not_come_to_rest_with_a_bound_and_a_range() {
+    commit_with_a_silent_device("restless");
+}
