@@ -150,7 +150,7 @@ mod tests {
     #[test]
     fn a_loss_is_charged_to_the_least_cap() {
         let under = |kw| {
-            let (state, held_kw) = (DeviceState::Unconfirmed, Some(f64::min(kw, 1.5)));
+            let (state, held_kw) = (DeviceState::Released, Some(f64::min(kw, 1.5)));
             told_curtailed_and_why(DeviceStatus {
                 state,
                 held_kw,
