@@ -12,6 +12,9 @@ use feederwide_sim::{
     small_scenario, spread_scenario, strained, sweep, trial,
 };
 use indicatif::ProgressBar;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 use std::borrow::Cow;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -104,6 +107,11 @@ pub struct Args {
     // sweeps of the solver or the proof. See journal/simulating-what-ships.md.
     #[arg(long)]
     bare: bool,
+    /// Let each seed draw further features from those above, so that they meet. A failing seed's replay names them.
+    // Gains the failures that take two features. Off so that seeds draw what they always have. Turn it on before a
+    // release. See journal/failing-seeds.md, "Features together".
+    #[arg(long, conflicts_with_all = ["case", "bare"])]
+    mixed: bool,
     /// Share the case's buses among this many machines.
     #[arg(long, value_name = "N", requires = "case")]
     machines: Option<usize>,
@@ -126,6 +134,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     name_the_seed_that_panics(args.clone());
     let bar = ProgressBar::new(args.seeds);
     let try_seed = |seed| {
+        let args = &args.of_seed(seed);
         let (case, mut options) = args.scenario(given.as_ref(), seed);
         if !args.bare {
             options = as_shipped(&case, options);
@@ -161,6 +170,36 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 impl Args {
+    /// The switches that give this seed's scenario without `--mixed`.
+    fn of_seed(&self, seed: u64) -> Self {
+        let mut args = self.clone();
+        if !self.mixed {
+            return args;
+        }
+        let mut random = Pcg64Mcg::seed_from_u64(!seed.rotate_left(48));
+        let mut draw = |chance| random.random_bool(chance);
+        args.orders |= draw(0.5);
+        args.curves |= draw(0.4);
+        args.caps |= draw(0.4);
+        args.untimed |= draw(0.25);
+        args.meters |= draw(0.25);
+        args.upgrades |= draw(0.2);
+        args.strained |= draw(0.2);
+        args.failover |= draw(0.35);
+        args.sites |= draw(0.2);
+        args.unbalanced |= draw(0.2);
+        args.zip |= draw(0.4) && args.unbalanced;
+        args.steppers |= draw(0.4) && args.unbalanced;
+        if draw(0.4) {
+            args.layout = LinkLayout::Real;
+        }
+        if (args.device_request_ms, args.poll_s) == (0, None) {
+            let drivers = [(0, None), (20, None), (20, None), (0, Some(5))];
+            (args.device_request_ms, args.poll_s) = *drivers.choose(&mut random).expect("there are some");
+        }
+        args
+    }
+
     fn scenario<'a>(&self, given: Option<&'a Case>, seed: u64) -> (Cow<'a, Case>, Options) {
         let &Self { links, machines, failover, .. } = self;
         if let Some(case) = given {
@@ -250,7 +289,7 @@ fn name_the_seed_that_panics(args: Args) {
     panic::set_hook(Box::new(move |info| {
         usual(info);
         if let Some(seed) = seed_of_this_thread() {
-            eprintln!("seed {seed}: panicked\n{}", replay_command(&args, seed));
+            eprintln!("seed {seed}: panicked\n{}", replay_command(&args.of_seed(seed), seed));
         }
     }));
 }
