@@ -18,7 +18,7 @@ pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
         let ExcursionRow { duration_s, voltage_pu, current_share, .. } = own
             .excursions
             .iter()
-            .find(|row| !is_declared(own, row) && is_with_all_obeying(history, own, row))?;
+            .find(|row| !is_declared(own, row) && is_with_all_obeying(history, allowances, own, row))?;
         let detail = format!(
             "with every device at its setpoint, the plant was beyond its limits for {duration_s:.0} s, \
              by {voltage_pu:.4} pu and {:.1}% of a rating",
@@ -49,13 +49,21 @@ fn is_declared(own: &SessionHistory, row: &ExcursionRow) -> bool {
 }
 
 /// Whether the excursion lasted into a time when all had obeyed. What fails only afterwards does not excuse it.
-fn is_with_all_obeying(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
+fn is_with_all_obeying(
+    history: &History,
+    allowances: &Allowances,
+    own: &SessionHistory,
+    row: &ExcursionRow,
+) -> bool {
     let span_s = row.start_s..row.start_s + row.duration_s;
     let fallbacks_s = history.fallbacks.iter().map(|&(time_s, _)| time_s);
+    let upsets_s = fallbacks_s.chain(allowances.order.iter().map(|order| order.given_s));
     let mut ends_s =
-        fallbacks_s.filter(|&time_s| span_s.start < time_s && time_s < span_s.end).chain([span_s.end]);
+        upsets_s.filter(|&time_s| span_s.start < time_s && time_s < span_s.end).chain([span_s.end]);
     ends_s.any(|end_s| {
-        devices_obey(history, own, span_s.start.max(end_s - SETTLING_S)..end_s)
+        let lately_s = span_s.start.max(end_s - SETTLING_S)..end_s;
+        !allowances.order.iter().any(|order| super::orders::overrides(history, own, order, &lately_s))
+            && devices_obey(history, own, lately_s)
             && steppers_obey(history, own, end_s)
     })
 }

@@ -1,5 +1,6 @@
 //! An operator's cap: devices keep to it, and sessions are solved within it.
 
+use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
 use crate::OrderedCap;
 use feederwide_grid::Conditions;
@@ -39,6 +40,14 @@ pub fn pose(
             (range.p_min, range.p_max) = (order.clamp(device, range.p_min), order.clamp(device, range.p_max));
         }
     }
+}
+
+/// Whether the cap keeps some device from its setpoint of this session, at a moment of `span_s`.
+pub fn overrides(history: &History, own: &SessionHistory, order: &OrderedCap, span_s: &Range<f64>) -> bool {
+    let devices = &history.case.network().devices()[history.tree.devices.clone()];
+    order.given_s < span_s.end
+        && span_s.start < order.end_s() + (order.due_s - order.given_s)
+        && own.orders.iter().any(|told| !order.allows(&devices[told.device].1, told.setpoint.p))
 }
 
 /// Whether a cap that its bus may have known excludes the whole of a device's range, as with a load that must run.

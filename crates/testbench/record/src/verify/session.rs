@@ -9,7 +9,8 @@ use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{
-    Device, DeviceRange, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance,
+    Device, DeviceKind, DeviceRange, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation,
+    tolerance,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -372,14 +373,18 @@ impl SessionCheck<'_> {
         let has_curves = setpoints.iter().any(|setpoint| setpoint.slope != 0.0);
         let state = has_curves.then(|| problem.power_flow(&powers(&setpoints))).flatten();
         let mut worst_pu = None;
-        for ((bus, device, range), setpoint) in problem.devices().zip(setpoints) {
+        let History { case, tree, .. } = self.history;
+        let given = case
+            .conditions_assuming(self.session, self.own.provisional.iter().map(|bus| tree.buses.start + bus));
+        let given = &given.ranges[tree.devices.clone()];
+        for (((bus, device, range), setpoint), given) in problem.devices().zip(setpoints).zip(given) {
             let state = state.as_ref().filter(|_| setpoint.slope != 0.0);
             let error_pu =
                 state.map(|state| (problem.terminal_voltage(state, bus, device) - setpoint.v_pu).abs());
             worst_pu = worst_pu.into_iter().chain(error_pu).reduce(f64::max);
             let miss_pu = error_pu.filter(|&error| error > tolerance::CURVE_PU);
-            if let Some(fault) =
-                fault_of(setpoint, device, range, self.allowances.step_mw.unwrap_or(0.0), miss_pu)
+            if let Some(fault) = fault_of_cap(setpoint, device, [range, *given], self.allowances.step_mw)
+                .or_else(|| fault_of_curve(setpoint, device, miss_pu))
             {
                 self.breach(Promise::Converged, format!("device {} {fault}", device.id));
             }
@@ -597,23 +602,34 @@ fn powers(setpoints: &[Setpoint]) -> Vec<Power> {
     setpoints.iter().map(|setpoint| setpoint.power()).collect()
 }
 
-/// What is wrong with the cap or the curve of a setpoint whose curve may have been found to miss by `miss_pu`.
-fn fault_of(
+/// What is wrong with the cap of a setpoint. The `given` range is the forecast's, which the `posed` one cuts to the sun.
+fn fault_of_cap(
     setpoint: Setpoint,
     device: &Device,
-    range: DeviceRange,
-    step_mw: f64,
-    miss_pu: Option<f64>,
+    [posed, given]: [DeviceRange; 2],
+    step_mw: Option<f64>,
 ) -> Option<String> {
+    let cap = setpoint.cap?;
+    // Only the level above its sun lets a plant reach a range that holds none.
+    let is_next_level = step_mw.is_some_and(|step_mw| {
+        let level = (posed.p_min / step_mw).ceil() * step_mw;
+        device.kind == DeviceKind::Solar
+            && posed.p_max == posed.p_ref
+            && level > posed.p_max
+            && (cap - level).abs() <= tolerance::DEVICE_MW
+    });
+    let rests_at_p = (cap.min(posed.p_ref) - setpoint.p).abs() <= tolerance::DEVICE_MW;
+    if !(rests_at_p && (device.may_be_uncapped(posed) || is_next_level)) {
+        return Some("has a cap that does not hold it at the proved point".to_owned());
+    }
+    let is_above_bound = given.p_max > given.p_ref && cap > given.p_max + tolerance::DEVICE_MW;
+    (is_above_bound && !is_next_level).then(|| "has a cap above its forecast's p_max".to_owned())
+}
+
+/// What is wrong with the curve of a setpoint, which may have been found to miss by `miss_pu`.
+fn fault_of_curve(setpoint: Setpoint, device: &Device, miss_pu: Option<f64>) -> Option<String> {
     let steepest = if device.has_curve() { STEEPEST_SLOPE * device.s_max_mva } else { 0.0 };
-    let rests_at_p = |cap: f64| {
-        let is_next_step = range.p_max == range.p_ref && cap <= range.p_ref + step_mw;
-        (device.may_be_uncapped(range) || is_next_step)
-            && (cap.min(range.p_ref) - setpoint.p).abs() <= tolerance::DEVICE_MW
-    };
-    if !setpoint.cap.is_none_or(rests_at_p) {
-        Some("has a cap that does not hold it at the proved point".to_owned())
-    } else if !(0.0..=steepest + tolerance::DEVICE_MW).contains(&setpoint.slope) {
+    if !(0.0..=steepest + tolerance::DEVICE_MW).contains(&setpoint.slope) {
         Some("has a slope that it cannot follow".to_owned())
     } else {
         miss_pu.map(|miss_pu| format!("has a curve that misses the proved point by {miss_pu:.4} pu"))
@@ -622,4 +638,28 @@ fn fault_of(
 
 fn earliest(times: &[f64]) -> f64 {
     times.iter().copied().fold(NEVER, f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_grid::generate::{Recipe, generate};
+    use feederwide_model::ControlMode;
+
+    #[test]
+    fn a_cap_above_the_sun_keeps_to_p_max_or_is_the_only_level_that_serves() {
+        let case = generate(&Recipe { buses: 30, depth: 5, sessions: 1, ..Recipe::default() }).unwrap();
+        let plant = case.network().devices().iter().find(|(_, one)| one.kind == DeviceKind::Solar).unwrap().1;
+        let passes = |control, [p_min, p_max]: [f64; 2], cap, step_mw| {
+            let (device, given) = (Device { control, ..plant }, DeviceRange { p_ref: 0.0025, p_min, p_max });
+            let setpoint = Setpoint { cap: Some(cap), ..Power { p: 0.0025, q: 0.0 }.into() };
+            fault_of_cap(setpoint, &device, [device.within_sun(given), given], step_mw).is_none()
+        };
+        assert!(passes(ControlMode::Curve, [0.0, 0.0025], 0.005, None));
+        assert!(passes(ControlMode::Curve, [0.0, 0.004], 0.004, None));
+        assert!(!passes(ControlMode::Curve, [0.0, 0.004], 0.005, None));
+        assert!(passes(plant.control, [0.0025; 2], 0.003, Some(0.001)));
+        assert!(!passes(plant.control, [0.0025; 2], 0.0034, Some(0.001)));
+        assert!(!passes(plant.control, [0.0, 0.0025], 0.003, Some(0.001)));
+    }
 }

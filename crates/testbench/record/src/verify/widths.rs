@@ -7,14 +7,18 @@ use super::applied::has_setpoint;
 use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
 use crate::{AFTERMATH_S, FalseReading};
-use feederwide_model::tolerance::{DEADLINE, DEVICE_MW};
+use feederwide_model::tolerance::{DEADLINE, DEVICE_MW, VOLTAGE_PU};
 use feederwide_model::{
-    ControlMode, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session, Setpoint,
+    BusId, ControlMode, Curve, Device, DeviceKind, DeviceRange, InjectionRange, Limit, Power, Session,
+    Setpoint,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A cap is read back in the steps of its register, which may be this share of the rating.
 const STEP_SHARE: f64 = 0.01;
+
+/// A bus may prove its curves for this many times the excess that it declares, so that its ranges can come to rest.
+const EXCESS_FACTOR: f64 = 2.25;
 
 /// The last setpoint that a device was given, and those that were committed for it afterwards.
 #[derive(Clone, Default)]
@@ -74,25 +78,41 @@ fn too_wide(
         } else {
             // A setpoint may linger for long only behind buffers, and `left_out` sees that those are needed.
             let has_buffers = !history.neighbours(bus).chain([bus]).any(|bus| commanded.contains(&bus));
-            let mut declared = own.exposed.iter().chain(&own.exceeded);
-            let may_leave_band =
-                declared.any(|one| one.bus == history.bus_id(bus) && one.limit != Limit::Current);
             let lately_s = span_s.start - AFTERMATH_S;
             let may_hold = has_buffers || since_s > lately_s || has_setpoint(history, at, lately_s);
-            past.known(device, forecast, span_s.end, may_hold, may_leave_band)
+            let mut known = past.known(device, forecast, span_s.end, may_hold);
+            known.extend(answers_to_excesses(own, history.bus_id(bus), device));
+            known
         };
         let shown = shown.iter().filter(|it| it.device == device.id && it.at_s <= span_s.end);
         possible.extend(shown.map(|it| believed(device, forecast, it.mw)));
-        // The far corners of the step to a held setpoint come with the shape of a range.
-        let range = claimed.of(device);
-        let unheld = InjectionRange { to_held: Power::default(), ..range }.corners();
-        is_within(
-            &[&unheld[..], &[range.held()]].concat(),
-            &possible,
-            DEVICE_MW + STEP_SHARE * device.s_max_mva,
-        )
+        is_within(&judged_points(claimed.of(device)), &possible, DEVICE_MW + STEP_SHARE * device.s_max_mva)
     };
     own.ranges.iter().find(|&(&at, claimed)| !is_explained(at, claimed)).map(|(&at, _)| at)
+}
+
+/// All its corners, unless its step to a held setpoint has both powers. A cap may leave that reactive power without the real,
+/// so the shape of a range then counts it twice at the far corners. Each of the two is judged alone.
+fn judged_points(range: InjectionRange) -> Vec<Power> {
+    let Power { p, q } = range.to_held;
+    if p == 0.0 || q == range.q_per_p * p {
+        return range.corners().into();
+    }
+    let real_step = InjectionRange { to_held: Power { p, q: range.q_per_p * p }, ..range };
+    real_step.corners().into_iter().chain([range.held()]).collect()
+}
+
+/// What the fallback curve of a device gives at the voltages that its `bus` has declared.
+fn answers_to_excesses(own: &SessionHistory, bus: BusId, device: &Device) -> impl Iterator<Item = Power> {
+    let excesses_pu = [Limit::VoltageLow, Limit::VoltageHigh].map(|limit| {
+        let declared =
+            own.exposed.iter().chain(&own.exceeded).filter(|one| (one.bus, one.limit) == (bus, limit));
+        EXCESS_FACTOR * VOLTAGE_PU * declared.map(|one| f64::from(one.tolerances())).fold(0.0, f64::max)
+    });
+    Curve::fallback_beyond(excesses_pu, device)
+        .into_iter()
+        .filter(|_| device.has_curve())
+        .map(|q| Power { p: 0.0, q })
 }
 
 /// What a device may do, if its meter is right to show `mw`. An inverter above its cap may give all its sun.
@@ -116,19 +136,12 @@ fn anything(device: &Device, forecast: DeviceRange) -> Vec<Power> {
 
 impl Past {
     /// The extremes of what the device may do `at_s`, for all that its controller knows.
-    fn known(
-        &self,
-        device: &Device,
-        forecast: DeviceRange,
-        at_s: f64,
-        may_hold: bool,
-        may_leave_band: bool,
-    ) -> Vec<Power> {
+    fn known(&self, device: &Device, forecast: DeviceRange, at_s: f64, may_hold: bool) -> Vec<Power> {
         let is_fresh =
             self.told_s.is_some_and(|told_s| at_s < told_s + InjectionRange::CAP_LIFETIME.as_secs_f64());
         let mut released =
             InjectionRange::without_setpoint(device, forecast, device.fallback_mw.filter(|_| is_fresh));
-        if device.has_curve() && (self.told_s.is_none() || may_leave_band) {
+        if device.has_curve() && self.told_s.is_none() {
             released = released.with_any_curve(device);
         }
         let held = self.setpoints.iter().filter(|_| may_hold);
