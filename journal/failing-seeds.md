@@ -105,3 +105,13 @@ All but the first two rows are read from the faults and events, and not followed
 | `79bf2b4b` | 0 of 3,000, from 681000000 | 0 of 2,700, from 682000000 |
 
 The seeds with eight digits above are from other sweeps, of an earlier build.
+
+## Features together
+Each feature had its own switch, and few were ever combined. `--mixed` draws the switches from a stream of its own, so old seeds keep their scenarios, and a replay names the switches.
+
+| seeds | failing |
+| --- | --- |
+| about 2,860 from 2100000000, cut short | 141, of which 119 had untimed polling clients |
+| 1,500 from 2100003000, without that pair | 13 |
+
+[The known issues](../docs/known-issues.md#seeds-of-the-sweep) list them by kind. Only 2100000614 was traced: the new check of excursions took a parked device for one at its setpoint.

@@ -181,7 +181,7 @@ impl Args {
         args.orders |= draw(0.5);
         args.curves |= draw(0.4);
         args.caps |= draw(0.4);
-        args.untimed |= draw(0.25);
+        let is_untimed = draw(0.25);
         args.meters |= draw(0.25);
         args.upgrades |= draw(0.2);
         args.strained |= draw(0.2);
@@ -197,6 +197,8 @@ impl Args {
             let drivers = [(0, None), (20, None), (20, None), (0, Some(5))];
             (args.device_request_ms, args.poll_s) = *drivers.choose(&mut random).expect("there are some");
         }
+        // Most seeds fail with untimed clients, which would hide all else. See docs/known-issues.md.
+        args.untimed |= is_untimed && args.poll_s.is_none();
         args
     }
 

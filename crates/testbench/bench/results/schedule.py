@@ -71,7 +71,7 @@ def perform(job, cores, setup, out, keep):
         except Exception as error:
             traceback.print_exc()
             result = {"error": f"{type(error).__name__}: {error}"}
-        if keep:
+        if keep or "error" in result or result.get("broken"):
             shutil.copytree(folder, out / f"{job.name}.kept", dirs_exist_ok=True)
     usage = [resource.getrusage(who) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)]
     core_s, wall_s = sum(one.ru_utime + one.ru_stime for one in usage), time.monotonic() - started

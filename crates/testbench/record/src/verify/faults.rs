@@ -4,7 +4,7 @@ use super::{Allowances, Change, History, NEVER};
 use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage, Shard};
 use feederwide_model::timings::LONGEST_HOLDOVER;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{HostId, Session};
+use feederwide_model::{DeviceId, HostId, Session};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -138,10 +138,23 @@ impl<'a> Faults<'a> {
     /// Whether a fault that can keep `bus` from its devices does. With standbys, that of another bus or machine
     /// can only while the bus changes hands.
     pub fn hit_devices(&self, bus: usize, span_s: Range<f64>) -> bool {
+        self.hit_devices_by(bus, span_s, |_| true)
+    }
+
+    /// Whether one can keep an order from this `device` of `bus`. Once that answers again, the order takes only `reach_s`.
+    pub fn may_keep_order_from(&self, bus: usize, device: DeviceId, at_s: f64, reach_s: f64) -> bool {
+        self.hit_devices_by(bus, at_s..at_s, |outage| {
+            let is_recent =
+                outage.until_s.is_none_or(|until_s| at_s < self.first_issue_s + until_s + reach_s);
+            outage.hit != Hit::Device || (is_recent && outage.device.is_none_or(|only| only == device))
+        })
+    }
+
+    fn hit_devices_by(&self, bus: usize, span_s: Range<f64>, counts: impl Fn(&Outage) -> bool) -> bool {
         self.any(|times| {
             let mut own = times.by_bus.get(&self.history.bus_id(bus)).into_iter().flatten();
             let tree = 0..self.history.tree.buses.len();
-            own.any(|outage| outage.hit != Hit::Forecast && self.bears(outage, &span_s))
+            own.any(|outage| outage.hit != Hit::Forecast && counts(outage) && self.bears(outage, &span_s))
                 || (self.shards[bus].is_some()
                     && self.is_changing_hands(bus, &span_s)
                     && self.hit(tree, span_s.clone(), |hit| hit == Hit::Host))

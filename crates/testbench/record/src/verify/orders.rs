@@ -17,7 +17,7 @@ pub fn check(history: &History, order: &OrderedCap, faults: &Faults) -> Option<B
         let seconds = (0..).map(|nth| span_s.start + f64::from(nth));
         let at_s = seconds
             .take_while(|at_s| span_s.contains(at_s))
-            .find(|&at_s| !faults.hit_devices(bus, at_s..at_s))?;
+            .find(|&at_s| !faults.may_keep_order_from(bus, *id, at_s, order.due_s - order.given_s))?;
         let detail =
             format!("device {id} was not held to its cap at {at_s:.3} s, although nothing had failed");
         Some(history.breach(Promise::Order, Session(0), detail))
@@ -42,12 +42,22 @@ pub fn pose(
     }
 }
 
-/// Whether the cap keeps some device from its setpoint of this session, at a moment of `span_s`.
+/// Whether the cap keeps some device from its setpoint of this session, at a moment of `span_s`. A controller that has restarted
+/// parks the device, whatever its setpoint, and the record has no fallback for that.
 pub fn overrides(history: &History, own: &SessionHistory, order: &OrderedCap, span_s: &Range<f64>) -> bool {
     let devices = &history.case.network().devices()[history.tree.devices.clone()];
+    let freed_s = order.end_s() + (order.due_s - order.given_s);
+    let has_restarted = |device: usize, told_s: f64| {
+        let mut own = history.changes.iter().filter(|&&(_, bus, _)| bus == history.device(device).1);
+        own.any(|&(at_s, _, change)| change.is_start() && (told_s..span_s.end.min(freed_s)).contains(&at_s))
+    };
     order.given_s < span_s.end
-        && span_s.start < order.end_s() + (order.due_s - order.given_s)
-        && own.orders.iter().any(|told| !order.allows(&devices[told.device].1, told.setpoint.p))
+        && own.orders.iter().any(|told| {
+            let device = &devices[told.device].1;
+            (span_s.start < freed_s && !order.allows(device, told.setpoint.p))
+                || (order.devices.contains(&device.id)
+                    && told.time_s.is_some_and(|told_s| has_restarted(told.device, told_s)))
+        })
 }
 
 /// Whether a cap that its bus may have known excludes the whole of a device's range, as with a load that must run.

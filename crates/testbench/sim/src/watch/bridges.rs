@@ -84,9 +84,12 @@ impl Changeover {
         let (old, slack) = (self.old.1, ROUNDING_SHARE * device.s_max_mva);
         let is_between = |value: f64, a: f64, b: f64| (a.min(b) - slack..=a.max(b) + slack).contains(&value);
         let [old_mw, new_mw] = [old, new].map(|setpoint| setpoint.told_p().min(device.most_p()));
+        // A limit of its whole rating is its fallback, unless that has a lower cap.
+        let is_whole = |mw: f64| mw >= device.most_p() - slack;
         let fits = |Bridge { cap_mw, q }: Bridge| {
             let is_cap_between = cap_mw.map(|mw| mw.min(device.most_p())).is_none_or(|mw| {
                 is_between(mw, old_mw, new_mw)
+                    || (is_whole(mw) && device.fallback_mw.is_none_or(is_whole))
                     || self.shed_mw.is_some_and(|shed| is_between(mw, shed, old_mw))
             });
             is_cap_between && (q == 0.0 || is_between(q, old.q, new.q))
@@ -112,5 +115,17 @@ mod tests {
         };
         assert!(![(0.4, -0.2), (0.6, 0.0)].into_iter().any(is_found));
         assert!([(0.39, -0.2), (0.61, -0.2), (0.5, -0.19), (0.5, -0.31)].into_iter().all(is_found));
+    }
+
+    #[test]
+    fn a_limit_of_the_whole_rating_is_a_stray_only_above_a_fallback_cap() {
+        let is_found = |fallback_mw| {
+            let device = Device { fallback_mw, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+            let bridges = vec![(Instant::default(), Bridge { cap_mw: Some(1.0), q: 0.0 })];
+            Changeover { bridges, ..Changeover::default() }
+                .stray_on_way_to(&device, Setpoint::default())
+                .is_some()
+        };
+        assert_eq!([None, Some(1.2), Some(0.9)].map(is_found), [false, false, true]);
     }
 }

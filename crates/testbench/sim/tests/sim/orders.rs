@@ -22,7 +22,9 @@ fn a_record_on_disk_is_judged_within_its_cap() {
     let allowances = Allowances::read(folder.path()).unwrap();
     let breaches = |allowances| verify_folder(&case, folder.path(), &allowances).unwrap().breaches;
     assert_eq!(breaches(allowances.clone()), []);
-    assert_eq!(breaches(Allowances { order: None, ..allowances })[0].promise, Promise::Cost);
+    let unaware = Allowances { order: None, ..allowances };
+    assert_eq!(breaches(Allowances { disturbed: true, ..unaware.clone() })[0].promise, Promise::Cost);
+    assert!(breaches(unaware)[0].detail.contains("the plant was beyond its limits"));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Failures that need their own network, as `feederwide sweep --keep` left them.
 
 mod changes;
+mod mixed;
 mod orders;
 mod two_copies;
 
