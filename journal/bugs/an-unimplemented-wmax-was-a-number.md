@@ -6,8 +6,10 @@ Found by tests of the drivers on real processes.
 
 **Cause.** The library gives a mandatory point as it stands, so 0xFFFF became 655 kW.
 
-**Fix.** The device is left out, and its problem names `WMax`. Using `WRtg` would be a guess.
+**Fix.** Shares count of `WRtg`, which model 121 gives as the default of `WMax`. A device with neither is left out, and its problem names `WMax`.
+
+**Failed attempt.** Leaving every such device out also kept an operator's cap from it.
 
 **Cost.** None.
 
-**Test.** `no_share_is_counted_of_a_w_max_that_is_not_implemented`.
+**Test.** `no_share_is_counted_of_a_w_max_that_is_not_implemented` and `an_inverter_without_w_max_is_capped_by_its_nameplate`.

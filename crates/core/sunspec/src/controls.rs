@@ -415,8 +415,7 @@ impl Controls {
         }
         // The node might die while it is off, so that must not be all that keeps a cap.
         let keeps_fallback = self.real.cap.is_some() && self.real.is_limit();
-        let is_limited = self.ceiling_mw.is_some() && self.separate_cap.is_some();
-        let keeps_order = self.order != Cap::default() && self.order.allows(real.value) && !is_limited;
+        let keeps_order = self.order != Cap::default() && self.order.allows(real.value);
         if writer.quirks.latch == Latch::Seen && !keeps_fallback && !keeps_order {
             writer.set(self.real.enable, DISABLED).await?;
             self.real.enable(writer).await?;

@@ -12,7 +12,9 @@ use crate::bridge::Spares;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED, WATTS_PER_MEGAWATT};
 use crate::controls::{CapProblem, Controls, FREE_RAMP, RELEASED_RAMP};
-use crate::functions::{limit_123, limit_704, rates_124, vars_123, vars_704, watts_704, watts_pct_704};
+use crate::functions::{
+    limit_123, limit_704, rates_124, vars_123, vars_704, w_max_121, watts_704, watts_pct_704,
+};
 use crate::models::Models;
 use crate::older::{OlderLimit, OlderRatings};
 use crate::ratings::{self, PowerLimit};
@@ -152,16 +154,18 @@ async fn controls_704(
 async fn older_controls(unit: &mut Connection, models: &Models, device: &Device) -> Result<Controls, Fault> {
     let (model, settings) = (models.read::<Model123>(unit).await?, models.read::<Model121>(unit).await?);
     let (at, is_solar) = (models.at::<Model123>(), device.kind == DeviceKind::Solar);
+    let older = OlderRatings::read(unit, models, device).await?;
+    let w_max = settings.as_ref().and_then(|settings| w_max_121(settings, older.w_rated));
     let mut real = if is_solar {
         let model = model.as_ref().ok_or(Fault::Lacks("both model 704 and model 123"))?;
-        let limit = limit_123(model, at, settings.as_ref().ok_or(Fault::Lacks("model 121"))?);
+        settings.as_ref().ok_or(Fault::Lacks("model 121"))?;
+        let limit = limit_123(model, at, w_max);
         choose(device, [limit], "WMax in model 121, or a scale for WMaxLimPct in model 123")?
     } else {
         let rates = models.read::<Model124>(unit).await?.and_then(|storage| rates_124(&storage, models.at()));
         choose(device, [rates], "model 704, and the rates of model 124. All but solar inverters need either")?
     };
-    let older = OlderRatings::read(unit, models, device).await?;
-    let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?);
+    let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?, w_max);
     let reactive = || choose(device, [vars()], "VArPct in model 123 or its rating, and so needs a `q_per_p`");
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);

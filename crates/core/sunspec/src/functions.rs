@@ -91,9 +91,9 @@ pub(crate) fn vars_704(
     })
 }
 
-/// The model demands this point, but a device may still mark it as not implemented.
-fn w_max_121(ratings: &Model121) -> Option<f64> {
-    (ratings.w_max != u16::MAX).then(|| scaled(ratings.w_max, ratings.w_max_sf))
+/// The model demands this point, but a device may still mark it as not implemented. Its default is `WRtg` of model 120.
+pub(crate) fn w_max_121(ratings: &Model121, w_rated: Option<f64>) -> Option<f64> {
+    (ratings.w_max != u16::MAX).then(|| scaled(ratings.w_max, ratings.w_max_sf)).or(w_rated)
 }
 
 /// The model does not say which quadrant's rating a negative share is of. So unless the two are the same, it has none.
@@ -104,9 +104,9 @@ fn shares_of_var_max(scale: i16, ratings: &Model121) -> Option<Levels> {
     Some(if ratings.v_ar_max_q4.is_none_or(is_same) { levels } else { Levels { least: 0.0, ..levels } })
 }
 
-pub(crate) fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Option<Control> {
+pub(crate) fn limit_123(model: &Model123, at: ModelAddr<Model123>, w_max: Option<f64>) -> Option<Control> {
     let value = Register::of("WMaxLimPct", at, Model123::W_MAX_LIM_PCT);
-    let levels = limit(model.w_max_lim_pct_sf, w_max_121(ratings)?)?;
+    let levels = limit(model.w_max_lim_pct_sf, w_max?)?;
     let at_once = (Register::of("WMaxLimPct_WinTms", at, Model123::W_MAX_LIM_PCT_WIN_TMS), 0);
     Some(Control {
         settings: model.w_max_lim_pct_win_tms.and(Some(at_once)).into_iter().collect(),
@@ -118,14 +118,19 @@ pub(crate) fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Mod
 }
 
 /// Some makes show their value as not implemented until it has been written, and then only the mode tells which it is.
-pub(crate) fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Option<Control> {
+pub(crate) fn vars_123(
+    model: &Model123,
+    at: ModelAddr<Model123>,
+    ratings: &Model121,
+    w_max: Option<f64>,
+) -> Option<Control> {
     let shown =
         model.v_ar_w_max_pct.and(Some(VArPctMod::WMax)).or(model.v_ar_max_pct.and(Some(VArPctMod::VArMax)));
     let mode = shown.unwrap_or(model.v_ar_pct_mod?);
     let scale = model.v_ar_pct_sf?;
     let (value, levels) = match mode {
         VArPctMod::WMax => {
-            (Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), per_cent(scale, w_max_121(ratings)?)?)
+            (Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), per_cent(scale, w_max?)?)
         }
         VArPctMod::VArMax => {
             (Register::of("VArMaxPct", at, Model123::V_AR_MAX_PCT), shares_of_var_max(scale, ratings)?)

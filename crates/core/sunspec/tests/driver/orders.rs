@@ -187,6 +187,30 @@ fn shedding_never_switches_off_the_only_limit_that_keeps_an_order() {
     assert!(rig.served().history.iter().all(|words| words[at(controls, Model123::W_MAX_LIM_ENA)] == 1));
 }
 
+/// Beside a setpoint, the separate limit stands at 100%.
+#[test]
+fn shedding_never_switches_off_a_setpoint_that_keeps_an_order() {
+    let rig = Rig::new();
+    rig.put(rig.add(701, 153), Model701::W, 9000);
+    let mut bench = Bench::starting_at(&rig, CURVED);
+    bench.restrain(export_cap(0.005));
+    bench.apply(Power { p: 0.005, q: 0.001 });
+    rig.served().history.clear();
+    overload(&mut bench);
+    assert_eq!(bench.status().shed_kw, Some(0.0));
+    assert!(rig.served().history.iter().all(|words| bound_w(words).is_some_and(|watts| watts <= 5000)));
+}
+
+#[test]
+fn an_inverter_without_w_max_is_capped_by_its_nameplate() {
+    let (rig, settings, controls) = Rig::of_model_123();
+    rig.put(settings, Model121::W_MAX, ABSENT.into());
+    rig.put(rig.add(120, 26), sunspec::models::model120::Model120::W_RTG, 8000);
+    Bench::starting_at(&rig, DEVICE).restrain(export_cap(0.002));
+    let limit = [at(controls, Model123::W_MAX_LIM_ENA), at(controls, Model123::W_MAX_LIM_PCT)];
+    assert_eq!(limit.map(|address| rig.served().words[address]), [1, 25]);
+}
+
 #[test]
 fn a_setpoint_that_was_found_is_shed_or_capped_and_comes_back_no_higher() {
     let rig = Rig::new();
