@@ -277,3 +277,27 @@ fn with_the_history_a_plant_is_planned_for_its_readings_and_not_for_a_clear_sky(
     let [planned_kw, clear_kw] = ["--history --memory one", "--memory other"].map(first_told_kw);
     assert!(planned_kw < clear_kw - 100.0, "{planned_kw} kW against {clear_kw}");
 }
+
+#[test]
+fn only_the_tree_that_loses_a_device_gets_a_session_before_the_next_period() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar"].into_iter());
+    bench.edit("case/buses.csv", |text| text + "2,,,,,1,1\n3,2,0.01,0.01,,0.9,1.1\n");
+    let (host, inverter) = (bench.one_host(), Inverters::start("inverters.py", "127.0.0.1", &["704"]));
+    host.drive(&format!("write_delay_s = 2\nrevert_s = 12\n{}", inverter.units("127.0.0.1", 0..1)));
+    start_all(std::slice::from_ref(&host));
+    put_latest(&bench, &bench.read(&table(&bench, 1)));
+    let period_s = (1000..).find(|period_s| unix_s() as u64 % period_s < 400).unwrap();
+    let service = Service::start(&bench, &host, &format!("--period-s {period_s}"));
+    service.wait_for_applied(1);
+    inverter.set_mood(0, "gone");
+    wait_until("a second session has ended", || {
+        service.sessions().iter().filter(|one| one["outcome"].is_string()).count() == 2
+    });
+    let repair = service.sessions().remove(0);
+    assert_eq!((repair["trees"].as_array().unwrap().len(), &repair["buses"]), (1, &Value::from(2)));
+    assert!(["applied", "buffering"].contains(&repair["outcome"].as_str().unwrap()), "{repair}");
+    wait_until("the proof holds again", || host.status()["proof_void_buses"] == 0);
+    assert_eq!(host.bus(3)["applied"]["session"], 1);
+    assert_says(&service.get("/metrics"), "feederwide_service_buses 4");
+}

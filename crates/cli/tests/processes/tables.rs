@@ -275,3 +275,49 @@ fn a_forecast_needs_an_edition_unless_it_has_all_the_rows_of_its_trees() {
         }
     }
 }
+
+#[test]
+fn a_load_that_was_published_by_hand_ends_with_the_services_next_table() {
+    let bench = Bench::new(1);
+    let unloaded = |csv: String| without_first(&csv, str::is_empty);
+    let whole = bench.read("case/forecast.csv");
+    bench.edit("case/forecast.csv", unloaded);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    put_latest(&bench, &bench.read("case/forecast.csv"));
+    Service::start(&bench, &host, "--period-s 6").wait_for_applied(1);
+    let query = format!("?session=50&energy_price=80&loss_price=50&{}", bench.issue_and_trees(0.0));
+    assert_eq!(host.post(&query, "text/csv", &whole.replace("\n1,", "\n50,")).0, 200);
+    let _service = Service::start(&bench, &host, "--period-s 6");
+    wait_until("its next session is applied", || host.bus(1)["applied"]["session"].as_u64() > Some(50));
+}
+
+#[test]
+fn a_table_that_has_lost_the_load_of_one_connection_is_refused_by_publisher_and_node() {
+    let bench = Bench::generated("--buses 30 --depth 5 --sessions 2 --unbalanced");
+    let host = bench.fleet(1, "--links lan").remove(0);
+    let lines = [1, 2].map(|session| publish(&bench, session));
+    let whole = bench.read("session-1.csv");
+    let column = whole.lines().next().unwrap().split(',').position(|title| title == "connection").unwrap();
+    let mut rows = whole.lines().map(|row| Vec::from_iter(row.split(',')));
+    let mut extra = rows.find(|cells| cells[2].is_empty() && cells[column].len() > 1).unwrap();
+    extra[column] = &extra[column][..1];
+    bench.write("session-1.csv", &format!("{}\n{}\n", whole.trim_end(), extra.join(",")));
+    bench.succeed(&lines[0]);
+    bench.refuses(&lines[1], "lost its loads at 1 of");
+    let query = format!("?session=2&energy_price=80&loss_price=50&{}", bench.issue_and_trees(0.0));
+    assert_says(&host.post(&query, "text/csv", &bench.read("session-2.csv")).1, "lost its loads at 1 of");
+}
+
+#[test]
+fn a_post_is_refused_if_it_lacks_a_load_of_the_table_that_will_serve_before_it() {
+    let bench = with_a("solar");
+    let service = Service::start(&bench, &bench.one_host(), "--keep-days 0");
+    let post_in = |wait_s: f64, csv: &str| {
+        let url = format!("{}/v1/forecasts?from={:.0}", service.url, unix_s() + wait_s);
+        curl(&["--oauth2-bearer", &token(&bench), "--data-binary", csv, &url])
+    };
+    let table = table_with("8,,0,8,,");
+    assert_eq!(post_in(3000.0, &format!("{table}0,,5,1,,,,,\n")).0, 200);
+    assert_says(&post_in(3300.0, &table).1, "lost its loads");
+    assert_eq!(post_in(2700.0, &table).0, 200);
+}

@@ -156,12 +156,10 @@ impl<T: Tap> Host<T> {
         Ok(())
     }
 
-    /// Whether the newest real forecast of a bus has a load, and is older than `record`.
-    pub fn had_load_before(&self, bus: BusId, record: &ForecastRecord) -> bool {
-        let newest = self.place_of(bus).and_then(|place| self.buses[place].inbox.held.newest_real());
-        newest.is_some_and(|newest| {
-            newest.session() < record.session() && newest.forecast.load != Default::default()
-        })
+    /// A bus's newest real forecast.
+    pub fn newest_forecast(&self, bus: BusId) -> Option<&ForecastRecord> {
+        let newest: &ForecastRecord = self.buses[self.place_of(bus)?].inbox.held.newest_real()?;
+        Some(newest)
     }
 
     /// Whether the client may be told that a share which was [taken](Self::on_forecast) stands. While the bus is

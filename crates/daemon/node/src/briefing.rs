@@ -1,10 +1,10 @@
 //! What a publisher needs of a node: its batteries' charge before a session, and how the session has ended.
 
-use crate::BusStatus;
-use feederwide_controller::{Applied, Phase};
+use crate::{BusStatus, LoadPlace};
+use feederwide_controller::{Applied, HoldUp, Phase};
 use feederwide_model::{BusId, DeviceId, Fingerprint, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 pub use feederwide_controller::{Cause, FlowStatus};
@@ -20,6 +20,12 @@ pub struct Briefing {
     pub unix_s: Option<f64>,
     /// The state of charge of each battery that gave one at its last visit.
     pub charges: BTreeMap<DeviceId, f64>,
+    /// The places that have a load in their bus's last forecast, unless a session was asked about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loaded: Option<BTreeSet<LoadPlace>>,
+    /// The trees in which some bus needs a new session: its proof is void, or it does not know what was committed.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unsettled_trees: BTreeSet<Fingerprint>,
     /// How the session that was asked about stands at the buses that run here.
     pub groups: Vec<BusGroup>,
     /// The flows that it has bounded there, if it is committed.
@@ -176,6 +182,12 @@ fn newest_at(bus: &BusStatus) -> SessionId {
     (bus.issued_unix_ms, bus.session).into()
 }
 
+/// No new session would end the wait for a release.
+fn is_unsettled(bus: &BusStatus) -> bool {
+    let waits = matches!(bus.held_up_by, Some(HoldUp::OwnDevice | HoldUp::Neighbour(_)));
+    bus.phase == Phase::InDoubt || (bus.proof_void.is_some() && !waits)
+}
+
 impl Briefing {
     /// With the outcome of the newest session that was issued at this time, if one is given.
     pub(crate) fn of(buses: &[BusStatus], issued_unix_ms: Option<u64>, now: UnixTime) -> Self {
@@ -215,6 +227,12 @@ impl Briefing {
                 .iter()
                 .flat_map(|bus| &bus.devices)
                 .filter_map(|one| Some((one.device, one.soc?)))
+                .collect(),
+            loaded: None,
+            unsettled_trees: buses
+                .iter()
+                .filter(|bus| is_unsettled(bus))
+                .filter_map(|bus| bus.tree)
                 .collect(),
             groups: groups.into_values().collect(),
             flows: committed.clone().filter_map(|(bus, own)| Some((bus.bus, own.flow?))).collect(),

@@ -537,5 +537,5 @@ fn a_load_that_a_case_leaves_out_later_gets_a_row_with_zero() {
     }
     let case = Case::read(dir.path()).unwrap();
     let second = Division::new(&case, Host::on_loopback(1, 0, 1)).unwrap().submission(Session(2), &[0, 1]);
-    second.check_loads(&[BusId(1)].into()).unwrap();
+    second.check_loads(&[(BusId(1), None)].into()).unwrap();
 }

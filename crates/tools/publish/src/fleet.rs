@@ -67,6 +67,28 @@ impl Fleet {
         self
     }
 
+    /// The same, but that no verdict is expected of these trees.
+    pub fn without_trees(mut self, trees: &BTreeSet<Fingerprint>) -> Self {
+        self.hosts.iter_mut().for_each(|host| host.trees.retain(|tree| !trees.contains(tree)));
+        self
+    }
+
+    /// For each host, the trees in which it can run a bus.
+    pub fn trees_by_host(&self) -> impl Iterator<Item = BTreeSet<Fingerprint>> {
+        self.hosts.iter().map(|host| host.trees.iter().copied().collect())
+    }
+
+    /// For each host, the buses that it can run.
+    pub fn buses_by_host(&self) -> impl Iterator<Item = &BTreeSet<BusId>> {
+        self.hosts.iter().map(|host| &host.buses)
+    }
+
+    /// The buses of the hosts that have no tree but these.
+    pub fn buses_of_hosts_within(&self, trees: &BTreeSet<Fingerprint>) -> impl Iterator<Item = BusId> {
+        let within = self.hosts.iter().filter(|host| host.trees.iter().all(|tree| trees.contains(tree)));
+        within.flat_map(|host| host.buses.iter().copied())
+    }
+
     /// The fingerprints of its trees.
     pub fn trees(&self) -> BTreeSet<Fingerprint> {
         self.hosts.iter().flat_map(|host| &host.trees).copied().collect()

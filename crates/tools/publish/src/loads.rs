@@ -2,57 +2,75 @@
 
 use crate::Fleet;
 use anyhow::Result;
-use feederwide_model::{BusId, Connection};
-use feederwide_node::{Row, Submission};
+use feederwide_model::{BusId, PhaseLoad, Power};
+use feederwide_node::{LoadPlace, Row, RowsWanted, Submission};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// For each bus that has had a load in some session, whether it still has.
+/// Where a publisher's sessions have had loads.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Loads(BTreeMap<BusId, bool>);
+#[serde(default)]
+pub struct Loads {
+    present: BTreeSet<LoadPlace>,
+    ended: BTreeSet<LoadPlace>,
+    /// The buses whose nodes have been seen with no load but those.
+    compared: BTreeSet<BusId>,
+}
 
 impl Loads {
     /// Takes in the table of a session.
     pub fn note(&mut self, table: &Submission) {
-        for bus in table.buses_with_load_rows() {
-            self.0.entry(bus).and_modify(|has_load| *has_load = false);
-        }
-        self.0.extend(table.rows.iter().filter(|row| row.has_load()).map(|row| (row.bus, true)));
+        let named = table.buses_with_load_rows();
+        self.ended.extend(self.present.extract_if(.., |place| named.contains(&place.0)));
+        self.present
+            .extend(table.rows.iter().filter(|row| row.has_load()).map(|row| (row.bus, row.connection)));
+        self.ended.retain(|place| !self.present.contains(place));
     }
 
-    fn loaded(&self, fleet: &Fleet) -> BTreeSet<BusId> {
-        fleet.buses().filter(|bus| self.0.get(bus) == Some(&true)).collect()
+    /// Takes in the loads that the nodes have. One that another client has added since ends with the next table, unless the
+    /// case has a load there that this publisher lacks.
+    pub fn compare(&mut self, fleet: &Fleet, at_nodes: &BTreeMap<BusId, BTreeSet<LoadPlace>>) {
+        let lacking = &fleet.loaded - &self.present.iter().map(|place| place.0).collect();
+        for (&bus, places) in at_nodes {
+            let foreign = places - &self.present;
+            if foreign.is_empty() {
+                self.compared.insert(bus);
+            } else if self.compared.contains(&bus) && !lacking.contains(&bus) {
+                self.ended.extend(foreign);
+            }
+        }
     }
 
     /// The buses at which a table lacks the row of a load or of a device.
     pub fn gaps(&self, fleet: &Fleet, table: &Submission) -> BTreeSet<BusId> {
         let named = BTreeSet::from_iter(table.rows.iter().filter_map(|row| Some((row.bus, row.device?))));
         let unnamed = fleet.placed_devices().filter(|placed| !named.contains(placed));
-        unnamed.map(|(bus, _)| bus).chain(&self.loaded(fleet) - &table.buses_with_load_rows()).collect()
+        unnamed
+            .map(|(bus, _)| bus)
+            .chain(table.buses_with_lost_loads(&within(fleet, &self.present)))
+            .collect()
     }
 
     /// Refuses a table that has lost a load. One that was taken away gets its row with 0 again, for a host that has missed that.
     pub fn complete(&self, fleet: &Fleet, table: &mut Submission) -> Result<()> {
-        table.check_loads(&self.loaded(fleet))?;
-        let named = table.buses_with_load_rows();
-        let emptied = fleet
-            .buses
-            .iter()
-            .filter(|own| self.0.get(&own.bus) == Some(&false) && !named.contains(&own.bus));
-        table.rows.extend(emptied.map(|own| {
-            Row {
-                bus: own.bus,
-                q_kvar: Some(0.0),
-                connection: own
-                    .phases
-                    .as_ref()
-                    .and_then(|phases| phases.digits().first().copied())
-                    .map(Connection::Ground),
-                ..Row::default()
-            }
-        }));
+        table.check_loads(&within(fleet, &self.present))?;
+        let emptied = &within(fleet, &self.ended) - &table.places_with_load_rows();
+        let row = |(bus, connection)| Row { bus, connection, q_kvar: Some(0.0), ..Row::default() };
+        table.rows.extend(emptied.into_iter().map(row));
         Ok(())
     }
+}
+
+/// Those `places` that the fleet has, with supply.
+fn within(fleet: &Fleet, places: &BTreeSet<LoadPlace>) -> BTreeSet<LoadPlace> {
+    let buses = BTreeMap::from_iter(fleet.buses.iter().map(|wanted| (wanted.bus, wanted)));
+    let exists = |(bus, connection): &LoadPlace| match (buses.get(bus), connection) {
+        (Some(RowsWanted { phases: Some(phases), is_source, .. }), &Some(connection)) => {
+            PhaseLoad::new(connection, Power::default()).check(phases, *is_source, &[]).is_ok()
+        }
+        (wanted, connection) => wanted.is_some_and(|own| own.phases.is_none() && connection.is_none()),
+    };
+    places.iter().copied().filter(exists).collect()
 }
 
 impl Fleet {
@@ -61,7 +79,7 @@ impl Fleet {
     pub(crate) fn compare_loads(&self, table: &Submission) -> Result<Option<String>> {
         let lacking = &self.loaded - &table.buses_with_load_rows();
         if lacking == self.loaded && !self.has_load(table) {
-            table.check_loads(&self.loaded)?;
+            table.check_loads(&self.loaded.iter().map(|&bus| (bus, None)).collect())?;
         }
         let count = lacking.len();
         Ok(lacking.first().map(|bus| {

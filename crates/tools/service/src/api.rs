@@ -130,7 +130,14 @@ async fn take_table(
     let post = Post { csv: &body, from_s, received_s: now_unix_s() as i64, sent_at };
     let take = |preparer: &crate::Preparer| {
         let read = |csv: &[u8]| preparer.read(csv, Path::new("the table"));
-        let table = read(&body).map_err(&refuse)?;
+        let mut loads = preparer.loads.clone();
+        if let Some(from_s) = from_s.filter(|&from_s| from_s > post.received_s) {
+            let before =
+                tables.due_at(from_s - 1).tables.into_iter().find_map(|other| read(&other.read().ok()?).ok());
+            before.iter().for_each(|table| loads.note(table));
+        }
+        let judged = crate::Preparer { loads: &loads, ..*preparer }.read(&body, Path::new("the table"));
+        let table = judged.map_err(&refuse)?;
         match tables.save(&post, |csv| read(csv).is_ok()).map_err(problem(StatusCode::SERVICE_UNAVAILABLE))? {
             Ok(name) => {
                 Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": table.columns_note() })))
@@ -178,8 +185,10 @@ fn render_metrics(service: &Service) -> Result<String> {
         sessions.get_or_create(&[("outcome", outcome.clone())]).inc_by(ledger.count(&outcome)?.into());
     }
     registry.register("sessions", "Sessions that have ended, by the outcome of their worst tree", sessions);
-    let (entries, orders) = (ledger.entries(2)?, Book::in_folder(&service.settings.memory).orders()?);
-    let verdict = entries.iter().find_map(|entry| entry.verdict.clone()).unwrap_or_default();
+    let (entries, orders) = (ledger.entries(3)?, Book::in_folder(&service.settings.memory).orders()?);
+    let is_whole =
+        |entry: &&Entry| entries.iter().all(|first| first.period_unix_s + 1 != entry.period_unix_s);
+    let verdict = entries.iter().filter(is_whole).find_map(|entry| entry.verdict.clone()).unwrap_or_default();
     let uncommitted = verdict.trees.iter().filter(|tree| tree.outcome < SessionOutcome::Committed).count();
     for (name, help, value) in [
         ("active", "Whether this copy is at work", service.is_active.load(Relaxed).into()),

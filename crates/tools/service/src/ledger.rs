@@ -1,6 +1,6 @@
 //! What the service has issued, in one SQLite file that all its copies share.
 //!
-//! A session is saved before any host is sent it, and a period has room for only one. That alone keeps a session from being
+//! A session is saved before any host is sent it, and a period has room for only one and its repair. That alone keeps a session from being
 //! doubled. The claim only keeps two copies from sending the same bytes, so a copy that wakes from a pause does no harm.
 //!
 //! SQLite's locks have no lease, so a frozen copy can hold the file for ever. The other then [moves](Ledger::move_on) to a copy of it.
@@ -9,7 +9,7 @@ use crate::claim::CLAIM_LASTS;
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::planning::SunMemory;
 use feederwide_lookahead::Experience;
-use feederwide_model::BusId;
+use feederwide_model::{BusId, Fingerprint};
 use feederwide_node::{Submission, packing};
 use feederwide_publish::{Loads, Verdict};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
@@ -67,7 +67,7 @@ pub(crate) struct Claim {
 /// All that another copy needs to carry on with a session.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Issue {
-    /// When its period begins.
+    /// When its period begins, or a second later for a [repair](Self::repairing).
     pub period_unix_s: i64,
     pub table: String,
     pub forecast: Submission,
@@ -79,8 +79,24 @@ pub(crate) struct Issue {
     /// The buses of the trees that it is not sent to.
     #[serde(default)]
     pub withheld: BTreeSet<BusId>,
+    #[serde(default)]
+    pub spared: Spared,
     pub sun: SunMemory,
     pub experience: Experience,
+}
+
+/// The trees that a session is not meant for, and the buses that are known to be theirs.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Spared {
+    pub trees: BTreeSet<Fingerprint>,
+    pub buses: BTreeSet<BusId>,
+}
+
+impl Issue {
+    /// The same as a second session in the period of the `first`.
+    pub fn repairing(self, first: &Self, spared: Spared) -> Self {
+        Self { period_unix_s: first.period_unix_s + 1, spared, experience: first.experience.clone(), ..self }
+    }
 }
 
 /// One session, as the API shows it.

@@ -28,6 +28,7 @@ mod sessions;
 mod shares;
 mod stalls;
 mod tables;
+mod vigil;
 
 use anyhow::{Context, Result};
 use claim::{Claimant, Fitness};
@@ -174,10 +175,10 @@ impl Service {
     }
 }
 
-/// Copies a good `latest.csv` that is not the one last `seen`, since a bad one may replace it before any session.
+/// Copies the user's newest table if it is good and not the one last `seen`, since a bad one may replace it before any session.
 fn keep_latest(service: &Service, seen: &mut Option<Stored>) -> Result<()> {
     let tables = Tables::of(&service.settings);
-    let latest = tables.due_at(now_unix_s() as i64).tables.into_iter().find(Stored::is_latest);
+    let latest = tables.due_at(now_unix_s() as i64).tables.into_iter().find(|table| tables.is_users(table));
     let Some(latest) = latest.filter(|latest| Some(latest) != seen.as_ref()) else { return Ok(()) };
     let csv = latest.read()?;
     if service.with_preparer(|preparer| preparer.read(&csv, &latest.path).is_ok())? {

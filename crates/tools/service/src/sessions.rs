@@ -1,9 +1,10 @@
 //! The loop: one session in each period, from its table to its outcome.
 
 use crate::claim::CLAIM_LASTS;
-use crate::ledger::Issue;
+use crate::ledger::{Issue, Spared};
 use crate::prepare::Preparer;
 use crate::tables::{Listing, Stored, Tables};
+use crate::vigil::Vigil;
 use crate::{Service, TICK};
 use anyhow::{Result, anyhow};
 use feederwide_client::ask_all;
@@ -11,8 +12,8 @@ use feederwide_grid::planning::SunMemory;
 use feederwide_model::timings::CLOCK_ERROR;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
-use feederwide_node::Submission;
 use feederwide_node::briefing::SessionOutcome;
+use feederwide_node::{LoadPlace, Submission};
 use feederwide_publish::{
     Fleet, Outcome, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
@@ -44,6 +45,7 @@ pub(crate) struct Sessions {
     trees: (i64, BTreeMap<BusId, Fingerprint>),
     /// Whether a session has been dropped for a newer table since one was last issued.
     has_begun_anew: bool,
+    vigil: Vigil,
 }
 
 /// What the hosts say just before a session.
@@ -52,6 +54,8 @@ struct Readings {
     /// The batteries' states of charge.
     charges: BTreeMap<DeviceId, f64>,
     highest: Session,
+    /// Where each bus has a load in its last forecast.
+    loads: BTreeMap<BusId, BTreeSet<LoadPlace>>,
     /// Whether any has answered, and most of those have this copy's time.
     is_in_touch: bool,
 }
@@ -65,19 +69,30 @@ struct Occasion<'a> {
 }
 
 impl Sessions {
-    /// Sees an open session to its end, whichever copy has issued it, or else begins this period's.
+    /// Sees an open session to its end, whichever copy has issued it, or else begins one if it is due.
     pub fn step(&mut self, service: &Service) -> Result<()> {
         let (Service { settings, ledger, fitness, .. }, now_s) = (service, now_unix_s());
         let (period_s, period_unix_s) = (i64::from(settings.period_s), settings.period_at(now_s));
         let newest = ledger.entries(1)?.pop();
         let is_open = newest.as_ref().is_some_and(|entry| entry.outcome.is_none());
-        // The next period's session would cut it short.
-        let is_late = ((period_unix_s + period_s) as f64 - now_s) < SESSION_S.min(period_s as f64 / 2.0);
-        if !is_open && (is_late || ledger.has_period(period_unix_s)?) {
+        let (newest_s, is_repair) =
+            (newest.map(|entry| entry.period_unix_s), ledger.has_period(period_unix_s)?);
+        // The next period's session must not cut it short.
+        let left_s = (period_unix_s + period_s) as f64 - now_s;
+        let mut is_due = || match is_repair {
+            true => newest_s == Some(period_unix_s) && left_s >= SESSION_S && self.vigil.is_due(),
+            false => left_s >= SESSION_S.min(period_s as f64 / 2.0),
+        };
+        if !is_open && !is_due() {
             return Ok(());
         }
         let ((fleet, route), mut issue) = ((settings.fleet)()?, ledger.newest()?);
         if !is_open {
+            fitness.lasts(PREPARATION);
+            let spared = match is_repair.then(|| self.spared(&fleet, &route)).transpose()? {
+                Some(None) => return Ok(()),
+                spared => spared.flatten(),
+            };
             let preparer = Preparer { settings, fleet: &fleet, loads: &issue.loads };
             let withheld =
                 self.withheld(&Occasion { service, preparer, route: &route, last: &issue }, period_unix_s)?;
@@ -88,18 +103,25 @@ impl Sessions {
                 withheld,
                 now_s,
             )?;
+            let next = next.map(|next| match spared {
+                Some(spared) => next.repairing(&issue, spared),
+                None => next,
+            });
             match next {
-                Some(next) if ledger.save(&next, newest.map(|entry| entry.period_unix_s))? => issue = next,
+                Some(next) if ledger.save(&next, newest_s)? => issue = next,
                 _ => return Ok(()),
             }
-            log!("Session {} is issued, from {}.", issue.forecast.session, issue.table);
+            let purpose = if is_repair { ", for trees whose proof is void or in doubt" } else { "" };
+            log!("Session {} is issued, from {}{purpose}.", issue.forecast.session, issue.table);
         }
-        let end_s = (issue.period_unix_s + period_s) as f64;
+        self.vigil = Vigil::default();
+        let end_s = (settings.period_at(issue.period_unix_s as f64) + period_s) as f64;
         fitness.lasts(Duration::from_secs_f64((end_s - now_unix_s()).clamp(0.0, SESSION_S)) + CLAIM_LASTS);
         if let Err(error) = deliver(&fleet.clone().without(&issue.withheld), &route, &issue, end_s) {
             log!("warning: session {} was not delivered: {error:#}", issue.forecast.session);
         }
-        let verdict = Verdict::await_for(&fleet, &route.clients, &issue.forecast, end_s)?;
+        let judged = fleet.without(&issue.spared.buses).without_trees(&issue.spared.trees);
+        let verdict = Verdict::await_for(&judged, &route.clients, &issue.forecast, end_s)?;
         fitness.lasts(CLAIM_LASTS);
         log!(
             "{}Session {}: {verdict}",
@@ -111,6 +133,17 @@ impl Sessions {
             Tables::of(settings).drop_spent(issue.period_unix_s);
         }
         ledger.close(issue.period_unix_s, &verdict)
+    }
+
+    /// Nothing unless some tree needs a session before its time. The others are spared the changeover.
+    fn spared(&mut self, fleet: &Fleet, route: &Route) -> Result<Option<Spared>> {
+        let unsettled = self.vigil.round(fleet, route)?;
+        if unsettled.is_empty() {
+            return Ok(None);
+        }
+        let (trees, known) = (&fleet.trees() - &unsettled, trees_by_bus(route)?);
+        let told = known.into_iter().filter(|(_, tree)| trees.contains(tree)).map(|(bus, _)| bus);
+        Ok(Some(Spared { buses: told.chain(fleet.buses_of_hosts_within(&trees)).collect(), trees }))
     }
 
     /// No bus if some table is whole. Otherwise those of the trees for which the newest lacks rows, as after a change there.
@@ -206,8 +239,12 @@ impl Readings {
             ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
         let error_s = 2.0 * CLOCK_ERROR.as_secs_f64();
         let right_s = asked_s - error_s..=now_unix_s() + error_s;
-        for (own, briefing) in zip(fleet.devices(), briefings) {
+        for ((own, buses), briefing) in zip(fleet.devices(), fleet.buses_by_host()).zip(briefings) {
             let Ok(briefing) = briefing else { continue };
+            for (bus, loaded) in buses.iter().zip(briefing.loaded.iter().cycle()) {
+                let own = loaded.range((*bus, None)..).take_while(|place| place.0 == *bus);
+                readings.loads.entry(*bus).or_default().extend(own);
+            }
             let is_credible =
                 |(device, soc): &(DeviceId, f64)| own.contains(device) && (0.0..=1.0).contains(soc);
             readings.charges.extend(briefing.charges.into_iter().filter(is_credible));
@@ -242,7 +279,9 @@ impl Occasion<'_> {
     fn issue(&self, stored: &Stored, readings: &Readings) -> Result<Issue> {
         let (Self { preparer, last, .. }, settings) = (self, &self.service.settings);
         let (csv, charge) = (stored.read()?, |device| readings.charges.get(&device).copied());
-        let mut table = preparer.read(&csv, &stored.path)?;
+        let mut loads = last.loads.clone();
+        loads.compare(preparer.fleet, &readings.loads);
+        let mut table = Preparer { loads: &loads, ..*preparer }.read(&csv, &stored.path)?;
         table.session = number_after(last, readings.highest, &csv);
         if now_unix_s() as i64 - stored.from_s > CHARGE_LASTS_S {
             let is_battery = |device| preparer.fleet.batteries.contains(&device);
@@ -255,7 +294,6 @@ impl Occasion<'_> {
         let (sun, mut experience) = (self.plan_sun(&mut table)?, last.experience.clone());
         let mut table = preparer.prepare(table, &stored.path, charge, &mut experience)?;
 
-        let mut loads = last.loads.clone();
         loads.note(&table);
         let next_s = settings.period_at(now_unix_s()) + i64::from(settings.period_s);
         let next = Tables::of(settings).due_at(next_s).tables.into_iter().next();
@@ -279,6 +317,7 @@ impl Occasion<'_> {
             provisional_digest,
             loads,
             withheld: BTreeSet::new(),
+            spared: Spared::default(),
             sun,
             experience,
         })
@@ -317,10 +356,10 @@ fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Resu
         return Ok(());
     }
     let wait_s = (DELIVERY_S.min((end_unix_s - issued_s) / 2.0) - age_s).clamp(2.0, DELIVERY_S);
-    let batches = [&issue.forecast]
+    let batches = [fleet.clone().without(&issue.spared.buses).cut(&issue.forecast)]
         .into_iter()
-        .chain(&issue.provisional)
-        .map(|whole| Ok(fleet.cut(whole)?.packed()))
+        .chain(issue.provisional.iter().map(|whole| fleet.cut(whole)))
+        .map(|batch| Ok(batch?.packed()))
         .collect::<Result<Vec<_>>>()?;
     let outcomes = route.deliver(fleet, &batches, Duration::from_secs_f64(wait_s))?;
     let missed =

@@ -135,7 +135,12 @@ impl<'a> Tables<'a> {
         table.path.starts_with(self.posted())
     }
 
-    /// The copy of the last good `latest.csv`. It serves on if a bad one takes that name.
+    /// Whether it is a file that the user has put there.
+    pub fn is_users(&self, table: &Stored) -> bool {
+        !self.is_posted(table) && table.path != self.former_latest()
+    }
+
+    /// The copy of the user's last good table. It serves on if a bad one takes that name.
     fn former_latest(&self) -> PathBuf {
         self.memory.join("former-latest.csv")
     }
@@ -182,7 +187,11 @@ impl<'a> Tables<'a> {
                 latest.from_s = latest.from_s.min(came_s);
             }
         }
-        let latest_s = tables.iter().find(|table| table.is_latest()).map(|table| table.from_s);
+        let is_original = |table: &&Stored| {
+            table.is_latest()
+                || (self.is_users(table) && copy.as_ref().is_some_and(|copy| copy.from_s == table.from_s))
+        };
+        let latest_s = tables.iter().filter(is_original).map(|table| table.from_s).max();
         if let Some(latest_s) = latest_s.or(problem.as_ref().map(|_| i64::MAX)) {
             tables.extend(copy.map(|copy| Stored { from_s: copy.from_s.min(latest_s), ..copy }));
         }
@@ -195,7 +204,7 @@ impl<'a> Tables<'a> {
         Listing { tables, problem }
     }
 
-    /// Keeps a copy of a good `latest.csv`.
+    /// Keeps a copy of a good table of the user's.
     pub fn keep_latest(&self, latest: &Stored, csv: &[u8]) -> Result<()> {
         let copy = draft(self.memory, csv)?;
         copy.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(latest.from_s.try_into()?))?;

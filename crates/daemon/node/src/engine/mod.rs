@@ -15,6 +15,7 @@ pub(crate) use handle::Handle;
 use crate::clock::{self, Timer};
 use crate::devices::{News, configured};
 use crate::extensions::{Extensions, Observer};
+use crate::forecast::LoadPlace;
 use crate::store::{Mark, Store};
 use crate::wire::{Routes, Wire};
 use crate::{Bundle, Keys};
@@ -263,12 +264,29 @@ impl Engine {
         self.carry_out_all();
     }
 
-    /// The buses of these `records` that have a load in the forecast before.
-    pub fn loaded_before(&self, records: &[(BusId, ForecastRecord)]) -> std::collections::BTreeSet<BusId> {
-        records
-            .iter()
-            .filter(|(bus, record)| self.host.had_load_before(*bus, record))
-            .map(|(bus, _)| *bus)
+    /// The places that have a load in their bus's last forecast.
+    pub fn loaded_places(&self) -> std::collections::BTreeSet<LoadPlace> {
+        self.bundle.part.sites.iter().flat_map(|site| self.loaded_at(site.bus)).collect()
+    }
+
+    /// Those at the buses of these `records`, in the forecast before.
+    pub fn loaded_before(
+        &self,
+        records: &[(BusId, ForecastRecord)],
+    ) -> std::collections::BTreeSet<LoadPlace> {
+        let newer = records.iter().filter(|(bus, record)| {
+            self.host.newest_forecast(*bus).is_some_and(|newest| newest.session() < record.session())
+        });
+        newer.flat_map(|(bus, _)| self.loaded_at(*bus)).collect()
+    }
+
+    fn loaded_at(&self, bus: BusId) -> Vec<LoadPlace> {
+        let Some(ForecastRecord { forecast, .. }) = self.host.newest_forecast(bus) else { return Vec::new() };
+        let parts = forecast.phase_loads.iter().map(|part| (Some(part.connection), part.load));
+        let loads = parts.chain(forecast.phase_loads.is_empty().then_some((None, forecast.load)));
+        loads
+            .filter(|(_, load)| *load != Default::default())
+            .map(|(connection, _)| (bus, connection))
             .collect()
     }
 

@@ -21,6 +21,9 @@ use rows::{Draft, within};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Where a load is: at a bus and, if that has phases, on a connection.
+pub type LoadPlace = (BusId, Option<feederwide_model::Connection>);
+
 /// In the year 5138. A later time was surely meant in milliseconds.
 const LATEST_UNIX_S: f64 = 1e11;
 
@@ -150,14 +153,26 @@ impl Submission {
         self.rows.iter().filter(|row| row.device.is_none()).map(|row| row.bus).collect()
     }
 
-    /// Refuses it unless it has a load row for each of the buses that are known to be `loaded`.
-    pub fn check_loads(&self, loaded: &BTreeSet<BusId>) -> Result<(), BadForecast> {
-        let lost = loaded - &self.buses_with_load_rows();
+    /// The places that it has a load row for, be that with 0.
+    pub fn places_with_load_rows(&self) -> BTreeSet<LoadPlace> {
+        self.rows.iter().filter(|row| row.device.is_none()).map(|row| (row.bus, row.connection)).collect()
+    }
+
+    /// The buses at which it lacks the row of a place that is known to be `loaded`. Rows that all have 0 empty their whole bus.
+    pub fn buses_with_lost_loads(&self, loaded: &BTreeSet<LoadPlace>) -> BTreeSet<BusId> {
+        let consuming = self.rows.iter().filter(|row| row.has_load()).map(|row| row.bus).collect();
+        let (emptied, named) = (&self.buses_with_load_rows() - &consuming, self.places_with_load_rows());
+        loaded.difference(&named).map(|place| place.0).filter(|bus| !emptied.contains(bus)).collect()
+    }
+
+    /// Refuses it if there is any such bus.
+    pub fn check_loads(&self, loaded: &BTreeSet<LoadPlace>) -> Result<(), BadForecast> {
+        let lost = self.buses_with_lost_loads(loaded);
         let Some(bus) = lost.first() else { return Ok(()) };
         Err(BadForecast(anyhow!(
             "it has lost its loads at {} of {} buses, such as bus {bus}. If that is meant, give them rows with 0",
             lost.len(),
-            loaded.len()
+            BTreeSet::from_iter(loaded.iter().map(|place| place.0)).len()
         )))
     }
 

@@ -6,6 +6,7 @@ use feederwide_model::{BusId, DeviceId};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, params};
 use serde::Deserialize;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
 
@@ -21,6 +22,12 @@ pub const ACCOUNT_COLUMNS: &str =
 
 const ACCOUNT: &str = "CAST(unix_s AS INTEGER) / ?5 * ?5, device, bus, kind, why, sum(span_s), max(session), avg(available_kw), \
                        avg(told_kw), avg(p_kw), sum(curtailed_kw * span_s) / 3600, max(v_pu)";
+
+/// The `why` of a row that stands for samples which were not kept.
+pub const UNRECORDED: &str = "unrecorded";
+
+/// Beyond so many of those in memory, a device keeps one for each span of time, and that span doubles.
+const UNRECORDED_MAX: usize = 50_000;
 
 /// What a client wants of the history.
 #[derive(Clone, Copy)]
@@ -52,6 +59,12 @@ pub(crate) struct Span {
     step_s: Option<std::num::NonZero<u32>>,
 }
 
+impl Span {
+    fn step_s(self) -> u32 {
+        self.step_s.map_or(900, u32::from)
+    }
+}
+
 /// Why the history could not be written or read.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Unanswered {
@@ -70,15 +83,56 @@ pub(super) struct Database {
     config: HistoryConfig,
     /// It is opened anew after any failure.
     connection: Option<Connection>,
+    /// They go into the file with the next sample that does.
+    unrecorded: Vec<Row>,
 }
 
 impl Database {
     pub fn new(path: PathBuf, config: HistoryConfig) -> Self {
-        Self { path, config, connection: None }
+        Self { path, config, connection: None, unrecorded: Vec::new() }
+    }
+
+    /// Remembers that these rows were not kept, so that an account shows the gap.
+    pub fn note_lost(&mut self, rows: &[Row]) {
+        let marks = rows.iter().filter(|row| row.device.is_some()).map(
+            |&Row { unix_s, bus, device, kind, .. }| Row {
+                unix_s,
+                bus,
+                device,
+                kind,
+                why: Some(UNRECORDED),
+                ..Row::default()
+            },
+        );
+        self.unrecorded.extend(marks);
+        for span_s in (8..32).map(|power| 1_i64 << power) {
+            if self.unrecorded.len() > UNRECORDED_MAX {
+                let mut seen = BTreeSet::new();
+                self.unrecorded.retain(|row| seen.insert((row.unix_s as i64 / span_s, row.device)));
+            }
+        }
     }
 
     /// Adds rows of one time, and drops some that are too old, or else the oldest if the file has its full size.
     pub fn append(&mut self, rows: &[Row]) -> Result<(), Unanswered> {
+        let written = self.write(&[rows, &self.unrecorded].concat());
+        written.inspect(|()| self.unrecorded.clear()).inspect_err(|_| self.note_lost(rows))
+    }
+
+    /// The lines of an account for the marks that are only in memory.
+    fn unrecorded_lines(&self, span: Span) -> BTreeSet<String> {
+        let times = span.since_unix_s.unwrap_or(f64::MIN)..span.until_unix_s.unwrap_or(f64::MAX);
+        let line = |row: &Row| {
+            let device = row.device.filter(|&own| span.device.is_none_or(|wanted| wanted == own))?;
+            let step_s = i64::from(span.step_s());
+            let (start_s, kind) = (row.unix_s as i64 / step_s * step_s, row.kind.unwrap_or_default());
+            (times.contains(&row.unix_s) && span.bus.is_none_or(|wanted| wanted == row.bus))
+                .then(|| format!("{start_s},{},{},{kind},{UNRECORDED},0,,,,,,\n", device.0, row.bus.0))
+        };
+        self.unrecorded.iter().filter_map(line).collect()
+    }
+
+    fn write(&mut self, rows: &[Row]) -> Result<(), Unanswered> {
         let disk = self.path.parent().and_then(|folder| rustix::fs::statvfs(folder).ok());
         if disk.is_some_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVE_BYTES) {
             return Err(Unanswered::NoRoom);
@@ -120,12 +174,13 @@ impl Database {
         })
     }
 
-    pub fn csv(
-        &mut self,
-        view: View,
-        Span { since_unix_s, until_unix_s, bus, device, step_s }: Span,
-    ) -> Result<String, Unanswered> {
+    pub fn csv(&mut self, view: View, span: Span) -> Result<String, Unanswered> {
+        let Span { since_unix_s, until_unix_s, bus, device, .. } = span;
         let chosen = "FROM history WHERE unix_s >= ?1 AND unix_s < ?2 AND (?3 IS NULL OR bus = ?3)";
+        let (chosen, unrecorded) = match view {
+            View::Samples => (format!("{chosen} AND why IS NOT '{UNRECORDED}'"), BTreeSet::new()),
+            View::Account => (chosen.to_owned(), self.unrecorded_lines(span)),
+        };
         let (header, query) = match (view, device) {
             (View::Samples, None) => (COLUMNS, format!("SELECT * {chosen} ORDER BY unix_s")),
             (View::Samples, Some(_)) => {
@@ -147,7 +202,7 @@ impl Database {
                 until_unix_s.unwrap_or(f64::MAX),
                 bus,
                 device,
-                step_s.map_or(900, u32::from)
+                span.step_s()
             ];
             let mut rows = query.query(&values[..query.parameter_count()])?;
             let mut text = format!("{header}\n");
@@ -164,6 +219,7 @@ impl Database {
                     return Err(Unanswered::TooLong);
                 }
             }
+            text.extend(unrecorded);
             Ok(text)
         })
     }
@@ -241,6 +297,21 @@ mod tests {
         assert_eq!(times(&mut database), [5, 6, 7, 8, 9]);
         database.append(&sample(1_000_000, 3)).unwrap();
         assert_eq!(times(&mut database), [7, 8, 9, 1_000_000]);
+    }
+
+    #[test]
+    fn an_account_shows_the_samples_that_were_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut database = database(&folder.path().join("later"), 100_000);
+        let row = |unix_s| Row { device: Some(DeviceId(7)), why: Some("order"), ..sample(unix_s, 1)[0] };
+        database.append(&[row(1000)]).unwrap_err();
+        std::fs::create_dir(folder.path().join("later")).unwrap();
+        for unix_s in [2000, 3000] {
+            let text = database.csv(View::Account, Span::default()).unwrap();
+            assert_eq!(text.lines().nth(1), Some("900,7,0,,unrecorded,0,,,,,,"));
+            database.append(&[row(unix_s)]).unwrap();
+        }
+        assert_eq!(times(&mut database), [2000, 3000]);
     }
 
     #[test]

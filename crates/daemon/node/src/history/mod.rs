@@ -6,7 +6,7 @@
 mod database;
 mod row;
 
-pub use database::ACCOUNT_COLUMNS;
+pub use database::{ACCOUNT_COLUMNS, UNRECORDED};
 pub(crate) use database::{Span, Unanswered, View};
 
 use crate::engine::Handle;
@@ -24,6 +24,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const QUEUED_JOBS_MAX: usize = 8;
+/// While the file's thread hangs, one row of each device stands for so long.
+const UNSENT_STEP_S: i64 = 900;
 const ANSWER_TIME: Duration = Duration::from_secs(4);
 
 /// The header of an answer that says up to when the node has dropped its samples, if it has dropped any.
@@ -33,7 +35,8 @@ pub const DROPPED_UNTIL_HEADER: &str = "dropped-until-unix-s";
 type Answer = (String, Option<f64>);
 
 enum Job {
-    Keep(Vec<Row>),
+    /// A sample, and rows of earlier ones for which the queue had no room.
+    Keep(Vec<Row>, Vec<Row>),
     Tell(View, Span, oneshot::Sender<Result<Answer, Unanswered>>, OwnedSemaphorePermit),
 }
 
@@ -65,7 +68,8 @@ impl History {
         let (lost, mut database, mut is_failing) =
             (Arc::clone(&history.lost), Database::new(path, config), false);
         let work = move |job| match job {
-            Job::Keep(rows) => {
+            Job::Keep(rows, unsent) => {
+                database.note_lost(&unsent);
                 let problem = database.append(&rows).err();
                 if let Some(problem) = problem.as_ref().filter(|_| !is_failing) {
                     tracing::warn!(%problem, "the history is not being kept");
@@ -85,7 +89,7 @@ impl History {
     }
 
     async fn sample(self, engine: Handle, devices: BTreeMap<BusId, Vec<Device>>, every: Duration) {
-        let (mut last, mut error_us) = (None, 0);
+        let (mut last, mut error_us, mut unsent) = (None, 0, BTreeMap::new());
         loop {
             let now = UnixTime::from_micros(clock::read().wall.as_micros().saturating_sub(error_us));
             let (tick, until_next) = last_tick(now, every);
@@ -106,8 +110,16 @@ impl History {
             let rows = Vec::from_iter(buses.iter().flat_map(|bus| {
                 rows_of(bus, devices.get(&bus.bus).map_or(&[], Vec::as_slice), unix_s, span_s)
             }));
-            if !rows.is_empty() && self.jobs.try_send(Job::Keep(rows)).is_err() {
+            if rows.is_empty() {
+                continue;
+            }
+            if self.jobs.try_send(Job::Keep(rows.clone(), unsent.values().copied().collect())).is_ok() {
+                unsent.clear();
+            } else {
                 self.lost.fetch_add(1, Relaxed);
+                unsent.extend(
+                    rows.into_iter().map(|row| ((row.unix_s as i64 / UNSENT_STEP_S, row.device), row)),
+                );
             }
         }
     }

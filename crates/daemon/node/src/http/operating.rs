@@ -67,7 +67,11 @@ async fn briefing(
     loop {
         let make = move |engine: &crate::engine::Engine| {
             let buses = engine.bus_statuses(None);
-            Briefing::of(&buses, issued_unix_ms, clock::agreed(clock::read().wall, &buses))
+            let loaded = issued_unix_ms.is_none().then(|| engine.loaded_places());
+            Briefing {
+                loaded,
+                ..Briefing::of(&buses, issued_unix_ms, clock::agreed(clock::read().wall, &buses))
+            }
         };
         let briefing = api.ask(role, make).await;
         if until <= Instant::now() || briefing.groups.iter().all(|group| group.outcome.is_final()) {

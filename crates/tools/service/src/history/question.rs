@@ -5,7 +5,7 @@ use super::{Account, HOUR_S, Hosts, Row, STEP_S, hour_of, merged};
 use anyhow::{Result, ensure};
 use feederwide_client::NoHistory;
 use feederwide_model::DeviceId;
-use feederwide_node::ACCOUNT_COLUMNS;
+use feederwide_node::{ACCOUNT_COLUMNS, UNRECORDED};
 use feederwide_publish::{Fleet, Route};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -79,8 +79,7 @@ impl Question {
 
     pub(super) fn answer_from(&self, hosts: &impl Hosts, memory: &Path, out: impl Write) -> Result<Totals> {
         let (mut totals, mut sources) = (Totals::default(), BTreeMap::<String, Source>::new());
-        let archive = if self.step_s == STEP_S { Archive::read(memory) } else { Ok(None) };
-        let archive = archive.unwrap_or_else(|error| {
+        let archive = Archive::read(memory).unwrap_or_else(|error| {
             totals.missing.insert("the archive".to_owned(), format!("{error:#}"));
             None
         });
@@ -105,7 +104,13 @@ impl Question {
             for (row, host) in
                 inquiry.gather(start_s.max(whole.start)..(start_s + length_s).min(whole.end))?
             {
-                table.serialize((jiff::Timestamp::from_second(row.unix_s)?.to_string(), &row, host))?;
+                table.serialize((jiff::Timestamp::from_second(row.unix_s)?.to_string(), &row, &host))?;
+                if row.why == UNRECORDED {
+                    inquiry
+                        .totals
+                        .missing
+                        .insert(host, "its disk did not take some samples of that time".to_owned());
+                }
                 *inquiry.totals.curtailed_kwh.entry(row.why).or_default() +=
                     row.curtailed_kwh.unwrap_or_default();
                 inquiry.totals.rows += 1;
@@ -145,7 +150,18 @@ impl<H: Hosts> Inquiry<'_, H> {
                 let mut own =
                     Vec::from_iter(live.iter().filter(|row| hour_of(row.unix_s) == hour_s).cloned());
                 let mut gap = source.gap_at(hour_s.max(span.start));
-                if let Some(archive) = &self.archive {
+                if let Some(archive) = self.archive.as_ref().filter(|_| self.question.step_s != STEP_S) {
+                    let mut kept = if source.is_involved { archive.hour(name, hour_s)? } else { Vec::new() };
+                    kept.retain(|row| self.question.wants(row.device));
+                    let seconds = |rows: &[Row]| {
+                        let steps = span.start / STEP_S..=(span.end - 1) / STEP_S;
+                        let asked = rows.iter().filter(|row| steps.contains(&(row.unix_s / STEP_S)));
+                        asked.filter_map(|row| row.seconds.map(u64::from)).sum::<u64>()
+                    };
+                    let is_short = seconds(&own) < seconds(&kept);
+                    gap = gap
+                        .or(is_short.then_some("only the archive has some of that time, in steps of 900 s"));
+                } else if let Some(archive) = &self.archive {
                     if gap.is_some() && archive.has_hour(name, hour_s)? {
                         gap = None;
                     }
@@ -172,8 +188,8 @@ impl<H: Hosts> Inquiry<'_, H> {
             let mut asked = Vec::new();
             for (name, source) in &mut self.sources {
                 let closed = self.archive.as_ref().map(|archive| archive.closed(name)).transpose()?.flatten();
-                let is_closed =
-                    closed.is_some_and(|closed| closed.start <= span.start && span.end <= closed.end);
+                let is_closed = self.question.step_s == STEP_S
+                    && closed.is_some_and(|closed| closed.start <= span.start && span.end <= closed.end);
                 let place = source.place.filter(|_| source.failure.is_none() && !is_closed);
                 asked.extend(place.map(|place| (place, name, source)));
             }

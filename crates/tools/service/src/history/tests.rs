@@ -262,3 +262,28 @@ fn sun_beyond_a_plants_own_limit_is_no_loss_for_fairness() {
     scene.run(5);
     assert_eq!((scene.ask(0..1).0, scene.counted_kwh()), (4.0, 1.0));
 }
+
+#[test]
+fn an_answer_in_other_steps_names_the_hours_that_only_the_archive_has() {
+    let mut scene = Scene::new();
+    scene.run(6);
+    let question = Question { span: START_S..START_S + HOUR_S, step_s: 300, devices: [DeviceId(1)].into() };
+    let missing = |scene: &Scene| {
+        Vec::from_iter(
+            question.answer_from(scene, scene.memory.path(), std::io::sink()).unwrap().missing.into_keys(),
+        )
+    };
+    assert!(missing(&scene).is_empty());
+    scene.lose_disks();
+    assert_eq!(missing(&scene), ["a"]);
+}
+
+#[test]
+#[should_panic(expected = "the gap is named")]
+fn known_issue_an_hour_that_is_lost_with_a_disk_before_it_is_archived_is_not_named() {
+    let mut scene = Scene::new();
+    scene.run(7);
+    scene.lose_disks();
+    scene.run(3);
+    assert_eq!(scene.ask(0..2).1, ["a"], "the gap is named");
+}

@@ -119,3 +119,16 @@ fn only_a_group_that_shares_the_folder_can_read_its_files() {
     };
     assert_eq!([0o770, 0o755].map(mode_within), [0o640, 0o600]);
 }
+
+#[test]
+fn a_dated_file_serves_on_if_a_bad_correction_takes_its_name() {
+    with_tables(|tables| {
+        tables.put("2027-01-08T12:00Z.csv", "older");
+        tables.put(SAME_TIME, "good");
+        tables.keep_latest(&tables.due_at(NOW_S).tables[0], b"good").unwrap();
+        tables.put(SAME_TIME, "bad");
+        assert_eq!(tables.due_at(NOW_S).tables[1].read().unwrap(), b"good");
+        fs::remove_file(tables.forecasts.join(SAME_TIME)).unwrap();
+        assert_eq!(tables.serving_at(NOW_S), "older");
+    });
+}

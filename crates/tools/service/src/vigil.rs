@@ -1,0 +1,44 @@
+//! Between two sessions, the search for trees that no proof covers any more. Their limits can stay broken until a new one.
+
+use anyhow::Result;
+use feederwide_client::ask_all;
+use feederwide_model::Fingerprint;
+use feederwide_publish::{Fleet, Route};
+use std::collections::BTreeSet;
+use std::iter::zip;
+use std::time::{Duration, Instant};
+
+/// Each round costs every host a connection.
+const ASK_EVERY: Duration = Duration::from_secs(30);
+
+/// What has passed after so long, as a restart does, needs no session.
+const MUST_LAST: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Vigil {
+    due: Option<Instant>,
+    /// Those of the last round.
+    suspects: BTreeSet<Fingerprint>,
+}
+
+impl Vigil {
+    /// Whether it is time for a round.
+    pub fn is_due(&mut self) -> bool {
+        *self.due.get_or_insert_with(|| Instant::now() + MUST_LAST) <= Instant::now()
+    }
+
+    /// Returns the trees that are unsettled now, and were so in the round before.
+    pub fn round(&mut self, fleet: &Fleet, route: &Route) -> Result<BTreeSet<Fingerprint>> {
+        let briefings =
+            ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
+        let unsettled = BTreeSet::from_iter(
+            zip(fleet.trees_by_host(), briefings)
+                .flat_map(|(own, briefing)| &briefing.unwrap_or_default().unsettled_trees & &own),
+        );
+        let lasting = &unsettled & &self.suspects;
+        let is_suspicious = lasting.is_empty() && !unsettled.is_empty();
+        self.due = Some(Instant::now() + if is_suspicious { MUST_LAST } else { ASK_EVERY });
+        self.suspects = unsettled;
+        Ok(lasting)
+    }
+}
