@@ -271,3 +271,24 @@ fn a_late_order_follows_its_inverter_into_a_renumbered_fleet() {
     bench.exits("order cap bundles --kw 0 --device 0 --wait-s 1", 1);
     bench.refuses("change case --bundles new --remove-device 1", "an order caps device 1");
 }
+
+fn lose_disk(host: &Host) {
+    host.kill();
+    fs::remove_dir_all(host.path("data")).unwrap();
+}
+
+#[test]
+fn a_host_without_any_neighbour_gets_its_orders_ahead_of_the_next_forecast() {
+    let bench = chain_of(2);
+    let (hosts, inverters) = start(&bench, &[2]);
+    bench.succeed("order cap bundles --kw 0 --device 1 --wait-s 60");
+    lose_disk(&hosts[0]);
+    start_all(&hosts);
+    let table = crate::publish::table(&bench, 1);
+    bench.succeed(&format!("publish bundles {table} --session 1 --energy-price 80 --loss-price 50"));
+    assert_eq!(ordered_devices(&hosts[0]), [1]);
+    wait_until("the session is applied", || {
+        assert_eq!(most_kw(&inverters.look()[1]), 0.0);
+        hosts[0].status()["devices"]["following"] == 2
+    });
+}

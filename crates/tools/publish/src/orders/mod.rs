@@ -5,6 +5,7 @@
 mod audit;
 mod book;
 mod courier;
+mod escort;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -12,4 +13,5 @@ mod tests;
 pub use audit::{Audit, Finding, Subject};
 pub use book::Book;
 pub use courier::Courier;
+pub use escort::Escort;
 pub use standing::Standing;
