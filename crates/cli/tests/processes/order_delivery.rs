@@ -278,6 +278,28 @@ fn lose_disk(host: &Host) {
 }
 
 #[test]
+fn a_host_without_standbys_keeps_its_orders_through_the_loss_of_its_disk_and_a_new_token() {
+    for is_upgraded in [false, true] {
+        let bench = chain_of(2);
+        let hosts = bench.provision_buses(&["0 1", "2"].map(String::from), "--links lan");
+        if is_upgraded {
+            hosts.iter().for_each(|host| _ = fs::remove_file(host.path("deposit-keys.json")));
+        }
+        start_all(&hosts);
+        assert_eq!(post(&hosts[1], json!([cap_of(1, 1)])).0, 200);
+        crate::host::run_session(&hosts, 1);
+        lose_disk(&hosts[1]);
+        if is_upgraded {
+            bench.succeed("rotate-keys bundles");
+        }
+        hosts[1].write("token", "a-token-that-nobody-has-seen");
+        let successor = Host::at(&bench, &hosts[1].address);
+        successor.start();
+        wait_until("it has its order back", || ordered_devices(&successor) == [1]);
+    }
+}
+
+#[test]
 fn a_host_without_any_neighbour_gets_its_orders_ahead_of_the_next_forecast() {
     let bench = chain_of(2);
     let (hosts, inverters) = start(&bench, &[2]);
