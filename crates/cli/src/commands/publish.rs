@@ -7,16 +7,13 @@ use feederwide_client::Client;
 use feederwide_grid::planning::SunMemory;
 use feederwide_model::Session;
 use feederwide_node::mqtt::Topic;
-use feederwide_node::orders::Order;
 use feederwide_node::{Heading, Submission};
-use feederwide_publish::orders::Escort;
 use feederwide_publish::{
-    Batch, Earlier, Fleet, Loads, Memory, Outcome, Request, Route, SunSources, Verdict, now_unix_s,
+    Batch, Earlier, Fleet, Loads, Memory, Outcome, Request, SunSources, Verdict, now_unix_s,
     plan_for_high_sun,
 };
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::time::Duration;
 
 /// Of the hosts that lack a forecast, this many are named.
@@ -79,10 +76,6 @@ pub fn run(args: &Args) -> Result<Exit> {
     let (fleet, route) = args.hosts.open(args.history || args.outcome).map_err(bad_input)?;
     let mut tables = args.tables(&fleet).map_err(bad_input)?;
     let mut memory = args.memory().map_err(bad_input)?;
-    let standing = or_unescorted(args.standing_orders()).flatten();
-    let escort = standing
-        .as_ref()
-        .and_then(|(fleet, route, orders)| or_unescorted(Escort::go_ahead(fleet, route, orders.clone())));
     let forecast = match args.issue(&fleet, &route.clients, &mut tables, &mut memory).map_err(bad_input)? {
         Ok(forecast) => forecast,
         Err(first_unix_s) => {
@@ -96,16 +89,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     tables.follow(&fleet, &forecast, or_forget(memory.loads())).map_err(bad_input)?;
     let batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
     say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
-    let (wait, reached) = (Duration::from_secs(args.wait_s.into()), OnceLock::new());
-    let outcomes = std::thread::scope(|scope| {
-        scope.spawn(|| escort.map(|escort| or_unescorted(escort.go_along(wait, &reached))));
-        let outcomes = route.deliver(&fleet, &batches, wait);
-        let by_name = fleet.names().zip(outcomes.iter().flat_map(|outcomes| &outcomes[0]));
-        reached.get_or_init(|| {
-            by_name.filter(|(_, it)| matches!(it, Outcome::Saved(_))).map(|(name, _)| name).collect()
-        });
-        outcomes
-    });
+    let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
     or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));
     let outcomes = outcomes?;
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
@@ -152,26 +136,7 @@ fn or_forget<T: Default>(result: Result<T>) -> T {
     })
 }
 
-/// Nor does a log of orders.
-fn or_unescorted<T>(result: Result<T>) -> Option<T> {
-    result
-        .inspect_err(|error| {
-            eprintln!("warning: a host that has lost its orders does not get them again: {error:#}")
-        })
-        .ok()
-}
-
 impl Args {
-    /// The log of orders and the way to all hosts, while any order is in force. A broker retains them by itself.
-    fn standing_orders(&self) -> Result<Option<(Fleet, Route, Vec<Order>)>> {
-        let orders = self.hosts.book_to_read().orders()?;
-        if !orders.iter().any(|order| order.is_in_force(now_unix_s())) {
-            return Ok(None);
-        }
-        let (fleet, route) = self.hosts.open_for_orders()?;
-        Ok(route.broker.is_none().then_some((fleet, route, orders)))
-    }
-
     fn memory(&self) -> Result<Memory> {
         or_forget(Memory::open(&self.hosts.memory_dir()).map(Some)).map_or_else(Memory::transient, Ok)
     }

@@ -29,8 +29,7 @@ impl<T: Tap> Host<T> {
         let pieces = self.orders.books[&home].pieces();
         let notes = Vec::from_iter(pieces.into_iter().map(|piece| seal(OF_NOTES, home, piece)));
         if home == self.number {
-            self.failover
-                .set_deposit(notes.iter().rev().map(|note| self.own_key.current.seal(note.clone(), 0)));
+            self.failover.set_deposit(notes.iter().rev().map(|note| self.own_key.seal(note.clone(), 0)));
         }
         let first = self.shards.iter().find(|shard| shard.home == home).map(|shard| shard.places[0]);
         self.failover.set_notes(home, notes, first.is_some());

@@ -5,7 +5,6 @@
 mod audit;
 mod book;
 mod courier;
-mod escort;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -13,5 +12,4 @@ mod tests;
 pub use audit::{Audit, Finding, Subject};
 pub use book::Book;
 pub use courier::Courier;
-pub use escort::Escort;
 pub use standing::Standing;

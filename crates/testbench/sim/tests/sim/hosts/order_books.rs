@@ -205,3 +205,18 @@ fn a_lifting_leaves_the_owners_setpoints_of_other_devices_alone() {
         watch(&mut fleet, 8, &others, 1.0, &format!("after order {number} until {until:?}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "the cap is lost")]
+fn known_issue_a_host_without_standbys_loses_its_orders_with_its_disk_and_its_token() {
+    let mut fleet = five_hosts(false);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    fleet.kill(2);
+    fleet.wipe(2);
+    fleet.machines[2].config.own_key = feederwide_controller::Key([1; 32]);
+    fleet.start(2);
+    fleet.run_for(120);
+    fleet.run_session(2);
+    assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
+}
