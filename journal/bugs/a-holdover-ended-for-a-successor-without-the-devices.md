@@ -8,6 +8,6 @@ In the same way, `drain` said that a host might be stopped although its standby 
 **Fix.** The successor says how many devices it has not marked, and the newest commit at their buses. The former holder goes on while it reached more itself, until a newer commit or bundle makes its setpoints useless.
 So buffers end as early as before. A drained host stays `draining` until the successor reaches as many.
 
-**Left.** Hosts compare counts. If each of the two misses one other device, the holdover ends.
+**Left.** Hosts compared counts, which was [a bug of its own](drain-compared-counts-of-devices.md).
 
 **Tests.** `takeovers::a_device_that_the_successor_cannot_reach_is_held_over_until_the_next_commit` and `a_device_that_nobody_reaches_holds_up_no_drain`.

@@ -5,13 +5,13 @@ use crate::handover::{Condition, Fitness};
 use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::quiet;
-use crate::remark::{Remark, Unclaimed};
+use crate::remark::Remark;
 use crate::replication::Fragment;
 use crate::seat::{Notes, Seat};
 use crate::timers::is_longer;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
-use crate::{Copied, CopyRoom, Group, Lease, RecordKey, Refill};
+use crate::{Copied, CopyRoom, Group, Lease, RecordKey, Refill, Unclaimed};
 use feederwide_link::{Key, LinkKeys, WireVersions};
 use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
@@ -378,8 +378,8 @@ impl Failover {
     }
 
     /// Those of the other host that was [last heard](Self::rival_heard_at) to hold it.
-    pub fn rival_unclaimed(&self, shard: HostId) -> Unclaimed {
-        self.seat(shard).map(|seat| seat.rival_unclaimed).unwrap_or_default()
+    pub fn rival_unclaimed(&self, shard: HostId) -> Option<&Unclaimed> {
+        self.seat(shard).map(|seat| &seat.rival_unclaimed)
     }
 
     /// Says whether this host may still be renewing setpoints in each shard's devices, with or without the lease.

@@ -41,13 +41,14 @@ mod seat;
 mod status;
 mod succession;
 mod timers;
+mod unclaimed;
 mod wall_clock;
 mod wire;
 
 pub use group::{Group, Quorums, Refill, Seating};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
-pub use remark::Unclaimed;
 pub use replication::{Copied, CopyRoom, RecordKey};
 pub use status::{Role, ShardStatus, Status};
+pub use unclaimed::Unclaimed;
 pub use wire::{Forward, sender_of};

@@ -66,6 +66,8 @@ pub(crate) struct Peer {
     pub asks_of_refills: bool,
     /// Whether it may be [quiet].
     pub may_be_quiet: bool,
+    /// How many messages it has been sent.
+    pub sent: usize,
     /// When copies last came from it.
     copied_at: Option<Instant>,
     /// Whether its next message holds up a takeover.
@@ -127,6 +129,7 @@ impl Peer {
             heard_other_copy_at: None,
             asks_of_refills: false,
             may_be_quiet: false,
+            sent: 0,
             copied_at: None,
             is_urgent: false,
             envelope: Envelope::new(own, host, keys, speaks),
@@ -170,6 +173,12 @@ impl Peer {
     /// Those of its newest message.
     pub fn remarks(&self) -> impl Iterator<Item = Remark> {
         self.newest.iter().flat_map(|newest| Remark::all_in(&newest.news.outbid))
+    }
+
+    /// Whether it waits to leave a shard's devices: it still keeps them up, or may be drained.
+    pub fn is_leaving(&self, shard: HostId) -> bool {
+        let news = self.newest.as_ref().map(|newest| &newest.news);
+        news.is_some_and(|news| news.kept.contains(&shard) || !news.state.has_working_disk)
     }
 
     /// Whether messages have been getting through both ways.
@@ -375,6 +384,7 @@ impl Peer {
         rate_bit_s: Option<u64>,
     ) -> (Vec<u8>, Train) {
         let (mut message, now) = (self.compose(stamp, news), stamp.at);
+        self.sent = self.sent.wrapping_add(1);
         let copies = match (std::mem::take(&mut self.is_urgent), message.copies.is_empty()) {
             (true, _) => URGENT_COPIES,
             (false, false) => self.fragment_copies,

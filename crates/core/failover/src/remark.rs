@@ -3,19 +3,22 @@
 //! Hosts of that version pass over all that is said of a shard in whose group they are not. So remarks travel as words
 //! in the list `outbid`, under numbers that no shard has, and need no version of their own. No promise depends on one arriving.
 
-use feederwide_model::{Epoch, HostId, Session, SessionId};
+use feederwide_model::{DeviceId, Epoch, HostId, Session, SessionId};
 
 const LEGACY: HostId = HostId(u32::MAX);
 const DRAINED: HostId = HostId(u32::MAX - 1);
 const HOLDER: HostId = HostId(u32::MAX - 2);
 const UNCLAIMED: HostId = HostId(u32::MAX - 3);
+const UNCLAIMED_DEVICE: HostId = HostId(u32::MAX - 4);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Remark {
     /// The sender has just handed this shard over.
     Legacy(HostId, Legacy),
     /// The sender holds this shard, and has failed to claim some of its devices.
-    Unclaimed(HostId, Unclaimed),
+    Unclaimed { shard: HostId, count: u64, committed_ms: u64 },
+    /// This is one of them.
+    UnclaimedDevice(HostId, DeviceId),
     /// The sender hears this holder of this shard, and the receiver seems not to.
     Holder(HostId, HostId),
     /// The sender tells of a failed disk only because it is drained.
@@ -33,21 +36,13 @@ pub(crate) struct Legacy {
     pub session: SessionId,
 }
 
-/// The devices of a shard that its holder cannot reach.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Unclaimed {
-    /// How many.
-    pub devices: u64,
-    /// The time of issue of the newest commit at their buses. Older setpoints are of no more use.
-    pub committed_ms: u64,
-}
-
 impl Remark {
     pub fn entries(self) -> impl Iterator<Item = (HostId, Epoch)> {
         let (kind, words) = match self {
-            Self::Unclaimed(shard, Unclaimed { devices, committed_ms }) => {
-                (UNCLAIMED, vec![shard.0.into(), devices, committed_ms])
+            Self::Unclaimed { shard, count, committed_ms } => {
+                (UNCLAIMED, vec![shard.0.into(), count, committed_ms])
             }
+            Self::UnclaimedDevice(shard, device) => (UNCLAIMED_DEVICE, vec![shard.0.into(), device.0]),
             Self::Holder(shard, holder) => (HOLDER, vec![shard.0.into(), holder.0.into()]),
             Self::Drained => (DRAINED, vec![0]),
             Self::Legacy(shard, Legacy { epoch, revision, session }) => (
@@ -66,9 +61,15 @@ impl Remark {
                 Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
             })
             .chain(words_of(DRAINED, entries).map(|[_]| Self::Drained))
-            .chain(words_of(UNCLAIMED, entries).map(move |[shard, devices, committed_ms]| {
-                Self::Unclaimed(host(shard), Unclaimed { devices, committed_ms })
+            .chain(words_of(UNCLAIMED, entries).map(move |[shard, count, committed_ms]| Self::Unclaimed {
+                shard: host(shard),
+                count,
+                committed_ms,
             }))
+            .chain(
+                words_of(UNCLAIMED_DEVICE, entries)
+                    .map(move |[shard, device]| Self::UnclaimedDevice(host(shard), DeviceId(device))),
+            )
             .chain(
                 words_of(HOLDER, entries).map(move |[shard, holder]| Self::Holder(host(shard), host(holder))),
             )

@@ -4,9 +4,10 @@ use crate::cuts::CutOff;
 use crate::handover::Handover;
 use crate::lease::{LeaseTiming, Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
-use crate::remark::{Remark, Unclaimed};
+use crate::remark::Remark;
 use crate::replication::{Fragment, Inbox, RECENT, Stream};
 use crate::succession::Succession;
+use crate::unclaimed::Unclaimed;
 use crate::wire::Message;
 use crate::{Group, Lease};
 use feederwide_model::{Epoch, HostId, Instant, SessionId};
@@ -173,10 +174,13 @@ impl Seat {
                 && self.has_candidate(from.host)
             {
                 self.succession.note_epoch(epoch);
-                self.rival.take_if(|(known, _)| *known != (from, claim.number));
+                if self.rival.take_if(|(known, _)| *known != (from, claim.number)).is_some() {
+                    self.rival_unclaimed.named.clear();
+                }
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
-                    (self.rival_at, self.rival_unclaimed) = (Some(now), self.unclaimed_by(peer));
+                    self.rival_at = Some(now);
+                    self.hear_unclaimed(peer);
                 }
             }
             let has_holder = self.member.holder(now).is_some_and(|holder| holder != from.host)
@@ -208,19 +212,11 @@ impl Seat {
         }
     }
 
-    fn unclaimed_by(&self, peer: &Peer) -> Unclaimed {
-        let told = peer
-            .remarks()
-            .find_map(|remark| match remark {
-                Remark::Unclaimed(shard, unclaimed) if shard == self.home() => Some(unclaimed),
-                _ => None,
-            })
-            .unwrap_or_default();
+    fn hear_unclaimed(&mut self, peer: &Peer) {
+        self.rival_unclaimed.hear(self.home(), peer.remarks());
         // Setpoints for another network are of no use either.
-        if peer.fitness(self.home()).revision == self.revision {
-            told
-        } else {
-            Unclaimed { committed_ms: u64::MAX, ..told }
+        if peer.fitness(self.home()).revision != self.revision {
+            self.rival_unclaimed.committed_ms = u64::MAX;
         }
     }
 
@@ -237,17 +233,16 @@ impl Seat {
     pub fn remarks_for(&self, host: HostId, peers: &[Peer], now: Instant) -> impl Iterator<Item = Remark> {
         let has_released = self.member.claim(now).is_some_and(|claim| claim.stage == Stage::Released);
         let legacy = self.succession.left.filter(|_| has_released && self.has_candidate(host));
-        let unclaimed = self
-            .running
-            .as_ref()
-            .map(|running| running.unclaimed)
-            .filter(|unclaimed| unclaimed.devices > 0 && self.has_candidate(host));
+        let asker =
+            peers.iter().find(|peer| peer.host == host && peer.is_heard(now) && peer.is_leaving(self.home()));
+        let unclaimed = (self.running.iter().filter(move |_| self.has_candidate(host)))
+            .flat_map(move |running| running.unclaimed.remarks(self.home(), asker.map(|peer| peer.sent)));
         let holder = self.cut_off.get(&host).and_then(|_| self.heard_holder(peers, now));
         legacy
             .map(|legacy| Remark::Legacy(self.home(), legacy))
             .into_iter()
             .chain(holder.map(|holder| Remark::Holder(self.home(), holder)))
-            .chain(unclaimed.map(|unclaimed| Remark::Unclaimed(self.home(), unclaimed)))
+            .chain(unclaimed)
     }
 
     /// Starts or stops the shard to match the lease, and tells the group of a claim that has moved on. Returns whether it

@@ -21,10 +21,10 @@ impl<T: Tap> Host<T> {
         self.buses.iter().flat_map(|bus| &bus.running).all(|running| running.controller.is_settled(now))
     }
 
-    /// Whether it runs no bus, and its successors have claimed as many devices as it reached.
+    /// Whether it runs no bus, and its successors have claimed all the devices that it reached.
     pub fn is_idle(&self) -> bool {
-        self.shards.iter().all(|shard| {
-            shard.epoch().is_none() && !shard.is_holding_over() && shard.left_unreached.is_none()
-        })
+        self.shards
+            .iter()
+            .all(|shard| shard.epoch().is_none() && !shard.is_holding_over() && shard.left.is_none())
     }
 }

@@ -7,12 +7,13 @@
 //! of the end nor marked it must wait it out before it takes the device to be at its fallback, and so it has an end.
 
 use crate::bus::Bus;
+use crate::schedule::Task;
 use crate::shard::{Guard, Shard};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_failover::Unclaimed;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
-use feederwide_model::{DeviceTiming, Instant, SessionId};
+use feederwide_model::{DeviceId, DeviceTiming, Instant, SessionId};
 use std::collections::BTreeMap;
 
 /// What is left of a lease that has ended.
@@ -37,15 +38,24 @@ impl Holdover {
     }
 }
 
+/// How a host has left a shard's devices.
+pub(crate) struct Left {
+    /// Those that it reached when it last visited them.
+    reached: Vec<DeviceId>,
+    /// The time of issue of its newest commit.
+    committed_ms: u64,
+}
+
 impl Shard {
     /// Notes how it leaves its devices, before its controllers among the host's `buses` stop.
-    pub fn note_unreached(&mut self, buses: &[Bus], now: Instant) {
-        let own = self.places.iter().map(|&place| &buses[place]);
-        let statuses =
-            own.clone().flat_map(|bus| &bus.supervising).flat_map(|own| own.supervisor.statuses(now));
-        let devices = statuses.filter(|status| status.problem.is_some()).count() as u64;
-        self.left_unreached =
-            Some(Unclaimed { devices, committed_ms: own.map(Bus::committed_ms).max().unwrap_or(0) });
+    pub fn note_left(&mut self, buses: &[Bus], now: Instant) {
+        let committed_ms = self.places.iter().map(|&place| buses[place].committed_ms()).max().unwrap_or(0);
+        self.left = Some(Left { reached: self.reached(buses, now), committed_ms });
+    }
+
+    fn reached(&self, buses: &[Bus], now: Instant) -> Vec<DeviceId> {
+        let supervising = self.places.iter().flat_map(|&place| &buses[place].supervising);
+        supervising.flat_map(|own| own.supervisor.reached(now)).collect()
     }
 
     pub fn is_holding_over(&self) -> bool {
@@ -71,32 +81,48 @@ impl<T: Tap> Host<T> {
         let mut all = Unclaimed::default();
         for bus in shard.places.iter().map(|&place| &self.buses[place]) {
             let Some(own) = &bus.supervising else { continue };
-            let devices = own.supervisor.unclaimed() as u64;
+            all.named.extend(own.supervisor.unclaimed());
             // No session commits while a removed device may be held over.
-            let committed_ms = match devices {
+            let committed_ms = match own.supervisor.unclaimed().next() {
                 _ if own.supervisor.may_be_held_over() => u64::MAX,
-                0 => 0,
-                _ => bus.committed_ms(),
+                None => 0,
+                Some(_) => bus.committed_ms(),
             };
-            all = Unclaimed {
-                devices: all.devices + devices,
-                committed_ms: all.committed_ms.max(committed_ms),
-            };
+            all.committed_ms = all.committed_ms.max(committed_ms);
         }
-        all
+        Unclaimed { count: all.named.len() as u64, ..all }
+    }
+
+    /// Has each holdover watch the devices that its successor has failed at. They may have died.
+    pub(crate) fn watch_missed_devices(&mut self, now: Instant) {
+        for shard in self.shards.iter_mut().filter(|shard| shard.is_holding_over()) {
+            let reached = shard.reached(&self.buses, now);
+            shard.left = shard.left.take().map(|left| Left { reached, ..left });
+            let has_rival =
+                self.failover.rival_heard_at(shard.home) >= shard.holdover.map(|it| it.confirmed_at);
+            let Some(theirs) = self.failover.rival_unclaimed(shard.home).filter(|_| has_rival) else {
+                continue;
+            };
+            for &place in &shard.places {
+                if let Some(own) = &mut self.buses[place].supervising
+                    && own.supervisor.set_missed(|device| theirs.named.contains(&device))
+                {
+                    self.schedule.mark(Task::Supervisor(place));
+                }
+            }
+        }
     }
 
     /// Leaves a shard's devices if the time is over, or there is a successor, which may be this host.
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
-        let theirs = self.failover.rival_unclaimed(shard.home);
-        let reaches_more = |own: &Unclaimed| own.devices < theirs.devices;
-        if shard.holdover.is_none() {
-            shard.left_unreached = shard.left_unreached.filter(reaches_more);
+        let both = shard.left.as_ref().zip(self.failover.rival_unclaimed(shard.home));
+        let missed =
+            both.filter(|(own, theirs)| own.reached.iter().any(|&device| theirs.may_include(device)));
+        let is_needed = missed.is_some_and(|(own, theirs)| theirs.committed_ms <= own.committed_ms);
+        if shard.holdover.is_none() && missed.is_none() {
+            shard.left = None;
         }
-        let is_needed = shard
-            .left_unreached
-            .is_some_and(|own| reaches_more(&own) && theirs.committed_ms <= own.committed_ms);
         let Some(holdover @ Holdover { confirmed_at, is_renewing, .. }) = shard.holdover else { return };
         let has_rival =
             self.failover.rival_heard_at(shard.home) >= Some(confirmed_at) && !(is_needed && is_renewing);
@@ -122,7 +148,14 @@ impl<T: Tap> Host<T> {
         let is_ours =
             shard.guard == Guard::Standbys && (shard.home == self.number || shard.holdover.is_some());
         let is_due = !self.failover.is_said_to_run(shard.home, now);
-        (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session))
+        let real = bus.inbox.held.newest(ForecastKind::Real).max(session);
+        let provisional = bus.inbox.held.newest(ForecastKind::Provisional);
+        (is_ours && is_due).then(|| Status {
+            forecast: real.number(),
+            provisional_forecast: provisional.number(),
+            forecast_ids: (real, provisional),
+            ..Status::without_controller(&bus.config.site, session)
+        })
     }
 }
 

@@ -95,6 +95,7 @@ impl<T: Tap> Host<T> {
         let is_check_due = self.handback_check_due <= now;
         if is_check_due {
             self.handback_check_due = now + CHECK_INTERVAL;
+            self.watch_missed_devices(now);
             let found = self
                 .buses
                 .iter()
@@ -136,7 +137,7 @@ impl<T: Tap> Host<T> {
             }
         }
         if has_stopped {
-            shard.note_unreached(&self.buses, now.instant);
+            shard.note_left(&self.buses, now.instant);
             let legacies =
                 shard.places.iter().map(|&place| self.buses[place].running.as_ref()?.controller.legacy());
             if let Some(session) = legacies.collect::<Option<Vec<_>>>().and_then(|all| all.into_iter().max())

@@ -10,9 +10,9 @@
 
 use crate::Now;
 use crate::component::Component;
-use crate::holdover::Holdover;
+use crate::holdover::{Holdover, Left};
 use crate::starting::Starting;
-use feederwide_failover::{Failover, Group, Unclaimed};
+use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceTiming, Epoch, HostId, Instant};
 use std::collections::BTreeSet;
@@ -39,8 +39,8 @@ pub(crate) struct Shard {
     pub components: Vec<Component>,
     witnesses: Vec<HostId>,
     pub holdover: Option<Holdover>,
-    /// The devices that this host did not reach as it stopped, until a successor reaches as many.
-    pub left_unreached: Option<Unclaimed>,
+    /// From when this host stops, until a successor has all the devices that it reached.
+    pub left: Option<Left>,
     pub starting: Option<Starting>,
     /// Until when it may outbid a rival without the lease.
     young_until: Instant,

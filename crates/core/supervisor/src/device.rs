@@ -26,8 +26,8 @@ use crate::{
 };
 use feederwide_controller::{DeviceCondition, Lingering};
 use feederwide_model::{
-    Capability, ControlMode, Device, DeviceKind, DeviceTiming, Instant, KW_PER_MW, Levels, Power, Resolution,
-    tolerance,
+    Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, KW_PER_MW, Levels, Power,
+    Resolution, tolerance,
 };
 use std::time::Duration;
 use wanted::Wanted;
@@ -153,6 +153,8 @@ pub(crate) struct DeviceVisits {
     own_until: Instant,
     /// Whether the last visit that ended has failed.
     is_failing: bool,
+    /// Whether a successor has failed at it, so that a holdover must know whether it still answers.
+    is_missed: bool,
     /// Whose setpoint it can hold, if any.
     may_hold: Option<Lingering>,
     /// Whether it has come from another bus, and this one has had no commit since. Only a commit shows that the former
@@ -221,6 +223,7 @@ impl DeviceVisits {
             renewals: Renewals::default(),
             own_until: now,
             is_failing: false,
+            is_missed: false,
             may_hold: Some(Lingering::Ordered),
             is_moved: false,
             must_recount: false,
@@ -353,6 +356,19 @@ impl DeviceVisits {
         self.mark != Some(self.holder) && !self.restrained.hands_back()
     }
 
+    pub fn set_missed(&mut self, is_missed: bool) -> bool {
+        std::mem::replace(&mut self.is_missed, is_missed) != is_missed
+    }
+
+    pub fn id(&self) -> DeviceId {
+        self.device.id
+    }
+
+    /// One failure gives no setpoint up that can still be renewed.
+    pub fn is_reached(&self, now: Instant) -> bool {
+        !self.is_failing || now < self.own_until
+    }
+
     pub fn is_marked_over(&self) -> bool {
         self.is_marked_over
     }
@@ -472,10 +488,13 @@ impl DeviceVisits {
         }
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
-        let can_wait =
-            has_own_marks(self.timing, self.rank) && !self.is_order_open(now) && !self.adjusted.is_due;
+        let can_wait = has_own_marks(self.timing, self.rank)
+            && !self.is_order_open(now)
+            && !self.adjusted.is_due
+            && !self.is_missed;
         let renewal =
             (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now });
+        let renewal = renewal.or(self.is_missed.then_some(now));
         renewal.into_iter().chain(is_capping.then_some(now + CLOSEST_WATCH)).min()
     }
 }

@@ -49,7 +49,7 @@ pub use status::{DeviceState, DeviceStatus};
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, DeviceFacts, Order, Ticket};
 use feederwide_model::{
-    Device, DeviceKind, DeviceTiming, Instant, Leeway, Overload, Setpoint, Site, Stepper, tolerance,
+    Device, DeviceId, DeviceKind, DeviceTiming, Instant, Leeway, Overload, Setpoint, Site, Stepper, tolerance,
 };
 use lapse::Lapse;
 use std::time::Duration;
@@ -312,9 +312,21 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::awaits_client)
     }
 
-    /// How many have yet to be marked, with or without a problem.
-    pub fn unclaimed(&self) -> usize {
-        self.devices.iter().filter(|device| device.lacks_mark()).count()
+    /// Those that have yet to be marked, with or without a problem.
+    pub fn unclaimed(&self) -> impl Iterator<Item = DeviceId> {
+        self.devices.iter().filter(|device| device.lacks_mark()).map(DeviceVisits::id)
+    }
+
+    /// Those that it has not lost.
+    pub fn reached(&self, now: Instant) -> impl Iterator<Item = DeviceId> {
+        self.devices.iter().filter(move |device| device.is_reached(now)).map(DeviceVisits::id)
+    }
+
+    /// Says which devices a successor has failed at. A holdover goes on reading those. Returns whether that is news.
+    pub fn set_missed(&mut self, is_missed: impl Fn(DeviceId) -> bool) -> bool {
+        self.devices
+            .iter_mut()
+            .fold(false, |is_news, device| device.set_missed(is_missed(device.id())) | is_news)
     }
 
     /// Whether a device has been found with the mark that a successor would give it, and has not been marked again.

@@ -20,6 +20,8 @@ pub struct Machine {
     pub is_paused: bool,
     /// The machines whose buses' devices it cannot reach.
     pub out_of_reach: BTreeSet<usize>,
+    /// Single buses whose devices it cannot reach.
+    pub missed_buses: BTreeSet<usize>,
     /// Whether its marks get lost on their way to the devices.
     pub loses_marks: bool,
     /// How far its wall clock is behind.
@@ -91,6 +93,7 @@ impl Fleet {
                 is_cut,
                 is_paused,
                 out_of_reach,
+                missed_buses: BTreeSet::new(),
                 loses_marks,
                 wall_lag_s,
                 reading_time,
@@ -130,8 +133,9 @@ impl Fleet {
     /// The rig, with each machine as it stands now.
     fn rig(&mut self) -> &mut Rig {
         for (index, own) in self.machines.iter().enumerate() {
-            let lost =
-                self.devices.iter().filter(|(_, (bus, _))| own.out_of_reach.contains(&self.homes[*bus]));
+            let lost = self.devices.iter().filter(|(_, (bus, _))| {
+                own.out_of_reach.contains(&self.homes[*bus]) || own.missed_buses.contains(bus)
+            });
             let plight = Plight {
                 is_cut: own.is_cut,
                 is_paused: own.is_paused,

@@ -292,6 +292,7 @@ fn a_host_without_a_majority_shows_each_of_several_close_sessions_in_doubt() {
         fleet.publish(session, fleet.wall());
         fleet.run_for(45);
         shown.extend(fleet.statuses(2).into_iter().map(|status| (status.session.0, status.phase)));
+        assert!(fleet.statuses(2).iter().all(|status| status.forecast.0 == session), "it has the newest");
     }
     assert_eq!(shown, [(2, Phase::InDoubt), (3, Phase::InDoubt)]);
 }

@@ -185,25 +185,61 @@ fn a_device_that_nobody_reaches_holds_up_no_drain() {
 }
 
 #[test]
-#[should_panic(expected = "it is still needed")]
-fn known_issue_a_device_that_has_just_died_holds_up_a_drain() {
-    let mut fleet = with_a_lonely_site(30);
-    fleet.machines[2].out_of_reach.insert(2);
-    fleet.rig.drain(2);
-    fleet.run_for(100);
-    assert!(fleet.rig.drain(2), "it is still needed");
+fn a_device_that_has_just_died_holds_up_no_drain() {
+    for has_setpoint in [true, false] {
+        let mut fleet = Fleet::new(chains(&[6]), &[0, 1, 2, 2, 3, 4], true);
+        if has_setpoint {
+            fleet.run_session(1);
+        }
+        fleet.machines.iter_mut().for_each(|machine| _ = machine.missed_buses.insert(2));
+        fleet.rig.drain(2);
+        fleet.run_for(45);
+        assert!(fleet.rig.drain(2), "it is still needed: {has_setpoint}");
+    }
+}
+
+/// More devices are dead than one message names. The host itself misses a few more.
+#[test]
+fn a_drain_finds_the_one_device_that_only_its_host_reaches_among_many_dead_ones() {
+    let homes = Vec::from_iter([0, 1].into_iter().chain([2; 40]).chain([3, 4]));
+    let mut fleet = Fleet::new(chains(&[4; 11]), &homes, true);
+    fleet.run_session(1);
+    assert_eq!(fleet.held([35]), [Some(1)], "the session commits");
+    for (number, machine) in fleet.machines.iter_mut().enumerate() {
+        machine.missed_buses.extend(if number == 2 { 2..35 } else { 5..36 });
+    }
+    fleet.run_for(30);
+    for _ in 0..90 {
+        assert!(!fleet.rig.drain(2), "only it reaches a device");
+        fleet.run_for(1);
+    }
+    assert_eq!(fleet.held([35]), [Some(1)]);
+    fleet.machines.iter_mut().for_each(|machine| _ = machine.missed_buses.remove(&35));
+    fleet.run_for(20);
+    assert!(fleet.rig.drain(2));
+    assert_eq!(fleet.held([35]), [Some(1)]);
 }
 
 #[test]
-#[should_panic(expected = "only it reaches a device")]
-fn known_issue_a_drain_counts_unreached_devices_and_does_not_compare_them() {
+fn a_host_is_needed_for_its_device_although_its_standby_reaches_another() {
     let mut fleet = Fleet::new(chains(&[6]), &[0, 1, 2, 2, 3, 4], true);
     fleet.run_session(1);
     for (number, machine) in fleet.machines.iter_mut().enumerate() {
-        machine.out_of_reach.insert(if number == 2 { 2 } else { 3 });
+        machine.missed_buses.insert(if number == 2 { 2 } else { 3 });
     }
     fleet.run_for(30);
     fleet.rig.drain(2);
     fleet.run_for(30);
     assert!(!fleet.rig.drain(2), "only it reaches a device");
+}
+
+#[test]
+#[should_panic(expected = "it is still needed")]
+fn known_issue_a_device_that_dies_after_the_holdover_holds_up_a_drain() {
+    let mut fleet = with_a_lonely_site(30);
+    fleet.rig.drain(2);
+    fleet.run_for(400);
+    fleet.machines[2].out_of_reach.insert(2);
+    fleet.run_for(100);
+    assert!(fleet.rig.drain(2), "it is still needed");
 }
