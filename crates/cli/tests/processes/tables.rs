@@ -298,9 +298,13 @@ fn a_table_that_has_lost_the_load_of_one_connection_is_refused_by_publisher_and_
     let lines = [1, 2].map(|session| publish(&bench, session));
     let whole = bench.read("session-1.csv");
     let column = whole.lines().next().unwrap().split(',').position(|title| title == "connection").unwrap();
-    let mut rows = whole.lines().map(|row| Vec::from_iter(row.split(',')));
-    let mut extra = rows.find(|cells| cells[2].is_empty() && cells[column].len() > 1).unwrap();
-    extra[column] = &extra[column][..1];
+    let rows = Vec::from_iter(whole.lines().map(|row| Vec::from_iter(row.split(','))));
+    let has = |bus, connection| rows.iter().any(|cells| (cells[1], cells[column]) == (bus, connection));
+    let mut loads =
+        rows.iter().filter(|cells| cells[2].is_empty() && cells[3].parse::<f64>().is_ok_and(|kw| kw > 0.0));
+    let has_two_phases = |bus| has(bus, "123") || has(bus, "1231") || (has(bus, "1") && has(bus, "2"));
+    let mut extra = loads.find(|cells| has_two_phases(cells[1]) && !has(cells[1], "12")).unwrap().clone();
+    extra[column] = "12";
     bench.write("session-1.csv", &format!("{}\n{}\n", whole.trim_end(), extra.join(",")));
     bench.succeed(&lines[0]);
     bench.refuses(&lines[1], "lost its loads at 1 of");

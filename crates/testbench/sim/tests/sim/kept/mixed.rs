@@ -27,8 +27,7 @@ fn a_parked_device_is_not_judged_as_one_at_its_setpoint() {
 }
 
 #[test]
-#[should_panic(expected = "was not held to its cap")]
-fn known_issue_a_cap_lapses_in_a_device_that_sheds() {
+fn a_cap_holds_while_its_device_sheds() {
     let options = with_registers(under_a_cap(300, Profile::Bursty, 2_100_001_056, 2));
     assert_passes(
         "shedding-under-a-cap",
