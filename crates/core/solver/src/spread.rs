@@ -34,8 +34,10 @@ use nalgebra::DMatrix;
 use path::Path;
 use withdrawals::Ledger;
 
-/// The same share for the real power that arrives.
+/// The proof of a bound on the real power that arrives needs about this share of its swing to spare...
 const FLOW_ALLOWANCE_SHARE: f64 = 0.08;
+/// ...and for each further unit of caution, this share of the whole way that the currents can go.
+const FLOW_CAUTION_SHARE: f64 = 0.03;
 
 /// No load moves a voltage phasor by this share of itself.
 const PLAUSIBLE_SHARE: f64 = 0.5;
@@ -152,11 +154,12 @@ impl Spreads {
         let currents = self.currents(site, ranges, &circuit, point.voltage.as_slice());
         let along = padded::vector(point.voltage.as_slice());
         let (middle_mw, half_mw) = (currents.any.middle().dot(&along), currents.any.half_width(&along));
+        let of_caution_mw = (caution - 1.0).max(0.0) * FLOW_CAUTION_SHARE * currents.any.reach().sum();
         self.own = Spread {
             current_pu: currents.any.reach().max(),
             flow_mw: [middle_mw, -middle_mw].map(|mw| half_mw + mw).map(|mw| Swing {
                 linear: mw as f32,
-                allowance: (caution * FLOW_ALLOWANCE_SHARE * mw) as f32,
+                allowance: (caution * FLOW_ALLOWANCE_SHARE * mw + of_caution_mw) as f32,
                 ..Swing::default()
             }),
             up_to_date: [currents.stale.up_to_date(); 3],

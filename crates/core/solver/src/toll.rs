@@ -33,6 +33,9 @@ const MOST_RISE_PER_S: f64 = 0.7;
 const AT_REST: f64 = 1e-3;
 /// A proof needs about this share of the subtree's size to spare, and the ranges' allowance. The bound's tolerance counts towards both.
 const SPARE_SHARE: f64 = 5e-4;
+/// The proof gives away a share of the whole way that the flow can go, even if all of that leads away from the bound. Each step of
+/// a [shortfall](Spread::shortfall) allows for this much of it.
+const SHORTFALL_SHARE: f64 = 0.015;
 /// A bound is blamed once it has been missed for so long, at a toll of so many typical prices.
 const PATIENCE_S: f64 = 6.0;
 const HOPELESS_TOLL: f64 = 20.0;
@@ -107,6 +110,14 @@ fn way(bound: FlowBound) -> usize {
     usize::from(bound.kind == Limit::Export)
 }
 
+/// How far the ranges may move the flow towards a `bound`, with all that the proof has turned out to need.
+fn swing(spread: &Spread, bound: FlowBound) -> Swing {
+    let (swing, [rise, fall]) = (spread.flow_mw[way(bound)], spread.flow_mw);
+    let whole_way_mw = f64::from(rise.linear + fall.linear).max(spread.current_pu);
+    let further_mw = SHORTFALL_SHARE * f64::from(spread.shortfall) * whole_way_mw;
+    Swing { allowance: swing.allowance + further_mw as f32, ..swing }
+}
+
 impl TollState {
     /// Nothing if the forecast asks nothing of the flow. `unrest` is from 0 to 1.
     pub fn toll(&self, task: Task, scales: &Scales, unrest: f64) -> Option<Toll> {
@@ -128,7 +139,7 @@ impl TollState {
 
     /// The room that a `bound` keeps for the ranges and for the proof, and what more the proof may need than the cost tolerance pays for.
     fn room_mw(&self, task: Task, scales: &Scales, bound: FlowBound) -> [f64; 3] {
-        let Swing { linear, allowance, .. } = task.spread.flow_mw[way(bound)];
+        let Swing { linear, allowance, .. } = swing(task.spread, bound);
         let [least, whole] = [0.0, allowance.into()]
             .map(|mw: f64| (SPARE_SHARE * scales.subtree.size() + mw - bound.tolerance_mw).max(0.0));
         let (for_ranges, for_proof) = match self.rooms[way(bound)].kept_mw {
@@ -173,7 +184,7 @@ impl TollState {
             && price > HOPELESS_TOLL
             && left_mw
                 < wanted_mw
-                    + f64::from(spread.flow_mw[way(bound)].allowance) * f64::from(room.kept_mw.is_none());
+                    + f64::from(swing(spread, bound).allowance) * f64::from(room.kept_mw.is_none());
         room.short_s = if is_short { room.short_s + elapsed_s } else { 0.0 };
         let has_failed = spread.is_hurried || spread.shortfall == Spread::MOST_SHORTFALL;
         let is_wasteful =
@@ -183,7 +194,7 @@ impl TollState {
         } else if room.short_s > ROOM_PATIENCE_S {
             (room.kept_mw, room.short_s) = (Some((left_mw - RELIEF_SHARE * size).max(0.0)), 0.0);
         }
-        let excess_mw = |allowances| spread.flow_mw[way(bound)].with_allowance(allowances) - left_mw;
+        let excess_mw = |allowances| swing(spread, bound).with_allowance(allowances) - left_mw;
         let lacks_room = room.kept_mw.is_some() || has_failed || (unpaid_mw > 0.0 && !spread.is_insistent);
         // The ranges of the last session may be gone.
         let is_known = spread.up_to_date[Limit::Current as usize] > 0.5;

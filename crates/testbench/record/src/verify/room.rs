@@ -20,10 +20,23 @@ const LOOSE_SHARE: f64 = 0.5;
 /// ...and this much more of it for each pu of its voltage's width.
 const LOOSE_SHARE_PER_PU: f64 = 12.0;
 
+/// Reactive power moves a flow only through the losses, and may do so either way.
+const REACTIVE_WEIGHTS: [f64; 3] = [0.0, -0.01, 0.01];
+
+/// The injections that lie farthest in this `direction` within their `ranges`.
+fn corner(ranges: &[InjectionRange], direction: Power) -> Vec<Power> {
+    let farthest = |range: &InjectionRange| {
+        let steps = range.steps_from(range.expected);
+        (steps.filter(|step| step.p * direction.p + step.q * direction.q > 0.0))
+            .fold(range.expected, |at, step| Power { p: at.p + step.p, q: at.q + step.q })
+    };
+    ranges.iter().map(farthest).collect()
+}
+
 pub struct Enclosure<'a> {
     problem: Problem<'a>,
     buses: Vec<Vec<LegExtremes>>,
-    /// By how much the devices at and below each bus may inject less, and more.
+    /// By how much each bus's bounded flow rises, and falls, in exact power flows at corners of the ranges.
     flows_mw: Vec<[f64; 2]>,
     /// The bounded flows at the expected point, by their buses.
     bounded: BTreeMap<BusId, (FlowLimit, f64)>,
@@ -45,18 +58,21 @@ impl<'a> Enclosure<'a> {
         };
         let ranges =
             (!own.ranges.is_empty()).then(|| Vec::from_iter(problem.devices().enumerate().map(range)))?;
-        let mut flows_mw = vec![[0.0; 2]; problem.sites().len()];
-        for ((bus, ..), range) in problem.devices().zip(&ranges) {
-            range
-                .steps_from(range.expected)
-                .for_each(|step| flows_mw[bus][usize::from(step.p > 0.0)] += step.p.abs());
-        }
-        for (bus, parent, _) in problem.lines().rev() {
-            flows_mw[parent] = [0, 1].map(|way| flows_mw[parent][way] + flows_mw[bus][way]);
-        }
-        let state = problem.flow_limits().next().and_then(|_| problem.power_flow(committed));
-        let flows = state.iter().flat_map(|state| problem.bounded_flows(state));
-        let bounded = flows.map(|(bus, limit, mw)| (bus, (limit, mw))).collect();
+        let flows_at = |injections: &[Power]| -> BTreeMap<_, _> {
+            let state = problem.flow_limits().next().and_then(|_| problem.power_flow(injections));
+            let flows = state.iter().flat_map(|state| problem.bounded_flows(state));
+            flows.map(|(bus, limit, mw)| (bus, (limit, mw))).collect()
+        };
+        let bounded = flows_at(committed);
+        let swings_mw = |bus: BusId| {
+            let Some(&(_, expected_mw)) = bounded.get(&bus) else { return [0.0; 2] };
+            [1.0, -1.0].map(|sign| {
+                let swing_mw = |at: &[Power]| Some(sign * (flows_at(at).get(&bus)?.1 - expected_mw));
+                let corners = REACTIVE_WEIGHTS.map(|q| corner(&ranges, Power { p: -sign, q }));
+                corners.iter().filter_map(|at| swing_mw(at)).fold(0.0, f64::max)
+            })
+        };
+        let flows_mw = problem.sites().iter().map(|site| swings_mw(site.bus)).collect();
         Some(Self { problem, flows_mw, bounded, buses: problem.enclose_legs(&ranges)? })
     }
 

@@ -201,13 +201,11 @@ fn commit_with_a_silent_device(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_room_for_a_bound_on_export_costs_more_than_is_proved() {
+fn room_at_a_bound_on_export_is_judged_with_the_losses_that_a_range_saves() {
     commit_with_a_silent_device("dear-export");
 }
 
 #[test]
-#[should_panic(expected = "has not converged")]
-fn known_issue_the_iteration_does_not_come_to_rest_with_a_bound_and_a_range() {
+fn a_bound_is_proved_although_the_whole_range_leads_away_from_it() {
     commit_with_a_silent_device("restless");
 }
