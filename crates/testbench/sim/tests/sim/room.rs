@@ -209,3 +209,15 @@ fn room_at_a_bound_on_export_is_judged_with_the_losses_that_a_range_saves() {
 fn a_bound_is_proved_although_the_whole_range_leads_away_from_it() {
     commit_with_a_silent_device("restless");
 }
+
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_a_bound_is_credited_with_its_linear_swing() {
+    commit_with_a_silent_device("credited-export");
+}
+
+#[test]
+#[should_panic(expected = "has not converged")]
+fn known_issue_an_unbalanced_bound_is_not_proved_for_a_wide_range() {
+    commit_with_a_silent_device("wide-range");
+}
