@@ -75,11 +75,7 @@ impl DeviceProblem {
     /// The injection that best answers `price`.
     pub fn setpoint(&self, price: &Vector2<f64>) -> Power {
         let injection = self.best_response(price).injection;
-        if !self.allows(&injection) {
-            // Only a saved iterate that is absurd leads here. The next step then starts from the device's least power.
-            let p = self.p_min.max(0.0).min(self.p_max);
-            return Power { p, q: p * self.q_per_p.unwrap_or(0.0) };
-        }
+        assert!(self.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
         Power { p: injection.x, q: injection.y }
     }
 

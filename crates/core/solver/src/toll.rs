@@ -183,8 +183,7 @@ impl TollState {
         let is_short = wanted_mw > 0.0
             && price > HOPELESS_TOLL
             && left_mw
-                < wanted_mw
-                    + f64::from(swing(spread, bound).allowance) * f64::from(room.kept_mw.is_none());
+                < wanted_mw + f64::from(swing(spread, bound).allowance) * f64::from(room.kept_mw.is_none());
         room.short_s = if is_short { room.short_s + elapsed_s } else { 0.0 };
         let has_failed = spread.is_hurried || spread.shortfall == Spread::MOST_SHORTFALL;
         let is_wasteful =

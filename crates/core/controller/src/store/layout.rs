@@ -184,13 +184,15 @@ fn read_solver(bytes: Value) -> Option<Solver> {
     is_sane(&Value::serialized(&(&solver, solver.saved_toll())).ok()?).then_some(solver)
 }
 
-/// Whether a solver's numbers can be computed with. The greatest that there is stands for no bound.
+/// Whether a solver's numbers can be computed with. A cold start that is over has the greatest age that there is.
 fn is_sane(value: &Value) -> bool {
     const ABSURD: f64 = 1e50;
     match value {
-        Value::Float(number) => number.abs() < ABSURD || *number >= f64::MAX,
+        Value::Float(number) => number.abs() < ABSURD,
         Value::Array(parts) => parts.iter().all(is_sane),
-        Value::Map(fields) => fields.iter().all(|(_, field)| is_sane(field)),
+        Value::Map(fields) => fields.iter().all(|(name, field)| {
+            is_sane(field) || (name.as_text() == Some("age_s") && field.as_float() == Some(f64::MAX))
+        }),
         _ => true,
     }
 }
