@@ -25,6 +25,7 @@ mod region;
 mod register;
 mod released;
 mod releases;
+mod repairs;
 mod run;
 mod service;
 mod steppers;

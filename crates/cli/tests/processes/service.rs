@@ -279,25 +279,28 @@ fn with_the_history_a_plant_is_planned_for_its_readings_and_not_for_a_clear_sky(
 }
 
 #[test]
-fn only_the_tree_that_loses_a_device_gets_a_session_before_the_next_period() {
+fn a_load_that_is_ended_by_a_table_without_a_session_stays_ended() {
     let bench = Bench::new(3);
-    write_case(&bench, ["solar"].into_iter());
-    bench.edit("case/buses.csv", |text| text + "2,,,,,1,1\n3,2,0.01,0.01,,0.9,1.1\n");
-    let (host, inverter) = (bench.one_host(), Inverters::start("inverters.py", "127.0.0.1", &["704"]));
-    host.drive(&format!("write_delay_s = 2\nrevert_s = 12\n{}", inverter.units("127.0.0.1", 0..1)));
+    write_case(&bench, ["solar", "solar"].into_iter());
+    let host = bench.one_host();
     start_all(std::slice::from_ref(&host));
-    put_latest(&bench, &bench.read(&table(&bench, 1)));
-    let period_s = (1000..).find(|period_s| unix_s() as u64 % period_s < 400).unwrap();
-    let service = Service::start(&bench, &host, &format!("--period-s {period_s}"));
+    let service = Service::start(&bench, &host, "--period-s 4");
+    let token = bench.read("bundles/.published/service-token");
+    let post = |from_s: u64, load: &str| {
+        let body = format!("bus,device,p_kw,p_min_kw,p_max_kw\n1,0,9,0,9\n2,1,9,0,9\n1,,50,,\n{load}");
+        let url = format!("{}/v1/forecasts?from={from_s}", service.url);
+        curl(&["--oauth2-bearer", &token, "--data-binary", &body, &url])
+    };
+    assert_eq!(post(unix_s() as u64, "2,,50,,\n").0, 200);
     service.wait_for_applied(1);
-    inverter.set_mood(0, "gone");
-    wait_until("a second session has ended", || {
-        service.sessions().iter().filter(|one| one["outcome"].is_string()).count() == 2
+    let soon_s = (unix_s() as u64 / 4 + 2) * 4;
+    assert_eq!(post(soon_s + 1, "").0, 422);
+    assert_eq!([post(soon_s + 1, "2,,0,,\n").0, post(soon_s + 2, "").0, post(soon_s + 3, "").0], [200; 3]);
+    let last = format!("{}.csv", soon_s + 3);
+    wait_until("the last one serves", || {
+        service.sessions().iter().any(|one| one["table"] == last && one["outcome"] == "applied")
     });
-    let repair = service.sessions().remove(0);
-    assert_eq!((repair["trees"].as_array().unwrap().len(), &repair["buses"]), (1, &Value::from(2)));
-    assert!(["applied", "buffering"].contains(&repair["outcome"].as_str().unwrap()), "{repair}");
-    wait_until("the proof holds again", || host.status()["proof_void_buses"] == 0);
-    assert_eq!(host.bus(3)["applied"]["session"], 1);
-    assert_says(&service.get("/metrics"), "feederwide_service_buses 4");
+
+    assert_eq!(post(soon_s + 600, "").0, 200);
+    assert_says(&post(soon_s + 300, "2,,50,,\n").1, &format!("{}.csv will be refused", soon_s + 600));
 }

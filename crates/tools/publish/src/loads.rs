@@ -41,6 +41,28 @@ impl Loads {
         }
     }
 
+    /// Ends the loads that a `table` lacks, if one of the tables `before` it has done so and has had no session.
+    /// Those come newest first.
+    pub fn end_as(
+        &mut self,
+        mut before: impl Iterator<Item = Submission>,
+        fleet: &Fleet,
+        table: &Submission,
+    ) {
+        let mut lacking = &within(fleet, &self.present) - &table.places_with_load_rows();
+        let buses = table.buses_with_lost_loads(&lacking);
+        lacking.retain(|place| buses.contains(&place.0));
+        while !lacking.is_empty()
+            && let Some(earlier) = before.next()
+        {
+            let (silent, mut own) = (earlier.buses_with_lost_loads(&lacking), Self::default());
+            own.note(&earlier);
+            let named = lacking.extract_if(.., |place| !silent.contains(&place.0));
+            self.ended.extend(named.filter(|place| !own.present.contains(place)));
+        }
+        self.present.retain(|place| !self.ended.contains(place));
+    }
+
     /// The buses at which a table lacks the row of a load or of a device.
     pub fn gaps(&self, fleet: &Fleet, table: &Submission) -> BTreeSet<BusId> {
         let named = BTreeSet::from_iter(table.rows.iter().filter_map(|row| Some((row.bus, row.device?))));

@@ -1,6 +1,7 @@
 //! The service's HTTP API. Every copy answers, whether or not it is at work.
 
 use crate::ledger::Entry;
+use crate::prepare::Preparer;
 use crate::stalls::{LOOK_EVERY, Stalls};
 use crate::tables::{Post, Tables, Useless, draft};
 use crate::{Service, parse_time};
@@ -12,7 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use feederwide_node::briefing::SessionOutcome;
-use feederwide_node::{Authenticated, accept, converse};
+use feederwide_node::{Authenticated, Submission, accept, converse};
 use feederwide_publish::now_unix_s;
 use feederwide_publish::orders::Book;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::ConstGauge};
@@ -128,25 +129,39 @@ async fn take_table(
     // A query turns the plus of an offset into a space.
     let from_s = due.from.map(|text| parse_time(&text.replace(' ', "+"))).transpose().map_err(&refuse)?;
     let post = Post { csv: &body, from_s, received_s: now_unix_s() as i64, sent_at };
-    let take = |preparer: &crate::Preparer| {
-        let read = |csv: &[u8]| preparer.read(csv, Path::new("the table"));
-        let mut loads = preparer.loads.clone();
-        if let Some(from_s) = from_s.filter(|&from_s| from_s > post.received_s) {
-            let before =
-                tables.due_at(from_s - 1).tables.into_iter().find_map(|other| read(&other.read().ok()?).ok());
-            before.iter().for_each(|table| loads.note(table));
+    let take = |preparer: &Preparer| {
+        let from_s = from_s.unwrap_or(post.received_s);
+        let read = |csv: &[u8]| preparer.read(csv, Path::new("the table"), from_s);
+        let table = read(&body).map_err(&refuse)?;
+        let mut earlier = tables.due_at(from_s - 1).tables.into_iter().filter(|_| from_s > post.received_s);
+        if let Some(before) = earlier.find_map(|other| preparer.read_stored(&other.read().ok()?, &other).ok())
+        {
+            preparer.check_after(&before, &body).context("the table").map_err(&refuse)?;
         }
-        let judged = crate::Preparer { loads: &loads, ..*preparer }.read(&body, Path::new("the table"));
-        let table = judged.map_err(&refuse)?;
         match tables.save(&post, |csv| read(csv).is_ok()).map_err(problem(StatusCode::SERVICE_UNAVAILABLE))? {
             Ok(name) => {
-                Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": table.columns_note() })))
+                let notes = Vec::from_iter(
+                    table.columns_note().into_iter().chain(doomed_after(preparer, &table, from_s)),
+                );
+                let warning = (!notes.is_empty()).then(|| notes.join("; "));
+                Ok(Json(json!({ "table": name, "rows": table.rows.len(), "warning": warning })))
             }
             Err(why @ Useless::Overtaken) => Err(problem(StatusCode::CONFLICT)(why.into())),
             Err(why) => Err(refuse(why.into())),
         }
     };
     on_disk(|| service.with_preparer(take))?
+}
+
+/// Names the next table if that lacks a load of this one. A refusal would stop a forecaster that replaces them in order.
+fn doomed_after(preparer: &Preparer, table: &Submission, from_s: i64) -> Option<String> {
+    let later = Tables::of(preparer.settings).within(from_s + 1..i64::MAX).tables;
+    let next = later.into_iter().min_by_key(|other| other.from_s)?;
+    let why = preparer.check_after(table, &next.read().ok()?).err()?;
+    Some(format!(
+        "the later table {} will be refused unless you replace it: {why}",
+        next.path.file_name()?.display()
+    ))
 }
 
 async fn sessions(
@@ -185,10 +200,8 @@ fn render_metrics(service: &Service) -> Result<String> {
         sessions.get_or_create(&[("outcome", outcome.clone())]).inc_by(ledger.count(&outcome)?.into());
     }
     registry.register("sessions", "Sessions that have ended, by the outcome of their worst tree", sessions);
-    let (entries, orders) = (ledger.entries(3)?, Book::in_folder(&service.settings.memory).orders()?);
-    let is_whole =
-        |entry: &&Entry| entries.iter().all(|first| first.period_unix_s + 1 != entry.period_unix_s);
-    let verdict = entries.iter().filter(is_whole).find_map(|entry| entry.verdict.clone()).unwrap_or_default();
+    let (entries, orders) = (ledger.entries(1)?, Book::in_folder(&service.settings.memory).orders()?);
+    let verdict = ledger.last_whole_verdict(service.settings.period_s)?.unwrap_or_default();
     let uncommitted = verdict.trees.iter().filter(|tree| tree.outcome < SessionOutcome::Committed).count();
     for (name, help, value) in [
         ("active", "Whether this copy is at work", service.is_active.load(Relaxed).into()),

@@ -1,6 +1,6 @@
 //! What the service has issued, in one SQLite file that all its copies share.
 //!
-//! A session is saved before any host is sent it, and a period has room for only one and its repair. That alone keeps a session from being
+//! A session is saved before any host is sent it, and only after the one that it was made to follow. That alone keeps a session from being
 //! doubled. The claim only keeps two copies from sending the same bytes, so a copy that wakes from a pause does no harm.
 //!
 //! SQLite's locks have no lease, so a frozen copy can hold the file for ever. The other then [moves](Ledger::move_on) to a copy of it.
@@ -67,9 +67,11 @@ pub(crate) struct Claim {
 /// All that another copy needs to carry on with a session.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Issue {
-    /// When its period begins, or a second later for a [repair](Self::repairing).
+    /// When its period begins, or for a [repair](Self::repairing) a second after the session before.
     pub period_unix_s: i64,
     pub table: String,
+    /// The time from which that serves.
+    pub table_from_s: Option<i64>,
     pub forecast: Submission,
     pub provisional: Option<Submission>,
     /// That of the table which the provisional forecast is from.
@@ -93,9 +95,9 @@ pub(crate) struct Spared {
 }
 
 impl Issue {
-    /// The same as a second session in the period of the `first`.
-    pub fn repairing(self, first: &Self, spared: Spared) -> Self {
-        Self { period_unix_s: first.period_unix_s + 1, spared, experience: first.experience.clone(), ..self }
+    /// The same as one more session in the period of the `last`.
+    pub fn repairing(self, last: &Self, spared: Spared) -> Self {
+        Self { period_unix_s: last.period_unix_s + 1, spared, experience: last.experience.clone(), ..self }
     }
 }
 
@@ -273,6 +275,15 @@ impl Ledger {
             })
         })?;
         Ok(entries.collect::<Result<_, _>>()?)
+    }
+
+    /// That of the last session which has ended, and is no repair.
+    pub fn last_whole_verdict(&self, period_s: u32) -> Result<Option<Verdict>> {
+        let last = "SELECT verdict FROM sessions WHERE verdict IS NOT NULL
+            AND (period_unix_s % ? = 0 OR period_unix_s - 1 NOT IN (SELECT period_unix_s FROM sessions))
+            ORDER BY rowid DESC LIMIT 1";
+        let json: Option<String> = self.open()?.query_row(last, [period_s], |row| row.get(0)).optional()?;
+        Ok(json.and_then(|json| serde_json::from_str(&json).ok()))
     }
 
     pub fn count(&self, outcome: &str) -> Result<u32> {

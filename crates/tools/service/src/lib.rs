@@ -3,6 +3,7 @@
 //! | module | concern |
 //! | --- | --- |
 //! | `sessions` | the loop: one session in each period, from its table to its outcome |
+//! | `vigil` | which trees need a session before the next period |
 //! | `tables` | where tables lie, and which one is due |
 //! | `prepare` | from a table to a session that the hosts take |
 //! | `shares` | dividing a transformer's load among its buses |
@@ -171,7 +172,7 @@ impl Service {
     /// Does some `work` with what tables are judged by at present.
     fn with_preparer<T>(&self, work: impl FnOnce(&Preparer) -> T) -> Result<T> {
         let ((fleet, _), last) = ((self.settings.fleet)()?, self.ledger.newest()?);
-        Ok(work(&Preparer { settings: &self.settings, fleet: &fleet, loads: &last.loads }))
+        Ok(work(&Preparer::after(&last, &self.settings, &fleet)))
     }
 }
 
@@ -181,7 +182,7 @@ fn keep_latest(service: &Service, seen: &mut Option<Stored>) -> Result<()> {
     let latest = tables.due_at(now_unix_s() as i64).tables.into_iter().find(|table| tables.is_users(table));
     let Some(latest) = latest.filter(|latest| Some(latest) != seen.as_ref()) else { return Ok(()) };
     let csv = latest.read()?;
-    if service.with_preparer(|preparer| preparer.read(&csv, &latest.path).is_ok())? {
+    if service.with_preparer(|preparer| preparer.read_stored(&csv, &latest).is_ok())? {
         tables.keep_latest(&latest, &csv)?;
     }
     *seen = Some(latest);

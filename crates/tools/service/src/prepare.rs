@@ -1,6 +1,8 @@
 //! From the text of a table to a session that the hosts take. A post, a file and a provisional table all go this way.
 
+use crate::ledger::Issue;
 use crate::shares::Shares;
+use crate::tables::{Stored, Tables};
 use crate::{Settings, history};
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_grid::Case;
@@ -14,17 +16,31 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 /// All that a table is judged by.
+#[derive(Clone, Copy)]
 pub(crate) struct Preparer<'a> {
     pub settings: &'a Settings,
     pub fleet: &'a Fleet,
     /// As the sessions so far have left them.
     pub loads: &'a Loads,
+    /// The time of the last table that they have used.
+    pub since_s: i64,
 }
 
-impl Preparer<'_> {
-    /// Reads a table, and refuses it unless a session can be made of it, whatever the batteries' charges will be.
-    pub fn read(&self, csv: &[u8], path: &Path) -> Result<Submission> {
-        let table = self.with_its_loads(csv).with_context(|| path.display().to_string())?;
+impl<'a> Preparer<'a> {
+    /// For the session that follows the `last`.
+    pub fn after(last: &'a Issue, settings: &'a Settings, fleet: &'a Fleet) -> Self {
+        Self { settings, fleet, loads: &last.loads, since_s: last.table_from_s.unwrap_or(last.period_unix_s) }
+    }
+
+    /// [Reads](Self::read) the `csv` that this file has held.
+    pub fn read_stored(&self, csv: &[u8], stored: &Stored) -> Result<Submission> {
+        self.read(csv, &stored.path, stored.from_s)
+    }
+
+    /// Reads a table for the time `from_s`, and refuses it unless a session can be made of it, whatever the batteries'
+    /// charges will be.
+    pub fn read(&self, csv: &[u8], path: &Path, from_s: i64) -> Result<Submission> {
+        let table = self.with_its_loads(csv, from_s).with_context(|| path.display().to_string())?;
         let mut trial = table.clone();
         for row in trial.rows.iter_mut().filter(|row| row.capacity_kwh.is_some()) {
             row.soc =
@@ -43,14 +59,32 @@ impl Preparer<'_> {
     }
 
     /// The buses that lack a row.
-    pub fn gaps(&self, csv: &[u8]) -> Result<BTreeSet<BusId>> {
-        Ok(self.loads.gaps(self.fleet, &self.by_bus(csv)?))
+    pub fn gaps(&self, stored: &Stored) -> Result<BTreeSet<BusId>> {
+        let table = self.by_bus(&stored.read()?)?;
+        Ok(self.loads_for(&table, stored.from_s).gaps(self.fleet, &table))
     }
 
-    fn with_its_loads(&self, csv: &[u8]) -> Result<Submission> {
+    /// Refuses a table that would have lost a load if it came right after the one `before`.
+    pub fn check_after(&self, before: &Submission, csv: &[u8]) -> Result<()> {
+        let mut loads = Loads::default();
+        loads.note(before);
+        loads.complete(self.fleet, &mut self.by_bus(csv)?)
+    }
+
+    /// Of several tables in one period only the last gets a session, but each can end a load.
+    fn loads_for(&self, table: &Submission, from_s: i64) -> Loads {
+        let list = || Tables::of(self.settings).within(self.since_s..from_s).tables;
+        let before =
+            std::iter::once_with(list).flatten().filter_map(|other| self.by_bus(&other.read().ok()?).ok());
+        let mut loads = self.loads.clone();
+        loads.end_as(before.filter(|other| self.fleet.has_load(other)), self.fleet, table);
+        loads
+    }
+
+    fn with_its_loads(&self, csv: &[u8], from_s: i64) -> Result<Submission> {
         let mut table = self.by_bus(csv)?;
         ensure!(self.fleet.has_load(&table), "it has lost its loads: no bus consumes anything");
-        self.loads.complete(self.fleet, &mut table).map(|()| table)
+        self.loads_for(&table, from_s).complete(self.fleet, &mut table).map(|()| table)
     }
 
     /// Makes a session of a table that has been [read](Self::read), with the `charge` that each battery's node has told.

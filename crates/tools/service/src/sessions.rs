@@ -1,7 +1,7 @@
 //! The loop: one session in each period, from its table to its outcome.
 
 use crate::claim::CLAIM_LASTS;
-use crate::ledger::{Issue, Spared};
+use crate::ledger::{Issue, Ledger, Spared};
 use crate::prepare::Preparer;
 use crate::tables::{Listing, Stored, Tables};
 use crate::vigil::Vigil;
@@ -37,6 +37,9 @@ const PREPARATION: Duration = Duration::from_secs(15);
 
 /// A copy that seems to be at fault waits for another to take over, but at most this often, since it may be alone.
 const MAKE_WAY_EVERY: Duration = Duration::from_secs(60);
+
+/// A host whose newest session is not among so many of the service's has had one from somebody else.
+const SESSIONS_RECALLED: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -79,8 +82,10 @@ impl Sessions {
             (newest.map(|entry| entry.period_unix_s), ledger.has_period(period_unix_s)?);
         // The next period's session must not cut it short.
         let left_s = (period_unix_s + period_s) as f64 - now_s;
+        let is_current =
+            newest_s.is_some_and(|newest_s| settings.period_at(newest_s as f64) == period_unix_s);
         let mut is_due = || match is_repair {
-            true => newest_s == Some(period_unix_s) && left_s >= SESSION_S && self.vigil.is_due(),
+            true => is_current && left_s >= SESSION_S && self.vigil.is_due(),
             false => left_s >= SESSION_S.min(period_s as f64 / 2.0),
         };
         if !is_open && !is_due() {
@@ -89,15 +94,14 @@ impl Sessions {
         let ((fleet, route), mut issue) = ((settings.fleet)()?, ledger.newest()?);
         if !is_open {
             fitness.lasts(PREPARATION);
-            let spared = match is_repair.then(|| self.spared(&fleet, &route)).transpose()? {
+            let spared = match is_repair.then(|| self.spared(ledger, &fleet, &route)).transpose()? {
                 Some(None) => return Ok(()),
                 spared => spared.flatten(),
             };
-            let preparer = Preparer { settings, fleet: &fleet, loads: &issue.loads };
+            let preparer = Preparer::after(&issue, settings, &fleet);
             let withheld =
                 self.withheld(&Occasion { service, preparer, route: &route, last: &issue }, period_unix_s)?;
-            let preparer =
-                Preparer { settings, fleet: &fleet.clone().without(&withheld), loads: &issue.loads };
+            let preparer = Preparer { fleet: &fleet.clone().without(&withheld), ..preparer };
             let next = self.next_issue(
                 &Occasion { service, preparer, route: &route, last: &issue },
                 withheld,
@@ -114,7 +118,6 @@ impl Sessions {
             let purpose = if is_repair { ", for trees whose proof is void or in doubt" } else { "" };
             log!("Session {} is issued, from {}{purpose}.", issue.forecast.session, issue.table);
         }
-        self.vigil = Vigil::default();
         let end_s = (settings.period_at(issue.period_unix_s as f64) + period_s) as f64;
         fitness.lasts(Duration::from_secs_f64((end_s - now_unix_s()).clamp(0.0, SESSION_S)) + CLAIM_LASTS);
         if let Err(error) = deliver(&fleet.clone().without(&issue.withheld), &route, &issue, end_s) {
@@ -128,6 +131,10 @@ impl Sessions {
             if verdict.is_success() { "" } else { "warning: " },
             issue.forecast.session
         );
+        match settings.period_at(issue.period_unix_s as f64) == issue.period_unix_s {
+            true => self.vigil = Vigil::default(),
+            false => self.vigil.note_repair(judged.trees(), &verdict),
+        }
         // No host takes a forecast from the future.
         if verdict.trees.iter().any(|tree| tree.outcome > SessionOutcome::Unknown) {
             Tables::of(settings).drop_spent(issue.period_unix_s);
@@ -136,8 +143,9 @@ impl Sessions {
     }
 
     /// Nothing unless some tree needs a session before its time. The others are spared the changeover.
-    fn spared(&mut self, fleet: &Fleet, route: &Route) -> Result<Option<Spared>> {
-        let unsettled = self.vigil.round(fleet, route)?;
+    fn spared(&mut self, ledger: &Ledger, fleet: &Fleet, route: &Route) -> Result<Option<Spared>> {
+        let own = ledger.entries(SESSIONS_RECALLED)?.iter().map(|entry| Session(entry.session)).collect();
+        let unsettled = self.vigil.round(fleet, route, &own)?;
         if unsettled.is_empty() {
             return Ok(None);
         }
@@ -154,13 +162,12 @@ impl Sessions {
         let (tables, is_bad) =
             (listing.tables.clone(), listing.problem.is_some() || !listing.tables.is_empty());
         let Err(refusal) =
-            occasion.with_newest_good(listing, |stored| preparer.read(&stored.read()?, &stored.path))
+            occasion.with_newest_good(listing, |stored| preparer.read_stored(&stored.read()?, stored))
         else {
             return Ok(BTreeSet::new());
         };
         service.has_bad_table.fetch_or(is_bad, Relaxed);
-        let gaps =
-            tables.iter().find_map(|stored| preparer.gaps(&stored.read().ok()?).ok()).unwrap_or_default();
+        let gaps = tables.iter().find_map(|stored| preparer.gaps(stored).ok()).unwrap_or_default();
         let mut whole = preparer.fleet.trees();
         if gaps.is_empty() || whole.len() < 2 {
             return Err(refusal);
@@ -281,7 +288,7 @@ impl Occasion<'_> {
         let (csv, charge) = (stored.read()?, |device| readings.charges.get(&device).copied());
         let mut loads = last.loads.clone();
         loads.compare(preparer.fleet, &readings.loads);
-        let mut table = Preparer { loads: &loads, ..*preparer }.read(&csv, &stored.path)?;
+        let mut table = Preparer { loads: &loads, ..*preparer }.read_stored(&csv, stored)?;
         table.session = number_after(last, readings.highest, &csv);
         if now_unix_s() as i64 - stored.from_s > CHARGE_LASTS_S {
             let is_battery = |device| preparer.fleet.batteries.contains(&device);
@@ -298,8 +305,10 @@ impl Occasion<'_> {
         let next_s = settings.period_at(now_unix_s()) + i64::from(settings.period_s);
         let next = Tables::of(settings).due_at(next_s).tables.into_iter().next();
         let next = next.filter(|next| next.from_s > stored.from_s).and_then(|next| {
-            let (preparer, csv) = (Preparer { loads: &loads, ..*preparer }, next.read().ok()?);
-            let rows = Submission { session: after(table.session), ..preparer.read(&csv, &next.path).ok()? };
+            let (preparer, csv) =
+                (Preparer { loads: &loads, since_s: stored.from_s, ..*preparer }, next.read().ok()?);
+            let rows =
+                Submission { session: after(table.session), ..preparer.read_stored(&csv, &next).ok()? };
             Some((preparer.prepare(rows, &next.path, charge, &mut experience.clone()).ok()?, digest_of(&csv)))
         });
         let (provisional, provisional_digest) = next.unzip();
@@ -312,6 +321,7 @@ impl Occasion<'_> {
         Ok(Issue {
             period_unix_s: settings.period_at(now_s),
             table: stored.path.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            table_from_s: Some(stored.from_s),
             forecast: Request::of(&table).issue(table, now_s),
             provisional: provisional.map(unpriced),
             provisional_digest,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -168,6 +169,11 @@ impl<'a> Tables<'a> {
             ));
         }
         listing
+    }
+
+    /// Those whose own time is among these.
+    pub fn within(&self, times_s: Range<i64>) -> Listing {
+        self.list(|from_s| times_s.contains(&from_s))
     }
 
     fn list(&self, is_wanted: impl Fn(i64) -> bool) -> Listing {

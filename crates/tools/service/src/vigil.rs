@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use feederwide_client::ask_all;
-use feederwide_model::Fingerprint;
-use feederwide_publish::{Fleet, Route};
+use feederwide_model::{Fingerprint, Session};
+use feederwide_node::briefing::SessionOutcome;
+use feederwide_publish::{Fleet, Route, Verdict};
 use std::collections::BTreeSet;
 use std::iter::zip;
 use std::time::{Duration, Instant};
@@ -19,6 +20,8 @@ pub(crate) struct Vigil {
     due: Option<Instant>,
     /// Those of the last round.
     suspects: BTreeSet<Fingerprint>,
+    /// Those that have committed a repair, and have not been seen to settle. Another would only disturb their devices.
+    repaired: BTreeSet<Fingerprint>,
 }
 
 impl Vigil {
@@ -27,14 +30,34 @@ impl Vigil {
         *self.due.get_or_insert_with(|| Instant::now() + MUST_LAST) <= Instant::now()
     }
 
-    /// Returns the trees that are unsettled now, and were so in the round before.
-    pub fn round(&mut self, fleet: &Fleet, route: &Route) -> Result<BTreeSet<Fingerprint>> {
+    /// Takes in how a repair of these `trees` has ended. One that some tree has not committed is tried again.
+    pub fn note_repair(&mut self, trees: BTreeSet<Fingerprint>, verdict: &Verdict) {
+        self.suspects.clear();
+        if verdict.outcome() >= SessionOutcome::Committed {
+            self.repaired.extend(trees);
+            self.due = None;
+        } else {
+            self.due = Some(Instant::now() + ASK_EVERY);
+        }
+    }
+
+    /// Returns the trees that are unsettled now, and were so in the round before. Only hosts whose newest session is one of
+    /// the service's `own` count, since a repair would undo one that was published by hand.
+    pub fn round(
+        &mut self,
+        fleet: &Fleet,
+        route: &Route,
+        own: &BTreeSet<Session>,
+    ) -> Result<BTreeSet<Fingerprint>> {
         let briefings =
             ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
-        let unsettled = BTreeSet::from_iter(
-            zip(fleet.trees_by_host(), briefings)
-                .flat_map(|(own, briefing)| &briefing.unwrap_or_default().unsettled_trees & &own),
-        );
+        let unsettled =
+            BTreeSet::from_iter(zip(fleet.trees_by_host(), briefings).flat_map(|(trees, briefing)| {
+                let briefing = briefing.ok().filter(|briefing| own.contains(&briefing.session));
+                &briefing.unwrap_or_default().unsettled_trees & &trees
+            }));
+        self.repaired.retain(|tree| unsettled.contains(tree));
+        let unsettled = &unsettled - &self.repaired;
         let lasting = &unsettled & &self.suspects;
         let is_suspicious = lasting.is_empty() && !unsettled.is_empty();
         self.due = Some(Instant::now() + if is_suspicious { MUST_LAST } else { ASK_EVERY });
