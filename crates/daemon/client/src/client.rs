@@ -51,6 +51,8 @@ pub struct HistoryAnswer {
     pub date: Option<SystemTime>,
     /// Up to when the node has dropped its samples, or 0.
     pub dropped_until_s: i64,
+    /// When the node began its file, or 0.
+    pub begun_s: i64,
 }
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
@@ -202,11 +204,14 @@ impl Client {
         let answer = answer.error_for_status()?;
         let header = |name: &str| answer.headers().get(name)?.to_str().ok();
         let date = header(DATE.as_str()).and_then(|date| httpdate::parse_http_date(date).ok());
-        let dropped_until_s = header(feederwide_node::DROPPED_UNTIL_HEADER).map_or(Ok(0), str::parse)?;
+        let time = |name| header(name).map_or(Ok(0), str::parse);
+        let (dropped_until_s, begun_s) =
+            (time(feederwide_node::DROPPED_UNTIL_HEADER)?, time(feederwide_node::BEGUN_HEADER)?);
         Ok(HistoryAnswer {
             csv: String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?,
             date,
             dropped_until_s,
+            begun_s,
         })
     }
 

@@ -36,7 +36,7 @@ pub use daemon::{die_with_parent, run, validate};
 pub use engine::untimed::{check_former_fleet, check_start as check_untimed_devices};
 pub use feederwide_controller::ForecastKind;
 pub use forecast::{BadForecast, EarlierCopy, FlowRow, Heading, LoadPlace, Row, RowsWanted, Submission};
-pub use history::{ACCOUNT_COLUMNS, DROPPED_UNTIL_HEADER, UNRECORDED};
+pub use history::{ACCOUNT_COLUMNS, BEGUN_HEADER, DROPPED_UNTIL_HEADER, UNRECORDED};
 pub use http::{Authenticated, Role, SUMMARY_HEARTBEAT, Trust, accept, converse, listen};
 pub use status::{BusStatus, DrainState, NodeStatus, Powers};
 pub use store::{

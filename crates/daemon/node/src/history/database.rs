@@ -231,6 +231,13 @@ impl Database {
         self.with_connection(|connection| Ok(connection.query_row(oldest, [], |row| row.get(0))?))
     }
 
+    /// When the file was begun, unless an earlier release did that, or it has dropped samples.
+    pub fn begun_s(&mut self) -> Result<Option<f64>, Unanswered> {
+        let begun = "SELECT iif(ifnull((SELECT min(rowid) FROM history), 1) = 1, min(at_s, ifnull((SELECT min(unix_s) FROM history), at_s)), NULL)
+            FROM (SELECT min(unix_s) AS at_s FROM begun)";
+        self.with_connection(|connection| Ok(connection.query_row(begun, [], |row| row.get(0))?))
+    }
+
     /// A damaged file is set aside, so that the next sample begins a new one.
     fn with_connection<T>(
         &mut self,
@@ -254,6 +261,7 @@ fn open(path: &Path) -> rusqlite::Result<Connection> {
     let connection = Connection::open(path)?;
     connection.execute_batch(&format!(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+         CREATE TABLE IF NOT EXISTS begun AS SELECT unixepoch() AS unix_s WHERE NOT EXISTS (SELECT 1 FROM pragma_table_info('history'));
          CREATE TABLE IF NOT EXISTS history ({COLUMNS}); CREATE INDEX IF NOT EXISTS by_time ON history (unix_s);"
     ))?;
     for column in LATER_COLUMNS {
@@ -297,6 +305,17 @@ mod tests {
         assert_eq!(times(&mut database), [5, 6, 7, 8, 9]);
         database.append(&sample(1_000_000, 3)).unwrap();
         assert_eq!(times(&mut database), [7, 8, 9, 1_000_000]);
+    }
+
+    #[test]
+    fn a_file_tells_when_it_was_begun_unless_an_earlier_release_did_that() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut new = database(folder.path(), 4);
+        assert!(new.begun_s().unwrap().is_some_and(|unix_s| unix_s > 1e9));
+        new.append(&sample(7, 1)).unwrap();
+        assert_eq!(new.begun_s().unwrap(), Some(7.0));
+        new.connection.take().unwrap().execute_batch("DROP TABLE begun").unwrap();
+        assert_eq!((new.begun_s().unwrap(), times(&mut new)), (None, vec![7]));
     }
 
     #[test]

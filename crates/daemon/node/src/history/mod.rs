@@ -31,8 +31,11 @@ const ANSWER_TIME: Duration = Duration::from_secs(4);
 /// The header of an answer that says up to when the node has dropped its samples, if it has dropped any.
 pub const DROPPED_UNTIL_HEADER: &str = "dropped-until-unix-s";
 
-/// CSV, and what goes into that header.
-type Answer = (String, Option<f64>);
+/// The header that says when the history's file was begun. Whatever the node knew before has gone.
+pub const BEGUN_HEADER: &str = "begun-unix-s";
+
+/// CSV, and what goes into those two headers.
+type Answer = (String, Option<f64>, Option<f64>);
 
 enum Job {
     /// A sample, and rows of earlier ones for which the queue had no room.
@@ -78,8 +81,9 @@ impl History {
                 lost.fetch_add(is_failing.into(), Relaxed);
             }
             Job::Tell(view, span, answer, _turn) => {
+                let csv = database.csv(view, span);
                 _ = answer
-                    .send(database.csv(view, span).and_then(|csv| Ok((csv, database.dropped_until_s()?))))
+                    .send(csv.and_then(|csv| Ok((csv, database.dropped_until_s()?, database.begun_s()?))))
             }
         };
         std::thread::Builder::new().name("history".into()).spawn(move || queue.into_iter().for_each(work))?;

@@ -159,7 +159,7 @@ async fn history_csv(
     let Query(span) = span.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's history is switched off");
     let now = api.ask(role, |engine| clock::agreed(clock::read().wall, &engine.bus_statuses(None))).await;
-    let (text, dropped_until_s) =
+    let (text, dropped_until_s, begun_s) =
         api.history.as_ref().ok_or_else(absent)?.csv(view, span).await.map_err(|error| match error {
             Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
             _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
@@ -167,8 +167,10 @@ async fn history_csv(
     // This tells a client how far the history goes. The server's own date is of another clock.
     let now = UNIX_EPOCH + Duration::from_micros(now.as_micros().clamp(0, LATEST_DATE_US).cast_unsigned());
     let date = [(header::DATE, httpdate::fmt_http_date(now))];
-    let dropped = dropped_until_s.map(|unix_s| [(crate::DROPPED_UNTIL_HEADER, (unix_s as i64).to_string())]);
-    Ok((date, dropped, api.answer(role, "text/csv", text.into())?).into_response())
+    let time = |name, unix_s: Option<f64>| unix_s.map(|unix_s| [(name, (unix_s as i64).to_string())]);
+    let (dropped, begun) =
+        (time(crate::DROPPED_UNTIL_HEADER, dropped_until_s), time(crate::BEGUN_HEADER, begun_s));
+    Ok((date, dropped, begun, api.answer(role, "text/csv", text.into())?).into_response())
 }
 
 async fn one_bus(

@@ -184,6 +184,7 @@ paths:
           headers:
             Date: { schema: { type: string }, description: By the clock that stamps the samples. }
             Dropped-Until-Unix-S: { schema: { type: integer }, description: "The time of the oldest sample, if the node has dropped any." }
+            Begun-Unix-S: { schema: { type: integer }, description: "When the history's file was begun, if the node knows that and has dropped no sample." }
           content: { text/csv: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Problem", description: As for the history. }
   /v1/briefing:

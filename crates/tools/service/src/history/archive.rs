@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use feederwide_client::NoHistory;
 use feederwide_grid::fairness::{Loss, Losses, Rule};
 use feederwide_model::DeviceId;
-use feederwide_node::{Submission, packing};
+use feederwide_node::{Submission, UNRECORDED, packing};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, TransactionBehavior, params};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -77,7 +77,8 @@ impl Archive {
                     Ok(Account { now_s, .. }) if span.is_empty() => {
                         self.reopen(name, end_s.max(settled_by(now_s)))?
                     }
-                    Ok(Account { rows, now_s, dropped_until_s }) => {
+                    Ok(Account { mut rows, now_s, dropped_until_s, begun_s }) => {
+                        rows.extend(self.lost_rows(name, begun_s, &span, STEP_S)?);
                         let until_s = end_s.min(settled_by(now_s));
                         self.store(
                             name,
@@ -99,6 +100,29 @@ impl Archive {
         }
         let Some(first) = silent.iter().min() else { return Ok(()) };
         bail!("{} hosts have yet to give their last hours, such as {first}", silent.len())
+    }
+
+    /// Rows for the steps of a `span` that went with a host's former file. They are for the devices of its last stored hour.
+    pub fn lost_rows(&self, host: &str, begun_s: i64, span: &Range<i64>, step_s: i64) -> Result<Vec<Row>> {
+        if begun_s <= span.start {
+            return Ok(Vec::new());
+        }
+        let last = "SELECT max(unix_s) FROM hours WHERE host = ? AND unix_s <= ?";
+        let Some(last_s) = self.0.query_row(last, params![host, begun_s - HOUR_S], |row| row.get(0))? else {
+            return Ok(Vec::new());
+        };
+        let devices = BTreeMap::from_iter(self.hour(host, last_s)?.into_iter().map(|row| (row.device, row)));
+        let mark = |unix_s, Row { device, bus, kind, .. }| Row {
+            unix_s,
+            device,
+            bus,
+            kind,
+            why: UNRECORDED.to_owned(),
+            seconds: Some(0),
+            ..Row::default()
+        };
+        let steps = (span.start.max(last_s + HOUR_S)..span.end.min(begun_s)).step_by(step_s as usize);
+        Ok(steps.flat_map(|unix_s| devices.values().map(move |row| mark(unix_s, row.clone()))).collect())
     }
 
     /// Hours that are stored and not closed may be incomplete, so those that the host still has are fetched again.

@@ -35,7 +35,7 @@ const HOST_HOURS_MAX: usize = 2000;
 const DEVICE_HOURS_MAX: usize = 1500;
 
 /// A row with the [`ACCOUNT_COLUMNS`](feederwide_node::ACCOUNT_COLUMNS).
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Row {
     unix_s: i64,
     device: DeviceId,
@@ -58,6 +58,8 @@ struct Account {
     now_s: i64,
     /// It has dropped its samples from before this time.
     dropped_until_s: i64,
+    /// It has lost any that it had before this time.
+    begun_s: i64,
 }
 
 /// All hosts of the fleet, be they switched out.
@@ -98,7 +100,7 @@ impl Hosts for (&Fleet, &Route) {
     ) -> Result<Vec<Result<Account>>> {
         let clients = places.iter().map(|&place| self.1.clients[place].clone());
         let answers = ask_all(clients, |client| client.account(span.clone(), step_s, device))?;
-        let read = |HistoryAnswer { csv, date, dropped_until_s }| {
+        let read = |HistoryAnswer { csv, date, dropped_until_s, begun_s }| {
             let rows = rows_of(csv.as_bytes())?.into_iter().filter(|row| span.contains(&row.unix_s));
             Ok(Account {
                 rows: rows.collect(),
@@ -108,6 +110,7 @@ impl Hosts for (&Fleet, &Route) {
                     .as_secs()
                     .try_into()?,
                 dropped_until_s,
+                begun_s,
             })
         };
         Ok(answers.into_iter().map(|answer| answer.and_then(read)).collect())

@@ -106,10 +106,10 @@ impl Question {
             {
                 table.serialize((jiff::Timestamp::from_second(row.unix_s)?.to_string(), &row, &host))?;
                 if row.why == UNRECORDED {
-                    inquiry
-                        .totals
-                        .missing
-                        .insert(host, "its disk did not take some samples of that time".to_owned());
+                    inquiry.totals.missing.insert(
+                        host,
+                        "its disk has lost some samples of that time, or did not take them".to_owned(),
+                    );
                 }
                 *inquiry.totals.curtailed_kwh.entry(row.why).or_default() +=
                     row.curtailed_kwh.unwrap_or_default();
@@ -199,7 +199,13 @@ impl<H: Hosts> Inquiry<'_, H> {
             let right_s = asked_s - CLOCK_ERROR_MAX_S..=self.hosts.now_s() + CLOCK_ERROR_MAX_S;
             for ((_, name, source), answer) in asked.into_iter().zip(answers) {
                 match answer {
-                    Ok(Account { rows, now_s, dropped_until_s }) => {
+                    Ok(Account { mut rows, now_s, dropped_until_s, begun_s }) => {
+                        if let Some(archive) = &self.archive {
+                            let lost = archive.lost_rows(name, begun_s, span, self.question.step_s)?;
+                            rows.extend(
+                                lost.into_iter().filter(|row| device.is_none_or(|own| own == row.device)),
+                            );
+                        }
                         source.dropped_until_s = dropped_until_s;
                         let wanted = rows.into_iter().filter(|row| self.question.wants(row.device));
                         all.entry(name.clone()).or_default().extend(wanted);

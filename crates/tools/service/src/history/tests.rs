@@ -22,6 +22,7 @@ struct Host {
     ahead_s: i64,
     is_silent: bool,
     dropped_until_s: i64,
+    begun_s: i64,
 }
 
 impl Hosts for Scene {
@@ -45,6 +46,7 @@ impl Hosts for Scene {
                     rows,
                     now_s: self.now_s + host.ahead_s,
                     dropped_until_s: host.dropped_until_s,
+                    begun_s: host.begun_s,
                 })
                 .context("no answer")
         };
@@ -97,7 +99,9 @@ impl Scene {
     }
 
     fn lose_disks(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.rows.clear());
+        for host in &mut self.hosts {
+            (host.rows, host.begun_s) = (Vec::new(), self.now_s + host.ahead_s);
+        }
     }
 
     /// What plant 1 has lost in these hours, and what is named as missing.
@@ -279,11 +283,23 @@ fn an_answer_in_other_steps_names_the_hours_that_only_the_archive_has() {
 }
 
 #[test]
-#[should_panic(expected = "the gap is named")]
-fn known_issue_an_hour_that_is_lost_with_a_disk_before_it_is_archived_is_not_named() {
+fn time_that_is_lost_with_a_disk_before_it_is_archived_is_named_from_then_on() {
     let mut scene = Scene::new();
     scene.run(7);
     scene.lose_disks();
-    scene.run(3);
+    for steps in [0, 3, 8] {
+        scene.run(steps);
+        let named = [0..1, 1..2, 2..3].map(|hours| scene.ask(hours).1.len());
+        assert_eq!(named, [0, 1, 0], "after {steps} steps");
+    }
+    assert_eq!((scene.ask(0..2).0, scene.counted_kwh().round()), (5.0, 13.0));
+}
+
+#[test]
+#[should_panic(expected = "the gap is named")]
+fn known_issue_time_that_is_lost_with_a_disk_is_not_named_without_an_archive() {
+    let mut scene = Scene::new();
+    scene.pass(7);
+    scene.lose_disks();
     assert_eq!(scene.ask(0..2).1, ["a"], "the gap is named");
 }
