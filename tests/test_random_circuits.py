@@ -82,12 +82,17 @@ def test_elements_of_any_name_are_scaled_and_get_their_setpoints(circuit, tmp_pa
         ("linecode=wire normamps=60", 60),
         ("linecode=wire normamps=400", 400),
         ("normamps=400", 400),
+        ("seasons=2 ratings=[120 100]", 100),
+        ("linecode=wire seasons=2 ratings=[120 100]", 100),
+        ("linecode=seasonal", 90),
+        ("linecode=seasonal normamps=110", 110),
         ("linecode=rated", 400),
         ("geometry=pole", 400),
     ],
 )
 def test_a_line_has_the_rating_that_the_file_states(circuit, line, amps):
     codes = "new linecode.rated normamps=400", "new wiredata.thick rac=0.0001 gmrac=0.01 radius=0.02 normamps=400"
+    codes += ("new linecode.seasonal seasons=2 ratings=[90 130]",)
     pole = "new linegeometry.pole nconds=1 nphases=1 cond=1 wire=thick x=0 h=10"
     buses = from_opendss(circuit(*codes, pole, f"new line.spur bus1=a bus2=b length=0.1 {line}")).buses.set_index("name")
     assert buses["i_max_pu"].dropna().to_dict() == pytest.approx({"b": amps * 7.2 / 1000} if amps else {}, rel=1e-3)

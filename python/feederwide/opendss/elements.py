@@ -6,6 +6,7 @@ Whatever a case has no place for is removed by one operation, a substitution `V 
 
 from collections import defaultdict
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
@@ -141,7 +142,8 @@ def read_elements(circuit):
         element = Element({kind}, name, ends, series, whole - series, [], set(), amps).on(nodes)
         rated_as = rating_class(engine, kind)
         has_amps = kind == "line" or (rated_as == "reactor" and series.any())
-        normal_amps = dict.fromkeys(element.buses, np.full(2, engine.CktElement.NormalAmps() if has_amps else 0))
+        own_amps = (kind == "line" and seasonal_amps(engine)) or engine.CktElement.NormalAmps()
+        normal_amps = dict.fromkeys(element.buses, np.full(2, own_amps if has_amps else 0))
         if kind == "transformer":
             normal_amps, element.tapped_buses = read_windings(engine, name, tap_windings.get(name.lower()))
         rated = [bus for bus in element.buses if normal_amps[bus][0] > 0]
@@ -159,20 +161,34 @@ def rating_class(engine, kind):
     """The active element's class, with `unrated` before it if OpenDSS has made its rating up. It makes up none for a wire."""
     if kind == "reactor":
         return kind if is_given(engine, "normamps") else "unrated reactor"
-    if kind != "line" or engine.CktElement.NormalAmps() != MADE_UP_AMPS:
-        return kind
+    return UNRATED_LINE if kind == "line" and is_made_up(engine) and not seasonal_amps(engine) else kind
+
+
+def seasonal_amps(engine: Any) -> float:
+    """The least of the active line's `ratings`, if the file gives it those and no `normamps`. Otherwise 0."""
+    ratings = [float(text) for text in engine.Properties.Value("ratings").strip("[] ").replace(",", " ").split()]
+    if ratings == [MADE_UP_AMPS] or (engine.CktElement.NormalAmps() > 0 and not is_made_up(engine)):
+        return 0
+    return min((amps for amps in ratings if amps > 0), default=0)
+
+
+def is_made_up(engine: Any) -> bool:
+    """Whether the active line's `normamps` is only OpenDSS's default."""
+    if engine.CktElement.NormalAmps() != MADE_UP_AMPS:
+        return False
     is_stated, name = is_given(engine, "normamps"), engine.CktElement.Name()
     if code := engine.Properties.Value("linecode"):  # its rating then counts as given to the line, whether it is made up or not
         engine.LineCodes.Name(code)
         is_stated = is_given(engine, "normamps")
         engine.Circuit.SetActiveElement(name)
         is_stated = is_stated or has_own_amps(engine)
-    return kind if is_stated else UNRATED_LINE
+    return not is_stated
 
 
 def has_own_amps(engine):
     """Whether the active line was given a rating after its line code. That sets three properties in a row, and a later one moves to the end."""
-    return "ratings normamps emergamps" not in " ".join(given(engine))
+    order = " ".join(given(engine))
+    return "ratings normamps emergamps" not in order and "ratings" not in order.partition("normamps emergamps")[2]
 
 
 def series_admittance(engine, kind, whole):

@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use feederwide_model::{BusId, Connection};
-use feederwide_node::{Row, Submission};
+use feederwide_node::{LoadPlace, Row, Submission};
 use feederwide_table::Table;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::mem::take;
 use std::path::Path;
@@ -12,6 +12,7 @@ use std::path::Path;
 /// By the number under which each transformer's load is forecast.
 pub(crate) struct Shares(BTreeMap<BusId, Vec<Share>>);
 
+#[derive(Clone, Copy)]
 struct Share {
     bus: BusId,
     connection: Option<Connection>,
@@ -38,14 +39,30 @@ impl Shares {
 
     /// Replaces each transformer's load row by one for each of its buses. Errors name those by the row that they come from.
     pub fn spread(&self, table: &mut Submission) {
+        let places = table.places_with_load_rows();
         for (row, number) in zip(take(&mut table.rows), take(&mut table.row_numbers)) {
             match self.0.get(&row.bus).filter(|_| row.device.is_none()) {
                 None => table.rows.push(row),
-                Some(shares) => table.rows.extend(divided(row, shares)),
+                Some(shares) => table.rows.extend(divided(row, &reached_by(row, shares, &places))),
             }
             table.row_numbers.resize(table.rows.len(), number);
         }
     }
+}
+
+/// If a transformer has a row for each phase, a bus on one of those shares only in that phase's load.
+fn reached_by(row: Row, shares: &[Share], places: &BTreeSet<LoadPlace>) -> Vec<Share> {
+    let is_anothers = |share: &&Share| {
+        row.connection
+            .zip(share.connection)
+            .is_some_and(|(own, its)| own != its && places.contains(&(row.bus, Some(its))))
+    };
+    let reached = || shares.iter().filter(|share| !is_anothers(share));
+    let sum: f64 = reached().map(|share| share.weight).sum();
+    if sum == 0.0 || reached().count() == shares.len() {
+        return shares.to_vec();
+    }
+    reached().map(|&share| Share { weight: share.weight / sum, ..share }).collect()
 }
 
 /// A capacitor or a tap stays at the transformer, in a row without load.
@@ -70,6 +87,19 @@ fn divided(row: Row, shares: &[Share]) -> impl Iterator<Item = Row> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_transformers_rows_by_phase_keep_their_imbalance() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "transformer,bus,weight,connection\n5,6,1,1\n5,7,3,1\n5,8,4,2\n").unwrap();
+        let mut table =
+            crate::prepare::parse(b"bus,p_kw,connection\n5,40,1\n5,4,2\n", [Some(1.0); 2]).unwrap();
+        Shares::read(file.path()).unwrap().spread(&mut table);
+        assert_eq!(
+            Vec::from_iter(table.rows.iter().map(|row| (row.bus.0, row.p_kw))),
+            [(6, 10.0), (7, 30.0), (8, 4.0)]
+        );
+    }
 
     #[test]
     fn a_load_beside_a_capacitor_or_a_tap_is_divided_and_those_stay() {
