@@ -287,20 +287,21 @@ fn a_load_that_is_ended_by_a_table_without_a_session_stays_ended() {
     let service = Service::start(&bench, &host, "--period-s 4");
     let token = bench.read("bundles/.published/service-token");
     let post = |from_s: u64, load: &str| {
-        let body = format!("bus,device,p_kw,p_min_kw,p_max_kw\n1,0,9,0,9\n2,1,9,0,9\n1,,50,,\n{load}");
+        let body =
+            format!("bus,device,p_kw,p_min_kw,p_max_kw,q_kvar\n1,0,9,0,9,\n2,1,9,0,9,\n1,,50,,,0\n{load}");
         let url = format!("{}/v1/forecasts?from={from_s}", service.url);
         curl(&["--oauth2-bearer", &token, "--data-binary", &body, &url])
     };
-    assert_eq!(post(unix_s() as u64, "2,,50,,\n").0, 200);
+    assert_eq!(post(unix_s() as u64, "2,,50,,,0\n").0, 200);
     service.wait_for_applied(1);
     let soon_s = (unix_s() as u64 / 4 + 2) * 4;
     assert_eq!(post(soon_s + 1, "").0, 422);
-    assert_eq!([post(soon_s + 1, "2,,0,,\n").0, post(soon_s + 2, "").0, post(soon_s + 3, "").0], [200; 3]);
+    assert_eq!([post(soon_s + 1, "2,,0,,,0\n").0, post(soon_s + 2, "").0, post(soon_s + 3, "").0], [200; 3]);
     let last = format!("{}.csv", soon_s + 3);
     wait_until("the last one serves", || {
         service.sessions().iter().any(|one| one["table"] == last && one["outcome"] == "applied")
     });
 
     assert_eq!(post(soon_s + 600, "").0, 200);
-    assert_says(&post(soon_s + 300, "2,,50,,\n").1, &format!("{}.csv will be refused", soon_s + 600));
+    assert_says(&post(soon_s + 300, "2,,50,,,0\n").1, &format!("{}.csv will be refused", soon_s + 600));
 }
