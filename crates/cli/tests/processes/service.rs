@@ -301,6 +301,7 @@ fn a_load_that_is_ended_by_a_table_without_a_session_stays_ended() {
     wait_until("the last one serves", || {
         service.sessions().iter().any(|one| one["table"] == last && one["outcome"] == "applied")
     });
+    assert!(service.sessions().iter().all(|one| one["table"] != format!("{}.csv", soon_s + 1)));
 
     assert_eq!(post(soon_s + 600, "").0, 200);
     assert_says(&post(soon_s + 300, "2,,50,,,0\n").1, &format!("{}.csv will be refused", soon_s + 600));
