@@ -30,7 +30,8 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
     let (fleet, route) = hosts.open_whole().map_err(bad_input)?;
     let place =
         fleet.names().position(|name| name == host).with_context(|| format!("the roster has no host {host}"));
-    let client = [route.clients[place.map_err(bad_input)?].clone()];
+    let place = place.map_err(bad_input)?;
+    let client = [route.clients[place].clone()];
     if *undo {
         ask_all(client, Client::undrain)?.remove(0).context(host.clone())?;
         say!("{host} is back in service, and takes its buses back between two sessions.")?;
@@ -51,21 +52,31 @@ pub fn run(Args { hosts, host, undo, wait_s }: &Args) -> Result<Exit> {
         std::thread::sleep(Duration::from_millis(500));
     }
     let status = ask_all(client, |own| async move { own.status().await })?.remove(0).context(host.clone())?;
-    // An older release does not name the members of its groups.
-    let places = status
-        .group_hosts
-        .as_ref()
-        .map(|hosts| Vec::from_iter(hosts.iter().flat_map(|&it| fleet.place_of(it))));
-    let others = fleet.names().enumerate().filter(|(_, name)| name != host).map(|(place, _)| place);
-    let members = others.filter(|place| places.as_ref().is_none_or(|places| places.contains(place)));
-    let members =
-        ask_all(members.map(|place| route.clients[place].clone()), |it| async move { it.status().await })?;
+    let members = members(&status, fleet.names().count(), place, |host| fleet.place_of(host));
+    let members = ask_all(members.into_iter().map(|place| route.clients[place].clone()), |it| async move {
+        it.status().await
+    })?;
     if let Some(objection) = objection(&status, &Vec::from_iter(members.into_iter().map(Result::ok))) {
         say!("{host} runs no bus, but do not stop it: {objection}.")?;
         return Ok(Exit::CheckFailed);
     }
     say!("{host} is drained, and may be stopped. It stays so after a restart, until you give --undo.")?;
     Ok(Exit::Success)
+}
+
+/// The places of the other members of a host's groups, among so many `hosts`. An older release does not name them, so all count.
+fn members(
+    own: &NodeStatus,
+    hosts: usize,
+    own_place: usize,
+    place_of: impl Fn(HostId) -> Option<usize>,
+) -> Vec<usize> {
+    let mut places = match &own.group_hosts {
+        Some(named) => Vec::from_iter(named.iter().filter_map(|&host| place_of(host))),
+        None => Vec::from_iter(0..hosts),
+    };
+    places.retain(|&place| place != own_place);
+    places
 }
 
 /// Why a host that runs no bus is still needed, by its `own` status and by any answers of its groups' other `members`.
@@ -102,6 +113,18 @@ mod tests {
         let failover =
             json!({ "host": host, "shards": [shard], "hosts_down": [], "takeovers": 0, "rejected": 0 });
         NodeStatus { failover: serde_json::from_value(failover).unwrap(), ..NodeStatus::default() }
+    }
+
+    #[test]
+    fn a_silent_host_counts_only_if_it_is_of_the_same_groups() {
+        let answers = [Some(member(0, 1)), Some(member(1, 1)), Some(member(2, 1)), None];
+        let objects = |group_hosts: Option<&[u32]>| {
+            let group_hosts = group_hosts.map(|hosts| hosts.iter().copied().map(HostId).collect());
+            let own = NodeStatus { group_hosts, ..member(0, 1) };
+            let asked = members(&own, answers.len(), 0, |host| Some(host.0 as usize));
+            objection(&own, &Vec::from_iter(asked.into_iter().map(|place| answers[place].clone()))).is_some()
+        };
+        assert_eq!([Some(&[1, 2][..]), Some(&[1, 3]), None].map(objects), [false, true, true]);
     }
 
     #[test]

@@ -180,7 +180,7 @@ impl Seat {
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
                     self.rival_at = Some(now);
-                    self.hear_unclaimed(peer);
+                    self.rival_unclaimed.hear(home, peer.remarks());
                 }
             }
             let has_holder = self.member.holder(now).is_some_and(|holder| holder != from.host)
@@ -209,14 +209,6 @@ impl Seat {
             if grant.highest <= Some(Epoch(credible.0 - CLOCKS_DIFFER_MS)) {
                 self.member.on_grant(from, grant, now);
             }
-        }
-    }
-
-    fn hear_unclaimed(&mut self, peer: &Peer) {
-        self.rival_unclaimed.hear(self.home(), peer.remarks());
-        // Setpoints for another network are of no use either.
-        if peer.fitness(self.home()).revision != self.revision {
-            self.rival_unclaimed.committed_ms = u64::MAX;
         }
     }
 

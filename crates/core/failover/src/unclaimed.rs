@@ -15,7 +15,7 @@ pub struct Unclaimed {
     pub count: u64,
     /// Which, as far as that is known.
     pub named: BTreeSet<DeviceId>,
-    /// The time of issue of the newest commit at their buses. Older setpoints are of no more use.
+    /// The time of issue of the newest commit at their buses. Older setpoints are of no more use, and none is if one must be released.
     pub committed_ms: u64,
 }
 

@@ -51,6 +51,11 @@ impl Cappings {
         self.by_bus.get(&bus).map(|own| own.supervisor.statuses(now))
     }
 
+    /// Whether a shard has any.
+    pub fn has(&self, home: HostId) -> bool {
+        self.by_bus.values().any(|own| own.home == Some(home))
+    }
+
     /// The orders have changed, or have been delivered again.
     pub fn note_orders(&mut self) {
         self.check_due = Instant::default();

@@ -2,9 +2,9 @@
 //!
 //! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
 //! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
-//! mark. A successor ends that by marking the device, or by being heard once it has marked them all or has a newer commit.
-//! One that has neither been told
-//! of the end nor marked it must wait it out before it takes the device to be at its fallback, and so it has an end.
+//! mark. A successor ends that by marking the device, or by being heard once it has marked them all or must release one that it cannot.
+//! One that has neither been told of the end nor marked it must wait it out before it takes the device to be at its fallback,
+//! and so it has an end.
 
 use crate::bus::Bus;
 use crate::schedule::Task;
@@ -13,7 +13,7 @@ use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
 use feederwide_failover::Unclaimed;
 use feederwide_model::timings::{CLOCK_ERROR, DEADLINE, HOLDOVER};
-use feederwide_model::{DeviceId, DeviceTiming, Instant, SessionId};
+use feederwide_model::{DeviceTiming, Instant, SessionId};
 use std::collections::BTreeMap;
 
 /// What is left of a lease that has ended.
@@ -38,26 +38,7 @@ impl Holdover {
     }
 }
 
-/// How a host has left a shard's devices.
-pub(crate) struct Left {
-    /// Those that it reached when it last visited them.
-    reached: Vec<DeviceId>,
-    /// The time of issue of its newest commit.
-    committed_ms: u64,
-}
-
 impl Shard {
-    /// Notes how it leaves its devices, before its controllers among the host's `buses` stop.
-    pub fn note_left(&mut self, buses: &[Bus], now: Instant) {
-        let committed_ms = self.places.iter().map(|&place| buses[place].committed_ms()).max().unwrap_or(0);
-        self.left = Some(Left { reached: self.reached(buses, now), committed_ms });
-    }
-
-    fn reached(&self, buses: &[Bus], now: Instant) -> Vec<DeviceId> {
-        let supervising = self.places.iter().flat_map(|&place| &buses[place].supervising);
-        supervising.flat_map(|own| own.supervisor.reached(now)).collect()
-    }
-
     pub fn is_holding_over(&self) -> bool {
         self.holdover.is_some_and(|holdover| holdover.is_renewing)
     }
@@ -82,10 +63,11 @@ impl<T: Tap> Host<T> {
         for bus in shard.places.iter().map(|&place| &self.buses[place]) {
             let Some(own) = &bus.supervising else { continue };
             all.named.extend(own.supervisor.unclaimed());
-            // No session commits while a removed device may be held over.
             let committed_ms = match own.supervisor.unclaimed().next() {
+                // No session commits while a removed device may be held over.
                 _ if own.supervisor.may_be_held_over() => u64::MAX,
                 None => 0,
+                Some(_) if bus.must_let_lapse || own.supervisor.must_release_unclaimed() => u64::MAX,
                 Some(_) => bus.committed_ms(),
             };
             all.committed_ms = all.committed_ms.max(committed_ms);
@@ -93,21 +75,22 @@ impl<T: Tap> Host<T> {
         Unclaimed { count: all.named.len() as u64, ..all }
     }
 
-    /// Has each holdover watch the devices that its successor has failed at. They may have died.
+    /// Has each holdover watch the devices that its successor has failed at, since they may have died, and leave the others.
+    /// Those have the successor's mark, or are not in its bundle.
     pub(crate) fn watch_missed_devices(&mut self, now: Instant) {
         for shard in self.shards.iter_mut().filter(|shard| shard.is_holding_over()) {
-            let reached = shard.reached(&self.buses, now);
-            shard.left = shard.left.take().map(|left| Left { reached, ..left });
+            shard.note_reached(&self.buses, now);
             let has_rival =
                 self.failover.rival_heard_at(shard.home) >= shard.holdover.map(|it| it.confirmed_at);
             let Some(theirs) = self.failover.rival_unclaimed(shard.home).filter(|_| has_rival) else {
                 continue;
             };
             for &place in &shard.places {
-                if let Some(own) = &mut self.buses[place].supervising
-                    && own.supervisor.set_missed(|device| theirs.named.contains(&device))
-                {
-                    self.schedule.mark(Task::Supervisor(place));
+                if let Some(own) = &mut self.buses[place].supervising {
+                    own.supervisor.hold_over_only(|device| theirs.may_include(device));
+                    if own.supervisor.set_missed(|device| theirs.named.contains(&device)) {
+                        self.schedule.mark(Task::Supervisor(place));
+                    }
                 }
             }
         }
@@ -117,11 +100,10 @@ impl<T: Tap> Host<T> {
     pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
         let both = shard.left.as_ref().zip(self.failover.rival_unclaimed(shard.home));
-        let missed =
-            both.filter(|(own, theirs)| own.reached.iter().any(|&device| theirs.may_include(device)));
+        let missed = both.filter(|(own, theirs)| own.reaches_any(theirs));
         let is_needed = missed.is_some_and(|(own, theirs)| theirs.committed_ms <= own.committed_ms);
         if shard.holdover.is_none() && missed.is_none() {
-            shard.left = None;
+            shard.left.take_if(|left| !left.has_round());
         }
         let Some(holdover @ Holdover { confirmed_at, is_renewing, .. }) = shard.holdover else { return };
         let has_rival =
@@ -178,7 +160,7 @@ impl Unreported {
 }
 
 impl Bus {
-    fn committed_ms(&self) -> u64 {
+    pub fn committed_ms(&self) -> u64 {
         self.running.as_ref().map_or(0, |running| running.controller.committed().issued_ms())
     }
 

@@ -230,6 +230,9 @@ impl<T: Tap> Host<T> {
 
     /// Takes a device's answer to a request. One for a supervisor that has stopped since is dropped.
     pub fn on_answer(&mut self, asker: Asker, answer: Answer) {
+        if asker.epoch == Asker::OF_FIRST_CAPPING {
+            return self.hear_left_device(asker, &answer);
+        }
         let Some(place) = self.place_of(asker.bus).filter(|_| !asker.only_caps()) else {
             let is_taken = match asker.only_caps() {
                 true => self.cappings.on_answer(asker, answer),

@@ -112,7 +112,7 @@ impl Asker {
         self.epoch == Self::OF_FORMER_SITE
     }
 
-    /// Nor has a shard any from this on. They are for the supervisors that only cap devices.
+    /// Nor has a shard any from this on. This one only reads [devices that were left](crate::left), and the others only cap devices.
     pub(crate) const OF_FIRST_CAPPING: Epoch = Epoch(1 << 63);
 
     /// Whether it is one of those. Its shard has not been [started](Output::Started), and another host may be driving

@@ -16,6 +16,7 @@
 //! | `authority` | what its lease lets it do to its devices: the fence |
 //! | `component` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
+//! | `left` | which of that shard's devices it is still needed for |
 //! | `parting` | releasing the buses that have been switched out, and telling those on other hosts |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
@@ -51,6 +52,7 @@ mod holdover;
 mod host;
 mod inbox;
 mod interface;
+mod left;
 mod order_book;
 mod orders;
 mod other_hosts;

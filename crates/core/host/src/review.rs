@@ -96,6 +96,7 @@ impl<T: Tap> Host<T> {
         if is_check_due {
             self.handback_check_due = now + CHECK_INTERVAL;
             self.watch_missed_devices(now);
+            (0..self.shards.len()).for_each(|index| self.read_left_devices(index, now, out));
             let found = self
                 .buses
                 .iter()

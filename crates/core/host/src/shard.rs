@@ -10,7 +10,8 @@
 
 use crate::Now;
 use crate::component::Component;
-use crate::holdover::{Holdover, Left};
+use crate::holdover::Holdover;
+use crate::left::Left;
 use crate::starting::Starting;
 use feederwide_failover::{Failover, Group};
 use feederwide_model::tolerance::DEADLINE;

@@ -356,6 +356,14 @@ impl DeviceVisits {
         self.mark != Some(self.holder) && !self.restrained.hands_back()
     }
 
+    pub fn awaits_release(&self) -> bool {
+        self.ordered == Goal::Release && !self.has_met_goal()
+    }
+
+    pub fn disown(&mut self) {
+        self.own_until = Instant::default();
+    }
+
     pub fn set_missed(&mut self, is_missed: bool) -> bool {
         std::mem::replace(&mut self.is_missed, is_missed) != is_missed
     }

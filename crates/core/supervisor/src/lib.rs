@@ -317,6 +317,16 @@ impl Supervisor {
         self.devices.iter().filter(|device| device.lacks_mark()).map(DeviceVisits::id)
     }
 
+    /// Whether an order to release waits for one of those.
+    pub fn must_release_unclaimed(&self) -> bool {
+        self.devices.iter().any(|device| device.lacks_mark() && device.awaits_release())
+    }
+
+    /// Has a holdover keep up no setpoint but in the devices that are still wanted.
+    pub fn hold_over_only(&mut self, is_wanted: impl Fn(DeviceId) -> bool) {
+        self.devices.iter_mut().filter(|device| !is_wanted(device.id())).for_each(DeviceVisits::disown);
+    }
+
     /// Those that it has not lost.
     pub fn reached(&self, now: Instant) -> impl Iterator<Item = DeviceId> {
         self.devices.iter().filter(move |device| device.is_reached(now)).map(DeviceVisits::id)

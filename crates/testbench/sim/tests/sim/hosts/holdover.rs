@@ -1,6 +1,7 @@
 //! A host with standbys that has lost its lease, and keeps its setpoints up for a while.
 
 use super::*;
+use feederwide_grid::BusSpec;
 
 #[test]
 fn in_a_split_network_every_bus_keeps_its_setpoints_and_reports_the_session() {
@@ -295,4 +296,41 @@ fn a_host_without_a_majority_shows_each_of_several_close_sessions_in_doubt() {
         assert!(fleet.statuses(2).iter().all(|status| status.forecast.0 == session), "it has the newest");
     }
     assert_eq!(shown, [(2, Phase::InDoubt), (3, Phase::InDoubt)]);
+}
+
+/// Five machines with standbys have applied session 1. The middle one has buses 2 and 3, and alone reaches the `lonely` ones.
+/// It is cut off and taken over. All others then get the bundles after a `change`, and it is heard again.
+fn hear_a_successor_after(change: impl Fn(Case) -> Case, lonely: Range<usize>) -> Fleet {
+    let mut fleet = Fleet::new(chains(&[6]), &[0, 1, 2, 2, 3, 4], true);
+    fleet.run_session(1);
+    [0, 1, 3, 4].into_iter().for_each(|other| fleet.machines[other].missed_buses.extend(lonely.clone()));
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(30);
+    for other in [0, 1, 3, 4] {
+        fleet.reload(other, fleet.changed_config(&[change(fleet.case.clone())], other, true));
+    }
+    fleet.run_for(10);
+    fleet.machines[2].is_cut = false;
+    fleet.run_for(100);
+    fleet
+}
+
+#[test]
+fn a_successor_s_newer_bundle_ends_no_holdover_of_a_device_that_it_leaves_as_it_was() {
+    let raise = |spec: &mut BusSpec| spec.v_max_pu += if spec.bus == BusId(3) { 0.001 } else { 0.0 };
+    assert_eq!(hear_a_successor_after(|case| case.with_each_bus(raise), 2..3).held([2]), [Some(1)]);
+}
+
+#[test]
+fn a_device_that_the_successor_has_switched_out_is_not_held_over() {
+    let fleet = hear_a_successor_after(|case| case.without_supply_at((3..6).map(BusId).collect()), 2..4);
+    assert_eq!(fleet.held([3]), [None]);
+}
+
+#[test]
+fn nor_is_one_whose_bus_it_has_rewired() {
+    let rewire = |spec: &mut BusSpec| {
+        spec.feed.iter_mut().filter(|_| spec.bus == BusId(2)).for_each(|(parent, _)| *parent = BusId(0))
+    };
+    assert_eq!(hear_a_successor_after(|case| case.with_each_bus(rewire), 2..3).held([2]), [None]);
 }

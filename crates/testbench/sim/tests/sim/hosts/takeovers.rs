@@ -234,12 +234,18 @@ fn a_host_is_needed_for_its_device_although_its_standby_reaches_another() {
 }
 
 #[test]
-#[should_panic(expected = "it is still needed")]
-fn known_issue_a_device_that_dies_after_the_holdover_holds_up_a_drain() {
+fn a_device_that_dies_after_the_holdover_holds_up_no_drain() {
     let mut fleet = with_a_lonely_site(30);
     fleet.rig.drain(2);
     fleet.run_for(400);
+    for _ in 0..4 {
+        fleet.machines[2].out_of_reach.insert(2);
+        fleet.run_for(12);
+        fleet.machines[2].out_of_reach.clear();
+        fleet.run_for(25);
+        assert!(!fleet.rig.drain(2), "the device has only missed a reading");
+    }
     fleet.machines[2].out_of_reach.insert(2);
-    fleet.run_for(100);
+    fleet.run_for(45);
     assert!(fleet.rig.drain(2), "it is still needed");
 }

@@ -69,9 +69,11 @@ fn a_standby_waits_out_the_longer_timer_of_a_home_that_hands_over() {
         config.failover.revisions.insert(HostId(2), 2);
         fleet.reload(machine, config);
     }
-    fleet.run_for(30);
+    // Only a commit ends the home's holdover, and with that its renewals.
+    fleet.run_for(20);
+    assert!(fleet.statuses(2).is_empty());
     fleet.run_session(4);
-    fleet.run_for(70);
+    fleet.run_for(80);
     assert!(has_gone_without_the_middle_device(&fleet, 4));
 }
 

@@ -3,19 +3,9 @@
 use super::*;
 use feederwide_sim::{Meters, as_shipped, small_failover_scenario, small_scenario};
 
-fn under_a_cap(period_s: u64, links: Profile, seed: u64, machines: usize) -> Options {
-    let (period, machines) = (Duration::from_secs(period_s), Some(machines));
-    Options { period, links, seed, machines, witnesses: true, orders: true, ..Options::default() }
-}
-
 fn with_registers(mut options: Options) -> Options {
     options.devices.request_time = Duration::from_millis(20);
     options
-}
-
-fn assert_passes(name: &str, options: Options) {
-    let (case, options) = read(name, options);
-    checked(&case, &options);
 }
 
 #[test]

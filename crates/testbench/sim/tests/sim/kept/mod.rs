@@ -34,6 +34,15 @@ fn read(name: &str, options: Options) -> (Case, Options) {
     (Case::read(&folder).unwrap(), Options { faults, ..options })
 }
 
+fn assert_passes(name: &str, options: Options) {
+    let (case, options) = read(name, options);
+    checked(&case, &options);
+}
+
+fn under_a_cap(period_s: u64, links: Profile, seed: u64, machines: usize) -> Options {
+    Options { orders: true, ..with_witnesses(period_s, links, machines, seed) }
+}
+
 fn assert_recovers(name: &str, options: Options) {
     let (case, options) = read(name, options);
     assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);

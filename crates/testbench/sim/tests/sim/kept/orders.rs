@@ -8,11 +8,9 @@ macro_rules! passes {
         #[test]
         $(#[$attribute])*
         fn $test() {
-            let (period, links, machines) = (Duration::from_secs($period_s), Profile::$links, Some($machines));
-            let mut options = Options { period, links, machines, seed: $seed, witnesses: true, orders: true, ..Options::default() };
+            let mut options = under_a_cap($period_s, Profile::$links, $seed, $machines);
             options.devices.request_time = Duration::from_millis($request_ms);
-            let (case, options) = read($name, options);
-            checked(&case, &options);
+            assert_passes($name, options);
         }
     )*};
 }
