@@ -84,7 +84,7 @@ Each kind has a test that is expected to fail.
 
 | seeds | why |
 | --- | --- |
-| 571008397 | **A session is committed twice.** A successor hears the commit and dies within 0.6 s, before it has a lease or has marked a device. The centre loses its disk, and meets the former copy. Both know just what they would if the centre had died before anyone heard it. Refusing would cost that ordinary run its session, to guard against a second copy, which the contract excludes. |
+| 571008397 | **A session is committed twice.** A successor hears the commit and dies within 0.6 s, before it has a lease or has marked a device. The centre loses its disk, and meets the former copy. Both know just what they would if the centre had died before anyone heard it. It is [mended since](bugs/a-successor-left-no-trace-of-its-commit.md). |
 | 471009157 | The full disk was a wrong lead. A former copy finishes a changeover, and its successor releases again, which was known. The disk only delays that until the successor is a former copy itself. |
 | 471003797, 671002233 | A monotonic clock stands still before the tree's first session, while its host hears nobody. That looks just like clocks that were behind at the boot. 671008169 and 671031022 have such a stop too, and a wrong wall clock. |
 | 671004367 | Two of three hosts restart, and the later of their clocks is 108 s ahead. That stamps both boots too late, which is the safe side. |

@@ -66,4 +66,4 @@ That is a restart with an old disk, which the agreement bears. The wire is uncha
 Seed 571002209 was not looked at beforehand, and passes with the two fixes. We also ran 2,300 random scripts on three hosts, each with a second copy and a restarted host, and half with a clock that is behind.
 The same one failed before and after. So they show no harm, and are too weak to show a gain.
 
-**Still open.** In 571008397 the successor dies within a second and the neighbour loses its disk, which looks like what cannot be mended. That script takes a stale iterate too, and is not traced. [571003566 is mended, and 471009157 explained](../failing-seeds.md#ten-seeds-that-were-left).
+**Since then.** [571008397 is mended](a-successor-left-no-trace-of-its-commit.md). [571003566 is mended, and 471009157 explained](../failing-seeds.md#ten-seeds-that-were-left).

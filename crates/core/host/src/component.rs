@@ -4,6 +4,7 @@
 //! connected within the host need only the hosts next to them, which they need for a session too.
 
 use crate::bus::Bus;
+use crate::schedule::Task;
 use crate::shard::{Guard, YOUTH};
 use crate::{Host, Output, Tap};
 use feederwide_failover::lease::Joint;
@@ -27,6 +28,8 @@ pub(crate) struct Component {
     pub lost_at: Option<Instant>,
     /// When it last met a neighbour that had restarted while it had no lease, and so may have forgotten a successor.
     met_restart_at: Option<Instant>,
+    /// Whether a former copy could find out about this one, as far as it ever can. See [`Host::note_shown`].
+    pub is_shown: bool,
 }
 
 impl Component {
@@ -113,6 +116,33 @@ impl<T: Tap> Host<T> {
                 .map(move |port| self.buses[own].running.as_ref()?.controller.heard_at(port))
         });
         heard_at.max().is_some_and(|latest| latest < lost_at)
+    }
+
+    /// Without standbys, a successor may die with all that it has said, and its neighbours forget it. A former copy would then
+    /// speak for it. So a component neither votes nor takes a decision until it has marked a device, or has failed at them all.
+    pub(crate) fn note_shown(&mut self, place: usize, now: Instant) {
+        let bus = &self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        let component = &mut shard.components[bus.component];
+        if component.is_shown {
+            return;
+        }
+        let mut own =
+            shard.places.iter().map(|&own| &self.buses[own]).filter(|own| own.component == bus.component);
+        let has_lease = component.has_lease(now);
+        // One that has not caught up marks nothing, and may be in another tree.
+        let has_tried = |own: &Bus| {
+            let is_caught_up = own.running.as_ref().is_some_and(|running| running.is_caught_up);
+            own.supervising
+                .as_ref()
+                .is_none_or(|own| has_lease && !(is_caught_up && own.supervisor.is_marking()))
+        };
+        component.is_shown = shard.guard != Guard::Witnesses
+            || bus.supervising.as_ref().is_some_and(|own| has_lease && own.supervisor.has_marked())
+            || own.all(has_tried);
+        if component.is_shown && shard.guard == Guard::Witnesses {
+            shard.places.iter().for_each(|&own| self.schedule.mark(Task::Controller(own)));
+        }
     }
 
     /// How long the bus at `place` waits before it takes this `neighbour` from another incarnation, which has a lower epoch.

@@ -208,6 +208,7 @@ impl<T: Tap> Host<T> {
                 self.buses.iter().any(|own| own.config.site.bus == *bus && own.supervising.is_some())
             };
             kept.iter_mut().for_each(|shard| shard.marked_over.retain(is_supervised));
+            kept.iter_mut().for_each(|shard| shard.unread.retain(is_supervised));
             let has_standbys = group.is_some_and(Group::has_standbys);
             let origin = |bus| former_components.get(&(home, bus)).copied().filter(|_| !has_standbys);
             let components = self.divide(&places, adjacent, origin);

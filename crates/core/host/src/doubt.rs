@@ -1,9 +1,11 @@
-//! With standbys: what a controller may not say until its lease has been confirmed again.
+//! What a controller may not say until it knows again that it has no successor.
 //!
-//! A machine whose clock has stood still wakes with a lease that may have passed to a successor. Its neighbours follow
+//! With standbys, a machine whose clock has stood still wakes with a lease that may have passed to a successor. Its neighbours follow
 //! that one, and the devices have its mark. That leaves two ways to do harm. It could answer a neighbour that has
 //! restarted, and so forgotten the successor. And news of a session that has waited out the pause could make it call that
 //! session failed, although the successor has committed it. Both wait for a renewal that was asked for after the cause arose.
+//!
+//! Without standbys, the devices are the only evidence of a forgotten successor. So the first waits until they have been read.
 
 use crate::shard::Guard;
 use crate::{Host, Tap};
@@ -18,7 +20,7 @@ enum Cause {
     SessionAfter(SessionId),
 }
 
-/// One controller's doubts. They last no longer than a lease, which bounds what is withheld.
+/// One controller's doubts. They last no longer than a lease or a visit, which bounds what is withheld.
 #[derive(Default)]
 pub(crate) struct Doubts {
     causes: Vec<(Cause, Instant)>,
@@ -32,6 +34,10 @@ impl Doubts {
     pub fn note_session(&mut self, session: SessionId, now: Instant) {
         let before = std::mem::replace(&mut self.session, session);
         self.causes.extend((session > before).then_some((Cause::SessionAfter(before), now)));
+    }
+
+    pub fn note_restart(&mut self, port: Port, now: Instant) {
+        self.causes.push((Cause::Restart(port), now));
     }
 
     /// Whether the report of a failure is waiting.
@@ -68,7 +74,7 @@ impl<T: Tap> Host<T> {
         if let Some(running) =
             bus.running.as_mut().filter(|_| self.shards[bus.shard].guard == Guard::Standbys)
         {
-            running.doubts.causes.push((Cause::Restart(port), now));
+            running.doubts.note_restart(port, now);
             self.failover.renew_now(bus.config.home, now);
             self.review_due = now;
         }

@@ -1,5 +1,6 @@
 //! Without standbys: remembering across a restart which copy of an adjacent host is the newest.
 
+use crate::bus::Bus;
 use crate::shard::Guard;
 use crate::{Host, Output, Tap};
 use feederwide_controller::Slot;
@@ -19,12 +20,13 @@ impl<T: Tap> Host<T> {
             self.review_due = now;
             let shard = &mut self.shards[bus.shard];
             if shard.components[bus.component].meet_restart(now) {
-                // One may have a successor's mark.
-                shard
-                    .places
-                    .clone()
-                    .into_iter()
-                    .for_each(|place| self.tell_supervisor(place, Supervisor::probe));
+                // One may have a successor's mark, so the neighbour's answer waits for them.
+                bus.running.iter_mut().for_each(|running| running.doubts.note_restart(port, now));
+                for place in shard.places.clone() {
+                    let Bus { config, shard, supervising, .. } = &self.buses[place];
+                    self.shards[*shard].unread.extend(supervising.as_ref().map(|_| config.site.bus));
+                    self.tell_supervisor(place, Supervisor::probe);
+                }
             }
         }
     }

@@ -20,6 +20,7 @@ impl<T: Tap> Host<T> {
         now: Now,
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
+        self.note_shown(place, now.instant);
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
         let controller = &mut bus.running.as_mut().filter(|_| shard.may_act(now.instant))?.controller;
@@ -44,7 +45,9 @@ impl<T: Tap> Host<T> {
         let component = &shard.components[bus.component];
         let has_second_copy = shard.has_second_copy(self.has_seen_second_copy);
         controller.set_sole_until(has_second_copy.then(|| component.confirmed_at()));
-        let lacks_lease = bus.supervising.is_some() && !component.has_lease(now.instant);
+        controller.set_unseen(!component.is_shown);
+        let lacks_lease =
+            !component.is_shown || (bus.supervising.is_some() && !component.has_lease(now.instant));
         let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
         let lacks_driver = self.failover.lacks_driver_of(shard.home, now.instant)
             && bus.config.site.equipment().next().is_some();
@@ -60,7 +63,12 @@ impl<T: Tap> Host<T> {
         if shard.guard == Guard::Standbys {
             doubts.note_session(controller.session(), now.instant);
         }
-        if doubts.sift(&mut actions, component.confirmed_at()) || lacks_lease {
+        let cleared_at = match shard.guard {
+            Guard::Standbys => component.confirmed_at(),
+            _ if shard.unread.is_empty() => Instant::NEVER,
+            _ => Instant::default(),
+        };
+        if doubts.sift(&mut actions, cleared_at) || lacks_lease {
             shard.awaiting_lease.insert(place);
         }
         if !*is_caught_up && controller.is_caught_up() {
@@ -195,6 +203,9 @@ impl<T: Tap> Host<T> {
             self.review_due = now;
             shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
         }
+        if !supervisor.is_probing() && shard.unread.remove(&number) && shard.unread.is_empty() {
+            shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
+        }
         if supervisor.awaits_lease() {
             shard.awaiting_lease.insert(place);
         }
@@ -232,6 +243,7 @@ impl<T: Tap> Host<T> {
                 }
             }
         }
+        self.note_shown(place, now);
         if must_save {
             self.save_devices(place, now, out);
         }

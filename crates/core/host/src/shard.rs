@@ -34,6 +34,8 @@ pub(crate) struct Shard {
     pub awaiting_lease: BTreeSet<usize>,
     /// Without standbys: the buses with a device that a second copy seems to have marked. That shows even through a cut.
     pub marked_over: BTreeSet<BusId>,
+    /// Those whose devices are being read for such a mark, since a neighbour may have forgotten a successor.
+    pub unread: BTreeSet<BusId>,
     pub guard: Guard,
     state: State,
     /// With standbys there is just one.
@@ -104,10 +106,12 @@ impl Shard {
             let vouches = |component: &&Component| {
                 component.adjacent == adjacent || !component.adjacent.is_disjoint(&adjacent)
             };
-            match origin.filter(vouches).or(same) {
+            let mut kept = match origin.filter(vouches).or(same) {
                 Some(component) => component.beside(adjacent),
                 None => Component::new(adjacent),
-            }
+            };
+            kept.is_shown = origin.or(same).is_some_and(|component| component.is_shown);
+            kept
         };
         let components = components.into_iter().map(kept).collect();
         let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
@@ -211,6 +215,8 @@ impl Shard {
                 by_clock.max(Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + OUTBID_BY))
             }
         };
+        self.components.iter_mut().for_each(|component| component.is_shown = false);
+        self.unread.clear();
         self.state = State::Running(epoch);
         Some(epoch)
     }

@@ -356,6 +356,14 @@ impl DeviceVisits {
         self.mark != Some(self.holder) && !self.restrained.hands_back()
     }
 
+    pub fn has_mark(&self) -> bool {
+        self.mark == Some(self.holder) && self.device.has_timer()
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.reporter.told.is_none() && !self.is_failing
+    }
+
     pub fn awaits_release(&self) -> bool {
         self.ordered == Goal::Release && !self.has_met_goal()
     }

@@ -307,6 +307,16 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::is_marking)
     }
 
+    /// Whether one has been.
+    pub fn has_marked(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::has_mark)
+    }
+
+    /// Whether a device that answered before has yet to answer a [`probe`](Self::probe).
+    pub fn is_probing(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::is_probing)
+    }
+
     /// Whether a device that fetches its orders may still hold a setpoint.
     pub fn awaits_client(&self) -> bool {
         self.devices.iter().any(DeviceVisits::awaits_client)

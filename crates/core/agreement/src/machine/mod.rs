@@ -62,6 +62,8 @@ pub struct Agreement<P: Payload> {
     is_unsupplied: bool,
     /// See [`set_lacks_lease`](Self::set_lacks_lease).
     lacks_lease: bool,
+    /// See [`set_unseen`](Self::set_unseen).
+    is_unseen: bool,
     /// See [`set_lingering`](Self::set_lingering).
     is_lingering: bool,
     /// See [`set_lacks_disk`](Self::set_lacks_disk).
@@ -170,6 +172,7 @@ impl<P: Payload> Agreement<P> {
             sole: None,
             is_unsupplied: false,
             lacks_lease: false,
+            is_unseen: false,
             is_lingering: false,
             lacks_disk: false,
             session: SessionId(0),

@@ -46,6 +46,12 @@ impl<P: Payload> Agreement<P> {
         self.machine = machine;
     }
 
+    /// Says whether a former copy of the host may run on, with no way to find out about this one. It would then vouch that it
+    /// has taken no proposal. So this bus takes none meanwhile.
+    pub fn set_unseen(&mut self, is_unseen: bool) {
+        self.dirty |= std::mem::replace(&mut self.is_unseen, is_unseen) != is_unseen;
+    }
+
     /// Whether the tree reaches beyond this bus's shard.
     pub(super) fn has_border(&self) -> bool {
         self.peers.iter().any(Peer::leads_to_border)
@@ -79,7 +85,7 @@ impl<P: Payload> Agreement<P> {
             } else if !self.is_surely_in_time(commit.session, now) {
                 self.peers[port].refused =
                     Some(Refusal { commit, is_sure: self.recovery.recalls(commit.session) });
-            } else {
+            } else if !self.is_unseen {
                 self.add_commit(commit, tree, chosen);
             }
         }

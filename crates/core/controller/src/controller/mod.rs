@@ -271,6 +271,11 @@ impl Controller {
         self.voting.agreement.set_sole(until);
     }
 
+    /// Says whether a former copy of its host has yet to be shown this one. Meanwhile the bus makes no decision a commit.
+    pub fn set_unseen(&mut self, is_unseen: bool) {
+        self.voting.agreement.set_unseen(is_unseen);
+    }
+
     /// Says, just after the boot, that its host ran the bus with an earlier revision of its site until now. The setpoints
     /// in its devices are then surely from before that change.
     pub fn on_site_changed(&mut self) {

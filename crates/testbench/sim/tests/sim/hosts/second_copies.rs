@@ -202,3 +202,55 @@ fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_fr
 fn known_issue_without_standbys_a_pause_that_no_clock_shows_and_a_cut_let_an_old_setpoint_through() {
     wake_a_replaced_machine_with_a_setpoint_in_hand(true, true);
 }
+
+/// Machine 1 is replaced so many `steps` into session 2, and its successor dies `after` more. The centre then loses its disk,
+/// gets the forecast again, and hears the former copy.
+fn lose_the_centre_with_a_young_successor(steps: usize, after: usize, reading_time: Duration) {
+    let mut fleet = Fleet::new(chains(&[3]), &[0, 0, 1], false);
+    fleet.machines[1].reading_time = reading_time;
+    fleet.run_session(1);
+    let issued = fleet.wall();
+    fleet.publish(2, issued);
+    (0..steps).for_each(|_| fleet.step());
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.publish(2, issued);
+    (0..after).for_each(|_| fleet.step());
+    fleet.kill(copy);
+    fleet.wipe(0);
+    fleet.run_for(6_u64.saturating_sub((fleet.wall() - issued).as_secs()));
+    fleet.start(0);
+    fleet.machines[1].is_cut = false;
+    fleet.offer_to_all(2, issued, |_, _| {});
+    fleet.run_for(70);
+    let own = || fleet.reports.iter().map(|(_, event)| event).filter(|event| event.session == Session(2));
+    let count = |kind| own().filter(|event| event.kind == kind).count();
+    let (decisions, failures) = (count(EventKind::Decide), count(EventKind::Failed));
+    assert!(decisions + failures.min(1) <= 1, "{decisions} commits, {failures} failures: {steps}, {after}");
+}
+
+#[test]
+fn a_successor_takes_no_decision_before_a_device_shows_it() {
+    for (steps, after) in (0..40).flat_map(|steps| [(steps, 30), (steps, 200)]) {
+        lose_the_centre_with_a_young_successor(steps, after, Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_former_copy_reads_its_devices_before_it_answers_a_wiped_neighbour() {
+    for after in (250..600).step_by(10) {
+        lose_the_centre_with_a_young_successor(0, after, Duration::from_secs(1));
+    }
+}
+
+/// Machine 2 has a bus without a device in the first tree. Its bus in the second cannot catch up, and so marks nothing.
+#[test]
+fn a_device_that_waits_to_be_marked_holds_up_no_other_tree() {
+    let mut fleet = Fleet::new(chains_without(&[2, 3], Some(1)), &[1, 2, 0, 1, 2], false);
+    fleet.run_session(1);
+    fleet.kill(0);
+    [1, 2].into_iter().for_each(|machine| fleet.start(machine));
+    fleet.run_for(30);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([0]), [Some(2)]);
+}

@@ -44,10 +44,9 @@ fn a_former_copy_that_has_never_joined_leaves_the_neighbour_to_its_successor() {
     );
 }
 
-/// The successor hears the commit and dies before it has a lease, so it has marked no device. The centre then loses its disk.
+/// The successor hears the decision before it has a lease, and dies as it releases. The centre loses its disk.
 #[test]
-#[should_panic(expected = "applied another vote than the committed one")]
-fn known_issue_a_former_copy_lets_a_wiped_centre_commit_a_session_again() {
+fn a_former_copy_lets_no_wiped_centre_commit_a_session_again() {
     assert_recovers("former-copy-outlives-its-successor", with_witnesses(300, Profile::Field, 2, 571008397));
 }
 
