@@ -4,10 +4,15 @@ Found by tests on real processes that tried to break [the keeping of orders](../
 
 **How it showed.** A host without standbys was replaced under a cap, and got a new token before its first start. Its inverter was freed.
 
-**Cause.** The key that seals a host's deposit is derived from its token, so the host could not read what its neighbours returned.
+**Cause.** The key that seals a host's deposit was derived from its token, so the host could not read what its neighbours returned.
 
-**Fix.** None: the bug is open. The token is a bundle's only secret that no other host has, so a fix needs a new one in the bundle and in its delivery. The runbook has the token replaced after the host has its orders back.
+**Fix.** The key is derived once, and kept in the bundle's `deposit-keys.json`. `provision` writes it, and `change` and `rotate-keys` add it to the older bundles that they rewrite.
+It equals what the token gave, so it needs no rollout, and the documented `*keys.json` installs it. A host also opens what was sealed under its present token.
 
-**Cost.** The old token is valid on the new machine until then.
+**Set aside, and not built.** A key from the hosts' keys: a leaf's only neighbour could forge its orders, and a rotation would lose them. An entry in `host-keys.json`: the rotation of 0.3.0 refuses a key that only one bundle has.
 
-**Test.** `known_issue_a_host_without_standbys_loses_its_orders_with_its_disk_and_its_token`.
+**Cost.** One more secret file, which is never rotated. A bundle of 0.3.0 whose token is replaced before any rotation or change cannot open its deposit, and [loosens nothing](a-lone-host-lost-its-cap-at-the-next-session.md) until it is told.
+
+**A wrong turn.** This was first committed as fab107b5, and reverted because its test never ended. The hosts of that test only advised, and such hosts grant no leases and keep no deposits.
+
+**Test.** `a_host_without_standbys_keeps_its_orders_through_the_loss_of_its_disk_and_a_new_token`.

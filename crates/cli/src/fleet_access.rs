@@ -91,6 +91,16 @@ impl FleetAccess {
         }
     }
 
+    /// The same for a command that adds nothing to it.
+    pub fn book_to_read(&self) -> Book {
+        let beside = self.roster.join(MEMORY_DIR);
+        let shared = Book::in_folder(&beside);
+        if self.memory.is_none() && shared.exists() && !shared.is_writable() {
+            return Book::in_folder(&self.memory_dir()).also_reading(&beside);
+        }
+        self.book()
+    }
+
     /// Where to remember what was published and ordered.
     pub fn memory_dir(&self) -> PathBuf {
         self.memory.clone().unwrap_or_else(|| {

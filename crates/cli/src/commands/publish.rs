@@ -87,7 +87,10 @@ pub fn run(args: &Args) -> Result<Exit> {
         }
     };
     tables.follow(&fleet, &forecast, or_forget(memory.loads())).map_err(bad_input)?;
-    let batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
+    let mut batches = tables.batches(&fleet, &forecast).map_err(bad_input)?;
+    if let Err(error) = batches[0].escort_by(&args.hosts.book_to_read(), &fleet) {
+        eprintln!("warning: {error:#}");
+    }
     say!("Session {} is issued at {}.", args.session, forecast.issued_unix_s.unwrap_or_default())?;
     let outcomes = route.deliver(&fleet, &batches, Duration::from_secs(args.wait_s.into()));
     or_forget(memory.note(&forecast, outcomes.as_ref().map_or(&[], |outcomes| &outcomes[0])));

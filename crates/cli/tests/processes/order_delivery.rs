@@ -271,3 +271,66 @@ fn a_late_order_follows_its_inverter_into_a_renumbered_fleet() {
     bench.exits("order cap bundles --kw 0 --device 0 --wait-s 1", 1);
     bench.refuses("change case --bundles new --remove-device 1", "an order caps device 1");
 }
+
+fn lose_disk(host: &Host) {
+    host.kill();
+    fs::remove_dir_all(host.path("data")).unwrap();
+}
+
+#[test]
+fn a_host_without_standbys_keeps_its_orders_through_the_loss_of_its_disk_and_a_new_token() {
+    for is_upgraded in [false, true] {
+        let bench = chain_of(2);
+        let (hosts, inverters) = start(&bench, &[1, 2]);
+        bench.succeed("order cap bundles --kw 0 --device 1 --wait-s 60");
+        crate::host::run_session(&hosts, 1);
+        lose_disk(&hosts[1]);
+        if is_upgraded {
+            fs::remove_file(hosts[1].path("deposit-keys.json")).unwrap();
+            bench.succeed("rotate-keys bundles");
+        }
+        hosts[1].write("token", "a-token-that-nobody-has-seen");
+        let successor = Host::at(&bench, &hosts[1].address);
+        successor.start();
+        wait_until("it has its order back", || {
+            assert_eq!(most_kw(&inverters.look()[1]), 0.0);
+            ordered_devices(&successor) == [1]
+        });
+    }
+}
+
+#[test]
+fn a_host_without_any_neighbour_keeps_a_cap_that_it_finds_and_gets_its_orders_with_the_next_forecast() {
+    let bench = chain_of(2);
+    let (hosts, inverters) = start(&bench, &[2]);
+    bench.succeed("order cap bundles --kw 0 --device 1 --wait-s 60");
+    lose_disk(&hosts[0]);
+    start_all(&hosts);
+    wait_until("it has found the cap", || {
+        assert_eq!(most_kw(&inverters.look()[1]), 0.0);
+        ordered_devices(&hosts[0]).is_empty()
+            && hosts[0].get("/v1/buses/2").to_string().contains("order status")
+    });
+    let table = crate::publish::table(&bench, 1);
+    bench.succeed(&format!("publish bundles {table} --session 1 --energy-price 80 --loss-price 50"));
+    assert_eq!(ordered_devices(&hosts[0]), [1]);
+    wait_until("the session is applied", || {
+        assert_eq!(most_kw(&inverters.look()[1]), 0.0);
+        hosts[0].status()["devices"]["following"] == 2
+    });
+    bench.succeed("order status bundles");
+}
+
+#[test]
+fn status_fails_while_a_host_lacks_an_order_that_the_log_lacks_too() {
+    let bench = chain_of(2);
+    let (hosts, _inverters) = start(&bench, &[1, 2]);
+    let scopes = [json!({}), json!({ "devices": [0, 1] }), json!({ "buses": [1], "is_subtree": true })];
+    for (number, mut order) in (1..).zip(scopes) {
+        (order["number"], order["action"], order["kw"]) = (json!(number), json!("cap_export"), json!(0));
+        assert_eq!(post(&hosts[0], json!([order])).0, 200);
+        let said = bench.exits("order status bundles --wait-s 1", 1);
+        assert_says(&said, &format!("missing: order {number} at {}", hosts[1].name()));
+        bench.succeed(&format!("order lift bundles {number} --wait-s 60"));
+    }
+}

@@ -5,7 +5,7 @@ use crate::device_records::DeviceRecords;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Address, ClockId, InnerLinks, Key, LinkKeys, Method, WireVersions};
+use feederwide_controller::{Address, ClockId, InnerLinks, LinkKeys, Method, WireVersions};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +28,7 @@ pub struct Config {
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
     pub failover: feederwide_failover::Config,
     /// A secret that no other host has, and that outlasts its disk. It seals what the host deposits with others.
-    pub own_key: Key,
+    pub own_key: LinkKeys,
 }
 
 /// What all of a host's buses have in common. [A controller's configuration](feederwide_controller::Config) says more.

@@ -15,7 +15,7 @@ use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
-    Action, Address, Controller, FRAMING, Forecasts, Key, Slot, addressee, version_of,
+    Action, Address, Controller, FRAMING, Forecasts, LinkKeys, Slot, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
@@ -31,7 +31,7 @@ pub struct Host<T = ()> {
     pub tap: T,
     pub(crate) number: HostId,
     pub(crate) settings: Settings,
-    pub(crate) own_key: Key,
+    pub(crate) own_key: LinkKeys,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
     /// Their numbers, apart from the rest so that a search stays in the cache.

@@ -11,6 +11,7 @@ mod telling;
 pub use keeping::saved_orders;
 pub use taking::{KeptOrder, OrderRefusal, OrderedDevice};
 
+use crate::bus::Bus;
 use crate::order_book::{OrderBook, Scope, StandingOrder};
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
@@ -31,6 +32,10 @@ pub(crate) struct Orders {
     /// The buses whose records hold anything.
     occupied: BTreeSet<BusId>,
     deposits: keeping::Deposits,
+    /// Until this process has had all its orders from the operator: the devices that a former one may have capped.
+    doubted: BTreeSet<DeviceId>,
+    /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until then.
+    unreadable: BTreeSet<Vec<u8>>,
     /// While an order can expire: the time that most of a tree's hosts last agreed on.
     tree_time: Option<Now>,
     /// The shards whose standbys may lack the records that go with the book, each since when.
@@ -92,9 +97,22 @@ impl<T: Tap> Host<T> {
     pub(crate) fn restrain(&mut self, place: usize, now: Instant) {
         self.note_copied(self.buses[place].shard, now);
         let told = self.told_orders(self.buses[place].config.site.equipment());
-        if let Some(own) = &mut self.buses[place].supervising {
-            told.tell(&mut own.supervisor, now);
+        let may_lack = self.may_lack_orders(place);
+        let Bus { supervising: Some(own), config, .. } = &mut self.buses[place] else { return };
+        told.tell(&mut own.supervisor, now);
+        for (position, device) in config.site.devices.iter().enumerate() {
+            own.supervisor
+                .set_may_lack_orders(position, may_lack && self.orders.doubted.contains(&device.id));
         }
+    }
+
+    /// Whether orders for the bus at `place` may have gone with a disk. Those that other hosts keep come back before its first lease.
+    fn may_lack_orders(&self, place: usize) -> bool {
+        let shard = &self.shards[self.buses[place].shard];
+        let component = &shard.components[self.buses[place].component];
+        let has_had_lease = component.lease.is_some() || component.lost_at.is_some();
+        let are_back = has_had_lease && !component.adjacent.is_empty() && self.orders.unreadable.is_empty();
+        !are_back && shard.guard != Guard::Standbys
     }
 
     pub(crate) fn told_orders(&self, equipment: impl Iterator<Item = DeviceId>) -> ToldOrders {

@@ -215,6 +215,17 @@ impl Control {
         writer.try_span([self.value, reverted], cap, |quirks| &mut quirks.takes_pairs).await.map(drop)
     }
 
+    /// The cap to which it is set to revert, in counts, and whether that is tighter than the one that it is to keep.
+    pub async fn kept_cap(&self, device: &mut Connection) -> Result<Option<(i32, bool)>, Fault> {
+        let Some([value, enable]) = self.reversion else { return Ok(None) };
+        if device.read(enable).await? != ENABLED || device.read(self.enable).await? == DISABLED {
+            return Ok(None);
+        }
+        let (counts, most) = (device.read(value).await?, self.counts_within(f64::MAX));
+        let is_cap = if self.is_limit() { (0..most).contains(&counts) } else { counts == 0 };
+        Ok(is_cap.then_some((counts, counts < self.cap.unwrap_or(most))))
+    }
+
     /// Whether it is to keep no cap, and stands at one to which it would revert.
     async fn rests_at_former_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
         let Some([value, enable]) = self.reversion.filter(|_| self.cap.is_none()) else { return Ok(false) };

@@ -21,6 +21,7 @@ pub(crate) const RELEASED_RAMP: i32 = (100.0 * RELEASED_RAMP_SHARE) as i32;
 
 /// How to drive one device.
 pub(crate) struct Controls {
+    pub is_solar: bool,
     pub real: Control,
     /// A device with a fixed power factor has none, nor has one with a `volt_var`.
     pub reactive: Option<Control>,
@@ -170,7 +171,10 @@ impl Controls {
                 .await?
                 .map_or(capability.p_max, |limit| limit.min(capability.p_max));
         }
+        let kept_cap = self.keeper_of_cap().kept_cap(device).await?;
         Ok(Reading {
+            kept_cap: kept_cap.map(|(counts, _)| counts),
+            keeps_tighter_cap: kept_cap.is_some_and(|(_, is_tighter)| is_tighter),
             cap_mw: Some(cap_mw),
             limit_mw,
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },
@@ -309,6 +313,12 @@ impl Controls {
         // Only a write of its switch ends the timer that the driver has started.
         let Some(switch) = self.restored_switch else { return Ok(()) };
         writer.set(switch, ENABLED).await
+    }
+
+    /// The control that an operator's cap would have reverting to that.
+    fn keeper_of_cap(&self) -> &Control {
+        let limit = self.separate_cap.as_ref().or(self.spares.limit.as_ref());
+        limit.filter(|_| self.is_solar).unwrap_or(&self.real)
     }
 
     /// Those of real and of reactive power.

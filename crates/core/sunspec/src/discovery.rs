@@ -121,6 +121,7 @@ async fn controls_704(
         leftovers.extend(former_cap(model, at));
     }
     Ok(Controls {
+        is_solar: device.kind == DeviceKind::Solar,
         real,
         reactive: (device.q_per_p.is_none() && volt_var.is_none()).then(reactive).transpose()?,
         displaced: vars()
@@ -174,6 +175,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     let (capability, half_circle) = older.capability.with_rates(device, [older.charge_mva, f64::MAX]);
     let full_mw = older.w_max.unwrap_or(nameplate_w) / WATTS_PER_MEGAWATT;
     Ok(Controls {
+        is_solar,
         real,
         reactive: device.q_per_p.is_none().then(reactive).transpose()?,
         volt_var: None,

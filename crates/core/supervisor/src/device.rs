@@ -6,6 +6,7 @@ mod halves;
 mod readings;
 mod restraint;
 mod unclaimed;
+mod unexplained;
 mod wanted;
 mod writes;
 
@@ -182,6 +183,9 @@ pub(crate) struct DeviceVisits {
     found: Found,
     pub shedding: Shedding,
     restrained: restraint::Restrained,
+    /// Whether its host may have lost orders, and whether that is known not to matter here.
+    may_lack_orders: bool,
+    is_cap_explained: bool,
     attempt: unclaimed::Attempt,
     bridging: Option<bridging::Bridging>,
     /// When it may last have been given one, by any incarnation, unless it has been found without since.
@@ -241,6 +245,8 @@ impl DeviceVisits {
             found: Found::default(),
             shedding: Shedding::new(device),
             restrained: Default::default(),
+            may_lack_orders: false,
+            is_cap_explained: false,
             attempt: Default::default(),
             bridging: None,
             bridged_at: device.has_timer().then_some(now),

@@ -110,6 +110,12 @@ pub struct Reading {
     /// The limit that it keeps to now, and also once nobody renews anything. Unlike that cap, it rises as a derating passes.
     #[serde(default)]
     pub limit_mw: Option<f64>,
+    /// The cap to which a driver has had it revert, in its own steps.
+    #[serde(default)]
+    pub kept_cap: Option<i32>,
+    /// Whether that is tighter than its case and the orders would have it.
+    #[serde(default)]
+    pub keeps_tighter_cap: bool,
     /// Why it cannot keep the cap that the case gives it.
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.

@@ -227,6 +227,13 @@ impl Supervisor {
         }
     }
 
+    /// Says whether its host may have lost some of those. It then loosens no cap that it finds in the device.
+    pub fn set_may_lack_orders(&mut self, position: usize, may_lack: bool) {
+        if let Some(device) = self.devices.get_mut(position) {
+            device.set_may_lack_orders(may_lack);
+        }
+    }
+
     /// The operator has last delivered one of those to this process `at` this time, so it had not been lifted then.
     pub fn note_order_delivered(&mut self, position: usize, at: Instant) {
         if let Some(device) = self.devices.get_mut(position) {

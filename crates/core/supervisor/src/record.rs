@@ -38,6 +38,8 @@ pub struct DeviceRecord {
     pub has_foreign_curve: bool,
     /// As in its last [`Reading`](crate::Reading::rests_idle).
     pub(crate) rests_idle: bool,
+    /// [Likewise](crate::Reading::kept_cap), unless nothing explained that. A release without this leaves `None`.
+    pub(crate) kept_cap: Option<i32>,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -72,7 +74,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 40 has_foreign_curve };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 40 has_foreign_curve };
 
     struct Conduct { 0 power, 1 ignores_cap };
 

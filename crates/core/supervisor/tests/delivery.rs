@@ -151,8 +151,7 @@ fn known_issue_a_capped_device_counts_as_done_before_it_has_measured() {
 }
 
 #[test]
-#[should_panic(expected = "it is not asked after 1 timeouts")]
-fn known_issue_a_silent_device_under_an_order_is_not_asked_again_at_once() {
+fn a_silent_device_under_an_order_is_asked_again_at_once() {
     let mut bench = Bench::new(DeviceKind::Solar, obeys);
     cap(&mut bench).is_silent = true;
     for timeouts in 0..5 {

@@ -298,20 +298,23 @@ impl Client {
         json: &[u8],
         until: Instant,
     ) -> Option<(StatusCode, String)> {
-        self.post_noting(kind, json, until, drop).await
+        self.post_noting(kind, json, None, until, drop).await
     }
 
     /// The same, which also tells `note` of each answer by which the node says that it cannot judge the forecast yet,
     /// and of each attempt that gets no answer.
+    ///
+    /// Any body of `orders` goes ahead of each attempt.
     pub async fn post_noting(
         &self,
         kind: ForecastKind,
         json: &[u8],
+        orders: Option<&[u8]>,
         until: Instant,
         note: impl Fn(Result<String>),
     ) -> Option<(StatusCode, String)> {
         loop {
-            match self.post_once(kind, json.to_vec()).await {
+            match self.post_once(kind, json.to_vec(), orders).await {
                 Ok(answer) if answer.0.is_success() || answer.0.is_client_error() => return Some(answer),
                 Ok((StatusCode::SERVICE_UNAVAILABLE, answer)) => note(Ok(answer)),
                 Err(error) => note(Err(error)),
@@ -324,14 +327,25 @@ impl Client {
         }
     }
 
-    async fn post_once(&self, kind: ForecastKind, json: Vec<u8>) -> Result<(StatusCode, String)> {
+    async fn post_once(
+        &self,
+        kind: ForecastKind,
+        json: Vec<u8>,
+        orders: Option<&[u8]>,
+    ) -> Result<(StatusCode, String)> {
         let path = match kind {
             ForecastKind::Real => "/v1/forecasts",
             ForecastKind::Provisional => "/v1/provisional-forecasts",
         };
         let _seat = self.transport.seats.acquire().await?;
-        let request = self.request(Method::POST, path);
-        let answer = request.header(CONTENT_TYPE, "application/json").body(json).send().await?;
+        let post = |path, json| {
+            self.request(Method::POST, path).header(CONTENT_TYPE, "application/json").body(json).send()
+        };
+        if let Some(orders) = orders {
+            // Whatever it answers to them, it needs the forecast.
+            post("/v1/orders", orders.to_vec()).await?;
+        }
+        let answer = post(path, json).await?;
         Ok((
             answer.status(),
             String::from_utf8_lossy(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?).into_owned(),

@@ -152,7 +152,7 @@ impl Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Orders {
-    /// Any number, which the answer repeats.
+    /// Any number, which the answer repeats. One other than 0 also says that no order in force is missing.
     #[serde(default)]
     pub request: u64,
     /// New orders, repeated ones and lifted ones.
@@ -231,6 +231,9 @@ pub struct KeptOrder {
     /// Likewise the devices that it names.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub devices: BTreeSet<DeviceId>,
+    /// Whether it names neither buses nor devices.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_fleet_wide: bool,
 }
 
 /// What is wrong with a device that stands so under its orders, if anything.

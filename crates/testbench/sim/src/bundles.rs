@@ -62,7 +62,7 @@ impl Bundles {
         let mut config = config.expect("`provision` writes whole bundles");
         config.buses.sort_by_key(|bus| bus.site.bus);
         // A token does not follow from the seed.
-        config.own_key = feederwide_controller::Key([0; 32]).derive(&host);
+        config.own_key = feederwide_controller::Key([0; 32]).derive(&host).into();
         if self.layout == LinkLayout::Slow {
             config.settings.inner_links = InnerLinks::Datagrams;
         }

@@ -196,6 +196,11 @@ impl Rig {
         });
     }
 
+    /// Tells a host that it has been given every order in force.
+    pub fn give_all_orders(&mut self, machine: usize) {
+        self.at(machine, |own, queue| own.call(queue, |host, _, _| host.on_all_orders_given()));
+    }
+
     /// How a host finds a device that it drives under an order, with or without a lease.
     pub fn ordered_device(&mut self, machine: usize, device: DeviceId) -> Option<DeviceStatus> {
         self.at(machine, |own, queue| {

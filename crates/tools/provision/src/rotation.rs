@@ -13,7 +13,7 @@ use super::{bundles_in, fresh_key};
 use anyhow::{Result, bail};
 use feederwide_controller::LinkKeys;
 use feederwide_grid::transaction::Transaction;
-use feederwide_node::{Keyring, Keys, Part, files};
+use feederwide_node::{Bundle, Keyring, Keys, Part, files};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -78,9 +78,10 @@ impl Rotation {
     pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
         let (dir, aside) = (&self.dir, transaction.aside(&self.dir)?);
         for (bundle, keys) in &self.keys {
-            let bundle = aside.join(bundle.strip_prefix(dir)?);
-            fs::create_dir(&bundle)?;
-            keys.write(&bundle)?;
+            let next = aside.join(bundle.strip_prefix(dir)?);
+            fs::create_dir(&next)?;
+            keys.write(&next)?;
+            Bundle::pin_deposit_key(bundle, &next)?;
         }
         match self.step {
             RotationStep::Offer => fs::write(aside.join(PROGRESS_FILE), "offer")?,

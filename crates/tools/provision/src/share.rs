@@ -66,7 +66,7 @@ impl Share {
     pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
         let Self { part, keys, .. } = self;
         let config = NodeConfig { devices: part.registered.clone().unwrap_or(config.devices), ..config };
-        Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
+        Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned(), deposit_key: None }
     }
 
     /// With those that are switched out, and whose devices may still hold setpoints.

@@ -50,7 +50,7 @@ fn a_bundle_tells_of_its_own_buses_and_their_neighbours_only() {
         let forecasts = fs::read_to_string(bundle.dir.join(FORECASTS_FILE)).unwrap();
         let rows = forecasts.lines().flat_map(|line| serde_json::from_str::<Submission>(line).unwrap().rows);
         assert_eq!(rows.map(|row| row.bus).collect::<BTreeSet<_>>(), own);
-        for secret in ["keys.json", "host-keys.json", "token"] {
+        for secret in ["keys.json", "host-keys.json", "token", "deposit-keys.json"] {
             assert_eq!(fs::metadata(bundle.dir.join(secret)).unwrap().permissions().mode() & 0o077, 0);
         }
     }

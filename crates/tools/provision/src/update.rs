@@ -267,6 +267,7 @@ impl<'a> Update<'a> {
             fs::create_dir(&dir).with_context(|| format!("making {}", dir.display()))?;
             share.keys.write(&dir)?;
             share.part.write(&dir)?;
+            Bundle::pin_deposit_key(&self.dir.join(name), &dir)?;
             if let Some(table) = &share.part.registered {
                 let settings = files::read_text(&self.dir.join(name).join(CONFIG_FILE))?;
                 files::write_text(&dir.join(CONFIG_FILE), &with_table(&settings, table)?, files::PUBLIC)?;

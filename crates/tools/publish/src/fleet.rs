@@ -36,6 +36,8 @@ pub struct Batch {
     pub id: MessageId,
     /// The JSON body for each host, which may be packed.
     pub(crate) bodies: Vec<Vec<u8>>,
+    /// Likewise that of its orders, if those [go ahead](Self::escort_by).
+    pub(crate) orders: Vec<Vec<u8>>,
 }
 
 impl Fleet {
@@ -224,7 +226,7 @@ impl Fleet {
             Ok(body)
         };
         let bodies = self.hosts.par_iter().map(body).collect::<Result<_>>()?;
-        Ok(Batch { id: MessageId::of(topic, whole), bodies })
+        Ok(Batch { id: MessageId::of(topic, whole), bodies, orders: Vec::new() })
     }
 }
 

@@ -36,11 +36,12 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
     let runtime = tokio::runtime::Runtime::new()?;
     let began = Instant::now();
     let start = |batch: &Batch| -> Vec<_> {
-        let prepare = |(client, body): (&Client, &Vec<u8>)| {
+        let prepare = |(place, (client, body)): (usize, (&Client, &Vec<u8>))| {
+            let orders = batch.orders.get(place).cloned();
             let (client, kind, body) = (client.clone(), batch.id.topic.kind(), body.clone());
-            Arc::new(Post { client, kind, body, answer: OnceCell::new(), put_off: Mutex::default() })
+            Arc::new(Post { client, kind, body, orders, answer: OnceCell::new(), put_off: Mutex::default() })
         };
-        let posts = Vec::from_iter(clients.iter().zip(&batch.bodies).map(prepare));
+        let posts = Vec::from_iter(clients.iter().zip(&batch.bodies).enumerate().map(prepare));
         let start = |place: usize| {
             let until = began + wait;
             let post = |to: usize| {
@@ -97,6 +98,7 @@ struct Post {
     client: Client,
     kind: ForecastKind,
     body: Vec<u8>,
+    orders: Option<Vec<u8>>,
     /// A host that has answered is not asked again: it might take what it has refused as too early.
     answer: OnceCell<Outcome>,
     /// What is known of why it has given no answer yet.
@@ -114,8 +116,11 @@ impl Post {
                     Err(why) => _ = known.get_or_insert(Outcome::Unreached(why)),
                 }
             };
-            let (status, answer) =
-                self.client.post_noting(self.kind, &self.body, until, note).await.ok_or(())?;
+            let (status, answer) = self
+                .client
+                .post_noting(self.kind, &self.body, self.orders.as_deref(), until, note)
+                .await
+                .ok_or(())?;
             let earlier_copy = serde_json::from_value(field_of(&answer, "earlier_copy")).ok();
             let error = (!status.is_success()).then(|| error_in(answer));
             Ok::<_, ()>(Outcome::of_answer(error, earlier_copy, began.elapsed()))

@@ -14,6 +14,7 @@ use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
 use feederwide_node::briefing::SessionOutcome;
 use feederwide_node::{LoadPlace, Submission};
+use feederwide_publish::orders::Book;
 use feederwide_publish::{
     Fleet, Outcome, Request, Route, SunSources, Verdict, now_unix_s, plan_for_high_sun,
 };
@@ -120,7 +121,7 @@ impl Sessions {
         }
         let end_s = (settings.period_at(issue.period_unix_s as f64) + period_s) as f64;
         fitness.lasts(Duration::from_secs_f64((end_s - now_unix_s()).clamp(0.0, SESSION_S)) + CLAIM_LASTS);
-        if let Err(error) = deliver(&fleet.clone().without(&issue.withheld), &route, &issue, end_s) {
+        if let Err(error) = deliver(&fleet, &route, &Book::in_folder(&settings.memory), &issue, end_s) {
             log!("warning: session {} was not delivered: {error:#}", issue.forecast.session);
         }
         let judged = fleet.without(&issue.spared.buses).without_trees(&issue.spared.trees);
@@ -359,18 +360,22 @@ fn number_after(last: &Issue, highest: Session, csv: &[u8]) -> Session {
     after(highest.max(outdated.unwrap_or(&last.forecast).session))
 }
 
-fn deliver(fleet: &Fleet, route: &Route, issue: &Issue, end_unix_s: f64) -> Result<()> {
+fn deliver(whole: &Fleet, route: &Route, book: &Book, issue: &Issue, end_unix_s: f64) -> Result<()> {
     let issued_s = issue.forecast.issued_unix_s.unwrap_or_default();
     let age_s = now_unix_s() - issued_s;
     if age_s > DEADLINE.as_secs_f64() {
         return Ok(());
     }
     let wait_s = (DELIVERY_S.min((end_unix_s - issued_s) / 2.0) - age_s).clamp(2.0, DELIVERY_S);
-    let batches = [fleet.clone().without(&issue.spared.buses).cut(&issue.forecast)]
+    let fleet = &whole.clone().without(&issue.withheld);
+    let mut batches = [fleet.clone().without(&issue.spared.buses).cut(&issue.forecast)]
         .into_iter()
         .chain(issue.provisional.iter().map(|whole| fleet.cut(whole)))
         .map(|batch| Ok(batch?.packed()))
         .collect::<Result<Vec<_>>>()?;
+    if let Err(error) = batches[0].escort_by(book, whole) {
+        log!("warning: {error:#}");
+    }
     let outcomes = route.deliver(fleet, &batches, Duration::from_secs_f64(wait_s))?;
     let missed =
         Vec::from_iter(zip(fleet.names(), &outcomes[0]).filter(|(_, outcome)| !outcome.is_success()));

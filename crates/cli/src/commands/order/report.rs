@@ -80,6 +80,10 @@ fn explain(finding: Finding, names: &[&str]) -> (&'static str, String) {
         Finding::Outlived(host, number) => {
             ("ended, but still in force: _", format!("order {number} at {}", names[host]))
         }
+        Finding::Lacking(host, number) => (
+            "given from elsewhere, and missing: _. Give it anew, and then lift that one",
+            format!("order {number} at {}", names[host]),
+        ),
         Finding::Missed(device) => (
             "no host has device _ under all its orders. Check its host's bundle and the clocks",
             device.to_string(),

@@ -5,7 +5,7 @@ use crate::order_book::{OrderBook, StandingOrder};
 use crate::{Host, Output, Record, Tap};
 use feederwide_controller::tagged::{Tagged, Value};
 use feederwide_controller::{Records, Slot};
-use feederwide_model::{BusId, DeviceId, HostId, Instant, Site};
+use feederwide_model::{BusId, Device, DeviceId, HostId, Instant, Site};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The sealed pieces that a host keeps for each other one.
@@ -81,6 +81,11 @@ impl<T: Tap> Host<T> {
 
     /// After the first reload of a process.
     pub(crate) fn recall_deposits(&mut self) {
+        // A record of another make is not used, but it shows that the disk has outlasted a change of the case.
+        let is_as_recorded =
+            |it: &&Device| self.devices.get(&it.id).is_none_or(|record| record.is_of(it, None));
+        let devices = self.buses.iter().flat_map(|bus| &bus.config.site.devices);
+        self.orders.doubted = devices.filter(is_as_recorded).map(|device| device.id).collect();
         for (&host, pieces) in &self.orders.deposits {
             self.failover.recall_deposit(host, pieces.clone());
         }

@@ -27,6 +27,8 @@ pub struct KeptOrder {
     pub subtree: BTreeSet<BusId>,
     /// The devices that it names by their numbers.
     pub devices: BTreeSet<DeviceId>,
+    /// Whether it names neither buses nor devices.
+    pub is_fleet_wide: bool,
 }
 
 /// Why an order was not taken.
@@ -83,6 +85,16 @@ impl<T: Tap> Host<T> {
         outcomes
     }
 
+    /// It has now been given every order that is in force, so any other cap that a device keeps is left over.
+    pub fn on_all_orders_given(&mut self) {
+        if !std::mem::take(&mut self.orders.doubted).is_empty() {
+            (0..self.buses.len()).for_each(|place| self.tell_supervisor(place, |_| {}));
+        }
+        if !std::mem::take(&mut self.orders.unreadable).is_empty() {
+            self.deposit();
+        }
+    }
+
     fn devices_under(&self, number: u64) -> usize {
         let (time, devices) = (self.order_time(), self.orders.devices.values());
         let in_force = self.orders.books.iter().filter_map(|(home, book)| {
@@ -129,6 +141,7 @@ impl<T: Tap> Host<T> {
             let kept = all.entry(number).or_insert(KeptOrder { is_expired: true, ..KeptOrder::default() });
             kept.is_expired &= *until <= self.order_time();
             kept.subtree.extend(scope.buses.iter().flatten().filter(|_| scope.is_subtree));
+            kept.is_fleet_wide = scope.buses.is_none() && scope.devices.is_none();
             kept.devices.extend(scope.devices.iter().flatten());
         }
         all

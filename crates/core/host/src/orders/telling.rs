@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A note is of no one bus, since the two hosts' bundles may differ.
 const OF_NOTES: BusId = BusId(0);
 
+/// One would tell the next process of the loss. These are enough for the former key to bring any usual book back.
+const UNREADABLE_MAX: usize = 256;
+
 fn seal(bus: BusId, home: HostId, book: OrderBook) -> Vec<u8> {
     Records::of_bus(bus).seal(Slot::Orders, &(home, book))
 }
@@ -26,15 +29,25 @@ fn open(bus: BusId, record: &[u8]) -> Option<OrderBook> {
 impl<T: Tap> Host<T> {
     /// Has the other hosts told of the book of the shard with this `home`.
     pub(super) fn tell_book(&mut self, home: HostId, now: Instant) {
-        let pieces = self.orders.books[&home].pieces();
-        let notes = Vec::from_iter(pieces.into_iter().map(|piece| seal(OF_NOTES, home, piece)));
         if home == self.number {
-            self.failover.set_deposit(notes.iter().rev().map(|note| self.own_key.seal(note.clone(), 0)));
+            self.deposit();
         }
         let first = self.shards.iter().find(|shard| shard.home == home).map(|shard| shard.places[0]);
-        self.failover.set_notes(home, notes, first.is_some());
+        self.failover.set_notes(home, self.notes_of(home), first.is_some());
         first.into_iter().for_each(|place| self.copy_orders(place, now));
         self.review_due = now;
+    }
+
+    fn notes_of(&self, home: HostId) -> Vec<Vec<u8>> {
+        let pieces = self.orders.books.get(&home).map(OrderBook::pieces).unwrap_or_default();
+        pieces.into_iter().map(|piece| seal(OF_NOTES, home, piece)).collect()
+    }
+
+    /// Has the hosts that grant its leases keep its own book.
+    pub(super) fn deposit(&mut self) {
+        let sealed =
+            self.notes_of(self.number).into_iter().rev().map(|note| self.own_key.current.seal(note, 0));
+        self.failover.set_deposit(sealed.chain(self.orders.unreadable.iter().cloned()));
     }
 
     /// Copies a shard's book, if that has one and its first bus is at `place`.
@@ -66,9 +79,19 @@ impl<T: Tap> Host<T> {
         for (home, pieces) in told {
             self.take_told_book(home, pieces, now, out);
         }
-        let returned = self.failover.take_returned().into_iter();
-        let own =
-            Vec::from_iter(returned.filter_map(|piece| open(OF_NOTES, &self.own_key.open(&[], &piece)?)));
+        let (mut own, mut has_unreadable) = (Vec::new(), false);
+        for piece in self.failover.take_returned() {
+            match self.own_key.open(&[], &piece) {
+                Some(note) => own.extend(open(OF_NOTES, &note)),
+                None if !self.orders.doubted.is_empty() && self.orders.unreadable.len() < UNREADABLE_MAX => {
+                    has_unreadable |= self.orders.unreadable.insert(piece)
+                }
+                None => {}
+            }
+        }
+        if has_unreadable {
+            self.deposit();
+        }
         if !own.is_empty() {
             self.merge_books(self.number, own, now, out);
         }

@@ -116,8 +116,13 @@ impl DeviceVisits {
         }
         let is_met = self.has_met_goal() || (has_lapsed && self.goal() == Goal::Release);
         self.progress = if is_met { Progress::Met } else { Progress::Unmet };
+        // While it owes an order, the wait for its answer counts as the pause.
+        let paused_from = match self.stage {
+            Stage::Asking { since, change: None } if self.restrained.is_cap_owed() => since,
+            _ => turn.now,
+        };
         (self.stage, self.blocked_since) =
-            (Stage::Retrying { at: turn.now + DeviceTiming::RETRY_AFTER }, None);
+            (Stage::Retrying { at: paused_from + DeviceTiming::RETRY_AFTER }, None);
         let state = if has_lapsed { DeviceState::Lapsed } else { DeviceState::Unconfirmed };
         self.report(state, Some(problem), turn);
     }

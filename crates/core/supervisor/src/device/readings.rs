@@ -10,6 +10,7 @@ impl DeviceVisits {
         change: Option<Change>,
         turn: &mut Turn,
     ) {
+        let is_unexplained = self.keeps_unexplained_cap(reading);
         self.note_found(reading);
         let (contents, is_driven) = (reading.contents, self.found.is_driven);
         if let Some(change) = change {
@@ -93,6 +94,9 @@ impl DeviceVisits {
             // A reading from before an order is no evidence for it, and a successor may change the terms.
             self.stage = Stage::Resting { until: turn.now };
             return;
+        }
+        if is_unexplained {
+            return self.fail_at(None, unexplained::UNEXPLAINED.into(), asked, turn);
         }
         let for_orders = self.write_for_orders(reading, asked, change, turn);
         match for_orders.or_else(|| self.write_for_goal(reading, change, turn)) {

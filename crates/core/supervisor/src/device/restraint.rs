@@ -36,6 +36,10 @@ impl Restrained {
         self.wanted?.cap()
     }
 
+    pub fn is_cap_owed(&self) -> bool {
+        self.wanted.is_some_and(Restraint::has_bound) && !self.is_read_back
+    }
+
     pub fn hands_back(&self) -> bool {
         self.wanted == Some(Restraint::HandBack)
     }

@@ -7,10 +7,12 @@
 //! | `keys.json` | the keys of its own links (secret) |
 //! | `host-keys.json` | the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for its HTTP API (secret) |
+//! | `deposit-keys.json` | the key of the orders that other hosts keep for it (secret) |
 //!
 //! A running node reads it again on SIGHUP.
 
 mod config;
+mod deposit_key;
 mod devices;
 mod earlier;
 mod endpoint;
@@ -35,7 +37,7 @@ pub use zones::{ZonedHost, describe_zone_losses, enclosing_zones};
 use crate::StoreOwner;
 use crate::mqtt::{self, Broker};
 use anyhow::Result;
-use feederwide_controller::{Address, ClockId, LinkKeys};
+use feederwide_controller::{Address, ClockId, Key, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
 use feederwide_model::{BusId, Device, DeviceTiming, HostId, Site};
 use serde::Deserialize;
@@ -54,6 +56,7 @@ pub const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
 const HOST_KEYS_FILE: &str = "host-keys.json";
 const TOKEN_FILE: &str = "token";
+const DEPOSIT_KEY_FILE: &str = "deposit-keys.json";
 const TOKEN_CHARS_MIN: usize = 16;
 
 /// Everything that one node is given.
@@ -69,6 +72,8 @@ pub struct Bundle {
     pub keys: Keys,
     /// The bearer credential of [`Role::Owner`](crate::Role::Owner).
     pub token: String,
+    /// What seals its deposit with other hosts, unless that still follows from its token.
+    pub deposit_key: Option<Key>,
 }
 
 /// Shared keys, by own bus and then by neighbour, or likewise for hosts.
@@ -140,6 +145,7 @@ impl Bundle {
             part: Part::read(dir)?,
             keys: Keys::read(dir)?,
             token: Self::read_token(dir)?,
+            deposit_key: deposit_key::read(dir)?,
         };
         bundle.check()?;
         Ok(bundle)
@@ -186,6 +192,7 @@ impl Bundle {
         files::write_config(&self.dir.join(CONFIG_FILE), &self.config)?;
         self.part.write(&self.dir)?;
         files::write_text(&self.dir.join(TOKEN_FILE), &format!("{}\n", self.token), files::SECRET)?;
+        deposit_key::write(&self.dir, self.deposit_keys().current)?;
         self.keys.write(&self.dir)
     }
 
@@ -309,10 +316,7 @@ impl Bundle {
             former_sites,
             former_links,
             failover,
-            own_key: feederwide_controller::Key(blake3::derive_key(
-                "feederwide 1 deposit",
-                self.token.as_bytes(),
-            )),
+            own_key: self.deposit_keys(),
         })
     }
 
@@ -355,6 +359,6 @@ impl Bundle {
             links.listen = '127.0.0.1:0'
             devices.driver = 'advisory'";
         let config = toml::from_str(settings).unwrap();
-        Self { dir: ".".into(), config, part, keys: Keys::default(), token: String::new() }
+        Self { dir: ".".into(), config, part, keys: Keys::default(), token: String::new(), deposit_key: None }
     }
 }

@@ -1,7 +1,8 @@
 //! A bundle on its way to a host that already has one, and its installation there.
 
 use super::{
-    Bundle, BundleError, CONFIG_FILE, HOST_KEYS_FILE, KEYS_FILE, Part, SITES_FILE, TOKEN_FILE, files,
+    Bundle, BundleError, CONFIG_FILE, DEPOSIT_KEY_FILE, HOST_KEYS_FILE, KEYS_FILE, Part, SITES_FILE,
+    TOKEN_FILE, files,
 };
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
-const FILES: [&str; 5] = [HOST_KEYS_FILE, KEYS_FILE, TOKEN_FILE, SITES_FILE, CONFIG_FILE];
+const FILES: [&str; 6] = [DEPOSIT_KEY_FILE, HOST_KEYS_FILE, KEYS_FILE, TOKEN_FILE, SITES_FILE, CONFIG_FILE];
 
 /// The text of each file of a bundle. It holds secret keys.
 #[derive(Serialize, Deserialize)]
@@ -25,9 +26,10 @@ pub struct Staged<'a> {
 }
 
 impl Parcel {
-    /// Of the bundle in `dir`. One of an earlier release may lack the hosts' keys.
+    /// Of the bundle in `dir`. One of an earlier release may lack the hosts' keys, and its deposit's.
     pub fn of(dir: &Path) -> Result<Self> {
-        let names = FILES.into_iter().filter(|&name| name != HOST_KEYS_FILE || dir.join(name).exists());
+        let is_needed = |name| ![HOST_KEYS_FILE, DEPOSIT_KEY_FILE].contains(&name);
+        let names = FILES.into_iter().filter(|&name| is_needed(name) || dir.join(name).exists());
         names
             .map(|name| Ok((name.to_owned(), files::read_text(&dir.join(name))?)))
             .collect::<Result<_>>()

@@ -17,23 +17,24 @@ const FILE: &str = "former-orders.json";
 
 type Orders = Vec<(u64, StandingOrder)>;
 
-/// Those of a former fleet's store in `dir`, or those that an earlier start has not come to save.
-pub(super) fn rescue(bundle: &Bundle, dir: &Path) -> Result<Orders> {
+/// Those of any former fleet's store in `dir`, or those that an earlier start has not come to save.
+pub(super) fn rescue(bundle: &Bundle, dir: &Path) -> Result<Option<Orders>> {
     let (path, sealing) = (dir.join(FILE), Records::of_bus(BusId(0)));
     let orders = of_former_store(bundle, dir)?;
-    if !orders.is_empty() {
-        files::write_json(&path, &sealing.seal(Slot::Orders, &orders), files::SECRET)?;
+    if let Some(orders) = orders.as_ref().filter(|orders| !orders.is_empty()) {
+        files::write_json(&path, &sealing.seal(Slot::Orders, orders), files::SECRET)?;
     } else if path.exists() {
         let record: Vec<u8> = files::read_json(&path)?;
         let remedy = "is damaged. Delete it, start the node, and run `feederwide order status`";
-        return sealing.open(Slot::Orders, &record).with_context(|| format!("{} {remedy}", path.display()));
+        let orders = sealing.open(Slot::Orders, &record);
+        return orders.with_context(|| format!("{} {remedy}", path.display())).map(Some);
     }
     Ok(orders)
 }
 
 /// A new import may have renumbered the devices, so an order follows a serial number where both fleets know it.
-fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Orders> {
-    let Some(saved) = read_foreign_store(dir, bundle.part.fleet) else { return Ok(Vec::new()) };
+fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Option<Orders>> {
+    let Some(saved) = read_foreign_store(dir, bundle.part.fleet) else { return Ok(None) };
     let serials = bundle.host_config(None)?.buses.into_iter().flat_map(|bus| bus.serials);
     let (numbers, devices) =
         (BTreeMap::from_iter(serials.map(|(id, serial)| (serial, id))), newest_in(&saved));
@@ -42,12 +43,14 @@ fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Orders> {
     let books = saved.iter().filter_map(|(&bus, records)| {
         Some((bus, &records.iter().find(|(slot, _)| *slot == Slot::Orders)?.1[..]))
     });
-    Ok(saved_orders(books, renumbered))
+    Ok(Some(saved_orders(books, renumbered)))
 }
 
 impl Engine {
     /// Before the host's first step.
-    pub(super) fn take_former_orders(&mut self, orders: Orders, dir: &Path) {
+    pub(super) fn take_former_orders(&mut self, orders: Option<Orders>, dir: &Path) {
+        let Some(orders) = orders else { return };
+        self.host.on_all_orders_given();
         if orders.is_empty() {
             return;
         }

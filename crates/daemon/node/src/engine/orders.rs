@@ -15,8 +15,13 @@ impl Handle {
     pub async fn take_orders(&self, Orders { request, mut orders }: Orders) -> OrderReport {
         // Those that end make room for the others.
         orders.sort_by_key(|order| !order.is_lifted);
-        let take =
-            move |engine: &mut Engine| (engine.take_orders(&orders), engine.store.all_synced(), orders);
+        let take = move |engine: &mut Engine| {
+            let error = engine.take_orders(&orders);
+            if request != 0 && error.is_none() {
+                engine.host.on_all_orders_given();
+            }
+            (error, engine.store.all_synced(), orders)
+        };
         let (mut error, saved, orders) = self.ask(take).await;
         if tokio::time::timeout(SAVING_TIME, saved).await.is_err() {
             error.get_or_insert("the orders are in force, but the disk has not saved them yet".to_owned());
@@ -63,12 +68,12 @@ impl Engine {
             orders.iter().filter(|order| !order.is_lifted).map(|order| (order.number, order)),
         );
         let kept = self.host.kept_orders().into_iter().map(|(number, kept)| {
-            let feederwide_host::KeptOrder { is_expired, mut subtree, mut devices } = kept;
+            let feederwide_host::KeptOrder { is_expired, mut subtree, mut devices, is_fleet_wide } = kept;
             if let Some(sent) = sent.get(&number) {
                 sent.buses.iter().flatten().for_each(|bus| _ = subtree.remove(bus));
                 sent.devices.iter().flatten().for_each(|device| _ = devices.remove(device));
             }
-            KeptOrder { number, is_expired, subtree, devices }
+            KeptOrder { number, is_expired, subtree, devices, is_fleet_wide }
         });
         OrderReport {
             devices: self.host.ordered_devices(clock::now()).into_iter().map(Into::into).collect(),

@@ -78,7 +78,7 @@ paths:
               required: [orders]
               additionalProperties: false
               properties:
-                request: { type: integer, description: "Any number, which the answer repeats." }
+                request: { type: integer, description: "Any number, which the answer repeats. One other than 0 also says that no order in force is missing." }
                 orders: { type: array, items: { $ref: "#/components/schemas/Order" } }
       responses:
         "200":
@@ -311,6 +311,7 @@ components:
               is_expired: { type: boolean }
               subtree: { type: array, items: { type: integer }, description: "If it is for a subtree, the buses that it covers and that the request has not listed. Send them to the nodes that those feed." }
               devices: { type: array, items: { type: integer }, description: The devices that it names and that the request has not listed. }
+              is_fleet_wide: { type: boolean, description: Whether it names neither buses nor devices. }
         lifted: { type: array, items: { type: integer }, description: Those of the request's standing orders that the node knows to be lifted. }
         trees: { type: array, items: { type: integer }, description: "The fingerprints of the trees that it runs buses of, as far as it knows them." }
         layout: { type: string, description: "A digest of its buses' parents and devices, by which the order command checks its case." }

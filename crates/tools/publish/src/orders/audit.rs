@@ -44,6 +44,8 @@ pub enum Finding {
     Unheld(u64),
     /// This order is in force by the book, and a host or the broker has its lifting.
     LiftedElsewhere(u64),
+    /// This host lacks an order that the book lacks too, and that others show to be for it.
+    Lacking(usize, u64),
 }
 
 impl Audit {
@@ -74,7 +76,32 @@ impl Audit {
         audit.findings.extend(lifted.map(|order| Finding::LiftedElsewhere(order.number)));
         audit.check_hosts(standing, &wanted, &ended.iter().map(|order| order.number).collect());
         audit.check_devices(standing, &wanted, is_meant);
+        audit.check_foreign(standing, is_meant);
         audit
+    }
+
+    /// Those that the book lacks are not passed on, since they rest on one host's word.
+    fn check_foreign(&mut self, standing: &Standing, is_meant: impl Fn(&u64) -> bool) {
+        let known = BTreeSet::from_iter(standing.orders.iter().map(|order| order.number));
+        let kept = standing.reports().flat_map(|(_, report)| &report.kept);
+        let foreign = kept.filter(|it| !it.is_expired && is_meant(&it.number) && !known.contains(&it.number));
+        let mut parts = Vec::from_iter(foreign);
+        parts.dedup();
+        for (host, report) in standing.reports() {
+            let in_force = report.in_force();
+            for part in parts.iter().filter(|part| !in_force.contains(&part.number)) {
+                let order = Order {
+                    buses: (!part.subtree.is_empty()).then(|| part.subtree.clone()),
+                    is_subtree: !part.subtree.is_empty(),
+                    devices: (!part.devices.is_empty()).then(|| part.devices.clone()),
+                    ..Order::default()
+                };
+                let is_scope_known = part.is_fleet_wide || order.is_subtree || order.devices.is_some();
+                if is_scope_known && standing.needs(host, &order) {
+                    self.findings.insert(Finding::Lacking(host, part.number));
+                }
+            }
+        }
     }
 
     fn check_hosts(&mut self, standing: &Standing, wanted: &[&Order], ended: &BTreeSet<u64>) {
@@ -153,7 +180,9 @@ impl Audit {
     pub fn awaited(&self, standing: &Standing) -> Vec<usize> {
         use Finding::*;
         let at_fault = self.findings.iter().filter_map(|finding| match *finding {
-            Silent(host) | Unconfirmed(host) | OtherNetwork(host) | Outlived(host, _) => Some(host),
+            Silent(host) | Unconfirmed(host) | OtherNetwork(host) | Outlived(host, _) | Lacking(host, _) => {
+                Some(host)
+            }
             Missed(_) | Unheld(_) | LiftedElsewhere(_) => None,
         });
         let has_open_device = |&host: &usize| {

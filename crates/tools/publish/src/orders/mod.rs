@@ -5,6 +5,7 @@
 mod audit;
 mod book;
 mod courier;
+mod escort;
 mod standing;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
 //! No host loses an order or a lifting, and none takes a false one. Every check reads the devices' own registers.
 
-use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, give, is_within, order, watch};
+use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, give, is_within, order, sunny_chain, watch};
 use super::switching::switched_out;
 use super::*;
 use feederwide_host::{Demand, Scope, StandingOrder};
@@ -168,9 +168,68 @@ fn drawn_orders_liftings_and_disks_leave_exactly_the_standing_orders() {
     }
 }
 
+/// Its devices have real registers, in which a cap outlasts their timers.
+fn keeping_caps(is_solar: bool, homes: &[usize]) -> Fleet {
+    let case = if is_solar { sunny_chain() } else { chains(&[5]) };
+    let mut fleet = Fleet::with_request_time(case, homes, false, Duration::from_millis(5));
+    fleet.run_session(1);
+    fleet
+}
+
+fn is_capped(fleet: &mut Fleet) -> bool {
+    fleet.rig.bound_mw(DeviceId(2)).is_some_and(|mw| mw.abs() <= 0.001 + 1e-9)
+}
+
+#[test]
+fn a_host_that_cannot_get_its_orders_back_loosens_no_cap_until_it_is_told() {
+    for case in 0..16 {
+        let [is_alone, is_empty, is_lifted, is_solar] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let (homes, home) = if is_alone { ([0; 5], 0) } else { ([0, 1, 2, 3, 4], 2) };
+        let mut fleet = keeping_caps(is_solar, &homes);
+        let disk = if is_empty { Default::default() } else { fleet.rig.disk(home) };
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        fleet.kill(home);
+        fleet.rig.replace_disk(home, disk);
+        fleet.machines[home].config.own_key = feederwide_controller::Key([1; 32]).into();
+        for second in 0..210 {
+            match second {
+                0 | 70 => fleet.start(home),
+                140 => fleet.publish(2, fleet.wall()),
+                _ => {}
+            }
+            fleet.run_for(1);
+            assert!(is_capped(&mut fleet), "case {case}, after {second} s");
+        }
+        assert_eq!(fleet.held([0, 1, 3, 4]), [Some(2)], "case {case}");
+
+        cap(&mut fleet, 1, &[2], 1.0, if is_lifted { LIFTED } else { FOR_GOOD });
+        fleet.rig.give_all_orders(home);
+        fleet.run_for(10);
+        fleet.run_session(3);
+        assert_eq!(fleet.held(0..5), [Some(3)], "case {case}");
+        assert_eq!(is_capped(&mut fleet), !is_lifted, "case {case}");
+    }
+}
+
+#[test]
+fn a_host_that_is_alone_takes_out_a_cap_that_has_expired_while_it_was_down() {
+    for is_solar in [false, true] {
+        let mut fleet = keeping_caps(is_solar, &[0; 5]);
+        let until = UnixTime::from_micros(fleet.wall().as_micros() + 20_000_000);
+        cap(&mut fleet, 1, &[2], 1.0, until);
+        fleet.run_for(10);
+        fleet.kill(0);
+        fleet.run_for(60);
+        fleet.start(0);
+        fleet.run_for(60);
+        assert!(!is_capped(&mut fleet), "solar: {is_solar}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the cap is lost")]
-fn known_issue_a_host_without_any_neighbour_loses_its_orders_with_its_disk() {
+fn known_issue_a_host_without_any_neighbour_loses_a_cap_that_its_device_does_not_keep() {
     let mut fleet = Fleet::new(chains(&[5]), &[0; 5], false);
     cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
     fleet.run_for(3);
@@ -204,19 +263,4 @@ fn a_lifting_leaves_the_owners_setpoints_of_other_devices_alone() {
         drivers.iter().for_each(|&machine| fleet.rig.order(machine, number, &below));
         watch(&mut fleet, 8, &others, 1.0, &format!("after order {number} until {until:?}"));
     }
-}
-
-#[test]
-#[should_panic(expected = "the cap is lost")]
-fn known_issue_a_host_without_standbys_loses_its_orders_with_its_disk_and_its_token() {
-    let mut fleet = five_hosts(false);
-    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
-    fleet.run_for(3);
-    fleet.kill(2);
-    fleet.wipe(2);
-    fleet.machines[2].config.own_key = feederwide_controller::Key([1; 32]);
-    fleet.start(2);
-    fleet.run_for(120);
-    fleet.run_session(2);
-    assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
 }

@@ -260,7 +260,7 @@ fn a_device_that_is_added_is_under_an_order_that_its_host_has_only_from_its_stan
 }
 
 /// Five inverters with 40 kW of sun, and fallback caps of 10 kW.
-fn sunny_chain() -> Case {
+pub(super) fn sunny_chain() -> Case {
     let case = chains(&[5])
         .with_each_bus(|spec| spec.devices.iter_mut().for_each(|device| device.kind = DeviceKind::Solar));
     let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
