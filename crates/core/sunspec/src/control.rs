@@ -189,10 +189,7 @@ impl Control {
     /// Sees that a control with a cap, and with no setpoint in force, holds that cap and would revert to it.
     /// One without is switched off if it rests at a former one.
     pub async fn keep_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let Some(cap) = self.cap else {
-            let is_left = self.rests_at_former_cap(writer.device).await?;
-            return if is_left { self.release(writer).await } else { Ok(()) };
-        };
+        let Some(cap) = self.cap else { return self.drop_former_cap(writer).await };
         if self.rests_at_other_cap(writer.device).await? {
             self.move_cap(writer).await?;
         }
@@ -200,6 +197,11 @@ impl Control {
             writer.ensure(register, value).await?;
         }
         Ok(())
+    }
+
+    /// Switches it off if it rests at a former cap. Otherwise the next value would take effect at once, under no timer.
+    pub async fn drop_former_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        if self.rests_at_former_cap(writer.device).await? { self.release(writer).await } else { Ok(()) }
     }
 
     /// Whether it stands at the value to which it would revert, and is to keep another cap than that.

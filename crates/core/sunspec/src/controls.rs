@@ -105,8 +105,9 @@ impl Controls {
             timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             lacks_curve = !keeps_fallback;
-            // One that is set up holds a session's curve, and reverts to the fallback.
-            keeps_other_curve = found.is_in_force && !found.is_set_up;
+            // One that is set up holds a session's curve, and reverts to the fallback. So does a bridge.
+            keeps_other_curve =
+                found.is_in_force && !found.is_set_up && !volt_var.is_on_passing_bridge(device).await?;
             has_reactive = found.is_in_force && found.is_set_up;
             curve = Some(found.value);
         }
@@ -217,10 +218,11 @@ impl Controls {
                 Ok(())
             }
             Change::Hold(_, setpoint, shed_mw) => {
-                if self.real.rests_at_other_cap(writer.device).await?
-                    && !self.has_reactive(writer.device).await?
-                {
-                    self.real.move_cap(writer).await?;
+                if !self.has_reactive(writer.device).await? {
+                    if self.real.rests_at_other_cap(writer.device).await? {
+                        self.real.move_cap(writer).await?;
+                    }
+                    self.real.drop_former_cap(writer).await?;
                 }
                 let real_counts = self.clear_way(writer, setpoint, shed_mw).await?;
                 writer.confirm_lease().await?;

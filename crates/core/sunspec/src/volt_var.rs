@@ -87,8 +87,7 @@ impl VoltVar {
         };
         let is_enabled = device.read(self.enable_switch()).await? != DISABLED;
         let is_at_fallback = device.holds(&self.fallback_in(ACTIVE)).await?;
-        let reverts =
-            device.holds(&[self.reversion()]).await? && device.holds(&self.fallback_in(FALLBACK)).await?;
+        let reverts = self.reverts_to_fallback(device).await?;
         let found = Found {
             has_former_cap: false,
             is_on: is_enabled,
@@ -101,6 +100,17 @@ impl VoltVar {
                     || device.holds(&self.settings(ACTIVE, FORMER_RESPONSE_S)).await?),
         };
         Ok((found, is_enabled && reverts && is_at_fallback))
+    }
+
+    async fn reverts_to_fallback(&self, device: &mut Connection) -> Result<bool, Fault> {
+        Ok(device.holds(&[self.reversion()]).await? && device.holds(&self.fallback_in(FALLBACK)).await?)
+    }
+
+    /// Whether it has the curve of a bridge, which its timer will replace by the fallback.
+    pub async fn is_on_passing_bridge(&self, device: &mut Connection) -> Result<bool, Fault> {
+        Ok(self.bridged_q(device).await?.is_some()
+            && device.read(self.timer).await? > 0
+            && self.reverts_to_fallback(device).await?)
     }
 
     /// The registers in which a successor's work shows.

@@ -139,3 +139,14 @@ fn known_issue_a_battery_drops_its_real_power_in_a_changeover() {
     assert_eq!(output(&rig.served().words)[1], 2000);
     assert_eq!(output(&rig.served().words)[0], 5000, "nothing holds its real power");
 }
+
+/// Sessions would keep room for any reactive power for as long as it is silent.
+#[test]
+fn a_device_that_is_lost_on_a_bridge_is_not_taken_to_keep_that_curve() {
+    let rig = Rig::new();
+    let mut unit = holding(&rig, CURVED, [8000, -2000]);
+    let reading = unit.visit(between(CURVED, [8000, -2000], [5000, -3000]));
+    assert!(reading.bridge.is_some() && !reading.resolution.keeps_other_curve);
+    rig.put(VOLT_VAR, Model705::RVRT_CRV, 2);
+    assert!(unit.read().unwrap().resolution.keeps_other_curve);
+}

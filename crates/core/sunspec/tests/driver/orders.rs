@@ -289,3 +289,28 @@ fn known_issue_parking_that_no_order_explains_is_kept_as_a_setpoint() {
     Bench::starting_at(&rig, device).run(120.0);
     assert_eq!(bound_w(&rig.served().words), None, "it stays at the lifted cap");
 }
+
+/// Its switch is on, and its timer has run out. A host that died after writing the value would leave that in force for good.
+#[test]
+fn a_device_that_rests_at_a_lifted_cap_gets_no_real_power_before_its_timer_starts() {
+    use Model704 as M;
+    let set = [at(CONTROLS, M::W_SET_ENA), at(CONTROLS, M::W_SET_ENA_RVRT), at(CONTROLS, M::W_SET)];
+    let limit = [
+        at(CONTROLS, M::W_MAX_LIM_PCT_ENA),
+        at(CONTROLS, M::W_MAX_LIM_PCT_ENA_RVRT),
+        at(CONTROLS, M::W_MAX_LIM_PCT),
+    ];
+    for (device, has_w_set, [switch, reverted_switch, value]) in
+        [(BATTERY, true, set), (DEVICE, false, limit)]
+    {
+        let rig = make(has_w_set);
+        rig.put(CONTROLS, M::W_SET_RVRT_TMS, 30);
+        rig.put(CONTROLS, M::W_MAX_LIM_PCT_RVRT_TMS, 30);
+        for address in [switch, reverted_switch] {
+            rig.served().words[address] = 1;
+        }
+        assert!(rig.unit(device).visit(hold()).contents.is_whole);
+        let first = rig.served().history.iter().find(|words| words[value] != 0).cloned().unwrap();
+        assert_eq!(first[switch], 0, "{device:?}");
+    }
+}
