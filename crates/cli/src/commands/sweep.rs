@@ -70,7 +70,7 @@ pub struct Args {
     caps: bool,
     /// Take the revert timers from some of its devices, or from all.
     // Covers `ControlMode::Untimed`. Off so that seeds draw what they always have. See journal/devices-without-timers.md.
-    #[arg(long, conflicts_with = "case")]
+    #[arg(long, conflicts_with_all = ["case", "poll_s"])]
     untimed: bool,
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
@@ -196,8 +196,9 @@ impl Args {
         if (args.device_request_ms, args.poll_s) == (0, None) {
             let drivers = [(0, None), (20, None), (20, None), (0, Some(5))];
             (args.device_request_ms, args.poll_s) = *drivers.choose(&mut random).expect("there are some");
+            args.poll_s.take_if(|_| args.untimed);
         }
-        // Most seeds fail with untimed clients, which would hide all else. See docs/known-issues.md.
+        // A register refuses a client that is untimed.
         args.untimed |= is_untimed && args.poll_s.is_none();
         args
     }

@@ -28,6 +28,10 @@ const IDLE_SHARE: f64 = 0.01;
 
 const OLD_SETTINGS: &str = "its DERSettings are from an old disk. A restart of the client sends them again";
 
+/// No host can read what a client holds, or cancel a former host's control. So all rests on the end of each control.
+const UNTIMED: &str =
+    "its `control` is `untimed`, but a client must end each control on time. Make it `fixed`";
+
 /// What a node's settings say of one device.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setup {
@@ -292,6 +296,11 @@ impl EndDevice {
         }
     }
 
+    /// How long a control lasts under the present claim.
+    fn lasts(&self) -> Duration {
+        if self.holder.0 == 0 { self.former_revert } else { Duration::from_secs(self.holder.0.into()) }
+    }
+
     fn write(&mut self, change: Change, dialect: Dialect, fallback_mw: f64, now: Now) -> Result<(), Cause> {
         if let Handover::Refused { change: refused, why } = &self.handover
             && *refused == change
@@ -302,7 +311,8 @@ impl EndDevice {
             }
             return Err(cause);
         }
-        let (wanted, end_s) = (self.schedule.wanted(now), seconds(now) + i64::from(self.holder.0));
+        let (wanted, end_s) =
+            (self.schedule.wanted(now), seconds(now) + self.lasts().as_secs().cast_signed());
         match change {
             _ if self.schedule.is_full(now.instant) => {
                 self.schedule.withdraw(now);
@@ -386,11 +396,7 @@ impl EndDevice {
         let Power { p, q } = followed.map(|offer| offer.power).unwrap_or_default();
         let contents = Contents {
             holder: *holder,
-            lasts: Some(if holder.0 == 0 {
-                self.former_revert
-            } else {
-                Duration::from_secs(holder.0.into())
-            }),
+            lasts: Some(self.lasts()),
             values: Values { p, curve: dialect.reactive.map(|_| Curve::flat(q)) },
             is_in_force: schedule.may_hold(now),
             is_whole: followed.is_some(),
@@ -409,7 +415,10 @@ impl EndDevice {
             cap_mw.filter(|&mw| !is_doubted || mw == 0.0 || matches!(dialect.real, Scale::Absolute(_)));
         Reading {
             contents,
-            doubt: is_doubted.then(|| OLD_SETTINGS.into()),
+            doubt: (!self.setup.device.has_timer())
+                .then_some(UNTIMED)
+                .or(is_doubted.then_some(OLD_SETTINGS))
+                .map(String::from),
             resolution: dialect.resolution(),
             lacks_fallback: lacks_cap,
             lacks_cap,

@@ -125,3 +125,19 @@ fn a_subscriber_s_first_list_after_a_restart_has_its_setpoint() {
     });
     assert!(all(&first.unwrap().body, "value").contains(&"5000"));
 }
+
+#[test]
+fn a_client_that_is_entered_as_untimed_is_left_out_with_a_reason_and_keeps_to_a_cap() {
+    let Rig { mut setup, memo, now, .. } = Rig::settled();
+    setup.device.control = feederwide_model::ControlMode::Untimed;
+    let mut rig = Rig::start(setup, memo, now);
+    rig.obey();
+    assert_eq!(rig.facts.condition, DeviceCondition::OutOfReach);
+    assert!(rig.problem().contains("untimed"), "{}", rig.problem());
+    rig.restrain(cap(0.002));
+    rig.obey();
+    assert_eq!(
+        (rig.default_w(), rig.status().order.unwrap().compliance),
+        (Some(2000), Compliance::Unmeasured)
+    );
+}

@@ -29,23 +29,35 @@ pub(super) struct Described {
     pub kind: Option<String>,
     pub s_max_kva: Option<f64>,
     pub is_stepper: bool,
+    pub is_untimed: bool,
 }
 
 /// All of a case's devices, and the steppers that have supply.
 pub(super) fn equipment_of(case: &Case) -> BTreeMap<DeviceId, Described> {
-    let switched_out = |(&id, &bus)| (id, Described { bus, kind: None, s_max_kva: None, is_stepper: false });
+    let switched_out = |(&id, &bus)| {
+        (id, Described { bus, kind: None, s_max_kva: None, is_stepper: false, is_untimed: false })
+    };
     let mut all = BTreeMap::from_iter(case.unsupplied_devices().iter().map(switched_out));
     for site in case.sites() {
         for device in &site.devices {
             let (kind, s_max_kva) = (<&str>::from(device.kind).to_owned(), device.s_max_mva * KW_PER_MW);
             all.insert(
                 device.id,
-                Described { bus: site.bus, kind: Some(kind), s_max_kva: Some(s_max_kva), is_stepper: false },
+                Described {
+                    bus: site.bus,
+                    kind: Some(kind),
+                    s_max_kva: Some(s_max_kva),
+                    is_stepper: false,
+                    is_untimed: !device.has_timer(),
+                },
             );
         }
         for stepper in site.steppers() {
             let kind = Some(stepper.kind.to_string());
-            all.insert(stepper.id, Described { bus: site.bus, kind, s_max_kva: None, is_stepper: true });
+            all.insert(
+                stepper.id,
+                Described { bus: site.bus, kind, s_max_kva: None, is_stepper: true, is_untimed: false },
+            );
         }
     }
     all
@@ -209,6 +221,12 @@ impl<'a> Cells<'a> {
 
     fn equipment(&self, device: DeviceId, described: &Described) -> Result<Entry, InputError> {
         if !described.is_stepper && self.driver()? == UnitDriver::Csip {
+            if described.is_untimed {
+                let why = "A client must end each control on time, so give it the `control` `fixed`";
+                return Err(self
+                    .get("driver")
+                    .error(format!("but the case has device {device} as `untimed`. {why}")));
+            }
             return self.client(device).map(Entry::Device);
         }
         let (address, unit) = self.place()?;

@@ -605,3 +605,17 @@ fn a_backup_from_before_a_host_has_joined_is_not_changed() {
     let inquiry = Inquiry { known_hosts: [5, 6].map(HostId).into(), ..Inquiry::default() };
     assert_refused(fleet.change_after(inquiry), "which may run bus 6");
 }
+
+#[test]
+fn a_client_of_ieee_2030_5_cannot_be_untimed() {
+    let fleet = Fleet::unprovisioned();
+    let row = format!("1,1,csip,{},0.0.0.0:8443,", "A".repeat(40));
+    fleet.write(REGISTER_FILE, &format!("device,bus,driver,serial,address,unit\n{row}\n"));
+    let read = |control: &str| {
+        let header = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,control";
+        fleet.write("case/devices.csv", &format!("{header}\n1,1,solar,10,,0,1,1,{control}\n"));
+        fleet.register(&fleet.case()).map(drop).map_err(|error| format!("{error:#}"))
+    };
+    assert_eq!(read("fixed"), Ok(()));
+    assert!(read("untimed").unwrap_err().contains("has device 1 as `untimed`"));
+}
