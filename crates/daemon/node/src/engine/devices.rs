@@ -130,6 +130,11 @@ impl Devices {
         self.running.insert(group, self.driver.as_deref().map(|driver| Running::new(driver, sites)));
     }
 
+    /// A shard's lease has ended. Its drivers may yet hold over, but no client of IEEE 2030.5 is served then.
+    pub fn dismiss_clients(&self, home: HostId) {
+        self.clients.dismiss(|device| self.group_of.get(&device) == Some(&Group::Shard(home)));
+    }
+
     /// Leaves the devices as they are.
     pub fn stop(&mut self, home: HostId) {
         self.running.remove(&Group::Shard(home));

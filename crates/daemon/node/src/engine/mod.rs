@@ -209,6 +209,7 @@ impl Engine {
             }
             Output::Stopped(home) => {
                 tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
+                self.devices.dismiss_clients(home);
                 self.note_lease(home, false);
             }
             Output::LeftDevices(home) => self.devices.stop(home),

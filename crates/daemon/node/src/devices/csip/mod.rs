@@ -54,9 +54,18 @@ type Unsaved = (Shared, oneshot::Sender<()>);
 struct Serving {
     server: Shared,
     ports: Arc<Ports>,
+    dismissed: Notify,
 }
 
 impl Clients {
+    /// Stops serving those whose lease `has_ended`. A machine that has woken with stopped clocks takes its controls for current.
+    pub(crate) fn dismiss(&self, has_ended: impl Fn(DeviceId) -> bool) {
+        let all = Vec::from_iter(lock(&self.served).values().filter_map(Weak::upgrade));
+        for serving in all.iter().filter(|serving| has_ended(lock(&serving.server).device.id())) {
+            serving.dismissed.notify_one();
+        }
+    }
+
     fn serving(&self, lfdi: Lfdi) -> Option<Arc<Serving>> {
         lock(&self.served).get(&lfdi)?.upgrade()
     }
@@ -151,14 +160,20 @@ impl Visits {
             let _ = self.keep_open(&server).await;
         }
         loop {
-            match timeout(UNVISITED, requests.recv()).await {
-                Ok(Some((request, extension))) => {
+            tokio::select! {
+                biased;
+                asked = requests.recv() => {
+                    let Some((request, extension)) = asked else { return };
                     answers.send(self.setup.device.id, self.answer(request, extension).await)
                 }
-                Ok(None) => return,
-                Err(_) => self.open = None,
+                () = self.end_of_service() => self.open = None,
             }
         }
+    }
+
+    async fn end_of_service(&self) {
+        let Some(open) = &self.open else { return std::future::pending().await };
+        let _ = timeout(UNVISITED, open.serving.dismissed.notified()).await;
     }
 
     async fn answer(&mut self, mut request: Request, extension: Extension) -> Answer {
@@ -207,7 +222,7 @@ impl Visits {
             let (port, ports) = (self.ports.open(self.unit.address)?, self.ports.clone());
             let (visited, mut notifier) = (Arc::<Notify>::default(), JoinSet::new());
             notifier.spawn(notify(server.clone(), self.lfdi, ports.clone(), visited.clone()));
-            let serving = Arc::new(Serving { server: server.clone(), ports });
+            let serving = Arc::new(Serving { server: server.clone(), ports, dismissed: Notify::new() });
             self.open = Some(Open { serving, visited, _port: port, _notifier: notifier });
         }
         self.open.iter().for_each(|open| self.clients.offer(self.lfdi, &open.serving));
@@ -228,5 +243,30 @@ async fn notify(server: Shared, lfdi: Lfdi, ports: Arc<Ports>, visited: Arc<Noti
             Err(_) => Err("no answer in time".into()),
         };
         lock(&server).note_notified(&notification, outcome, clock::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UnitDriver;
+    use feederwide_model::DeviceKind;
+    use tokio::task::yield_now;
+
+    #[tokio::test]
+    async fn a_client_is_no_longer_served_once_the_lease_has_ended() {
+        let (clients, lfdi, id) = (Clients::default(), Lfdi::default(), DeviceId(4));
+        let csip = Csip::new(Identity::self_signed(), &clients, DeviceTiming::default(), UNVISITED);
+        let (address, serial) = (([127, 0, 0, 1], 0).into(), Some(lfdi.to_string()));
+        let unit = SunSpecUnit { device: id, driver: UnitDriver::Csip, address, unit: None, serial };
+        let ((requests, asked), (answers, mut news)) = (mpsc::channel(1), mpsc::unbounded_channel());
+        tokio::spawn(csip.device(Device::new(id, DeviceKind::Solar, 0.01), &unit, asked, Answers(answers)));
+        for (ended, is_served) in [(DeviceId(5), true), (id, false), (DeviceId(5), true)] {
+            requests.send((Request::Read, Extension::default())).await.unwrap();
+            news.recv().await.unwrap();
+            clients.dismiss(|device| device == ended);
+            yield_now().await;
+            assert_eq!(clients.get(lfdi).is_some(), is_served);
+        }
     }
 }

@@ -183,6 +183,15 @@ impl ServerCertVerifier for Client {
 mod tests {
     use super::*;
 
+    impl Identity {
+        pub(crate) fn self_signed() -> Self {
+            let (own, provider) = (rcgen::generate_simple_self_signed([]).unwrap(), http::crypto_provider());
+            let key = own.signing_key.serialize_der().try_into().unwrap();
+            let own = CertifiedKey::from_der(vec![own.cert.der().clone()], key, &provider).unwrap();
+            Self { own: Arc::new(own.into()), provider }
+        }
+    }
+
     #[test]
     #[should_panic(expected = "an expired certificate is taken")]
     fn known_issue_a_client_s_certificate_outlasts_its_date() {
