@@ -115,3 +115,16 @@ Each feature had its own switch, and few were ever combined. `--mixed` draws the
 | 1,500 from 2100003000, without that pair | 13 |
 
 [The known issues](../docs/known-issues.md#seeds-of-the-sweep) list them by kind. Only 2100000614 was traced: the new check of excursions took a parked device for one at its setpoint.
+
+### Those seeds, traced
+| seeds | the guess | the cause |
+| --- | --- | --- |
+| 2100003526, 2100003585 | Curves, fallback caps and an order. | The plant [ignored the parking](bugs/the-plant-believed-that-a-left-out-device-was-at-its-fallback.md) of a load that was left out. |
+| 2100004381 | The same. | It needs no order, cap or fault. A battery at its rating gave up real power for its curve, on a line whose resistance is 3.3 times its reactance, and stayed there. |
+| 2100000102, 2100002459, 2100003431 | A regression of the driver. | A real power [took effect early](bugs/a-setpoint-took-effect-without-a-timer-after-a-lifted-cap.md). |
+| 2100004399 | The same. | A reload cut a write short, and the release then uncovered the curve of the bridge before it. The simulated registers called that a setpoint. It is now judged as a bridge. |
+| 2100000425 | The order. | A woken host [still served its client](bugs/a-host-without-its-lease-served-clients-for-six-more-seconds.md). |
+| 947040091 | Not traced. | [A bridge's curve](bugs/a-device-that-was-lost-on-a-bridge-had-a-wide-range.md) was taken to stay. |
+| 2100002369 | Not traced. | A lying meter showed a load with a fixed power factor at no reactive power. The range was the least of its shape that holds this, and the check had left that reading's reactive power out. |
+| 2100001052 | Not traced. | The only witness had been away. For one write delay after the lease returns, a silent `untimed` device may hold the last setpoint, and a session began then. The check counts only faults of the device's own host. |
+| 1300600126 | `change` refuses that move. | It does not. The case moves a silent `untimed` device that holds a setpoint, and its former bus waits only for a timer. The simulated device stays where it was, so the case is then wrong. Its new bus does wait for it. |

@@ -95,6 +95,8 @@ pub(crate) struct Unit {
     pub mode: Mode,
     /// The cap below its setpoint that it is held to.
     pub shed_mw: Option<f64>,
+    /// What its registers keep it to without a setpoint: a limit for an inverter, and 0 for any other that is to stay idle.
+    pub bound_mw: Option<f64>,
     /// What it injects at `as_of_s`.
     pub output: Power,
     as_of_s: f64,
@@ -132,6 +134,7 @@ impl Unit {
             cap_share: 1.0,
             mode: Mode::Local,
             shed_mw: None,
+            bound_mw: None,
             output: Power::default(),
             as_of_s: 0.0,
             v_pu: 1.0,
@@ -252,6 +255,11 @@ impl Unit {
     fn target(&self) -> Power {
         let slope = |from: f64, to: f64| ((self.v_pu - from) / (to - from)).clamp(0.0, 1.0);
         let own_p = self.device.fallback_mw.map_or(self.range.p_ref, |cap| cap.min(self.range.p_ref));
+        let own_p = match self.bound_mw {
+            Some(mw) if self.device.kind == DeviceKind::Solar => own_p.min(mw),
+            Some(0.0) => 0.0,
+            _ => own_p,
+        };
         let local = || Power {
             p: own_p.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
             q: self.device.s_max_mva * VOLT_VAR_SHARE * (slope(0.98, 0.92) - slope(1.02, 1.08)),

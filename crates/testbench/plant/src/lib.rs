@@ -165,6 +165,13 @@ impl<'a> Plant<'a> {
         feeder.alter(time_s, device, |unit| unit.shed_mw = shed_mw, &problem);
     }
 
+    /// Its registers hold its real power at or under this, or leave it free. That counts while it has no setpoint.
+    pub fn bound(&mut self, time_s: f64, device: usize, bound_mw: Option<f64>) {
+        self.follow_supply(time_s);
+        let (feeder, device, problem) = self.feeder_of(device);
+        feeder.alter(time_s, device, |unit| unit.bound_mw = bound_mw, &problem);
+    }
+
     /// It has this defect from now on, or none.
     pub fn set_defect(&mut self, time_s: f64, device: usize, defect: Option<Defect>) {
         self.follow_supply(time_s);

@@ -15,6 +15,8 @@ pub struct Registers {
     resolution: Resolution,
     /// It has been set up with its case's cap.
     pub cap_mw: Option<f64>,
+    /// What the default control of its client holds it to, if it has one.
+    pub default_mw: Option<f64>,
     holder: Claim,
     /// The last setpoint that was written, and the session that committed it. Parking has 0.
     written: (Session, Setpoint),
@@ -87,9 +89,10 @@ impl Registers {
         self.expiry.and(self.shed_mw).filter(|_| self.bridge.is_none())
     }
 
-    /// The real power that a setpoint in force holds it at or under.
+    /// The real power that a setpoint in force, or else a default control, holds it at or under.
     pub fn bound_mw(&self) -> Option<f64> {
-        matches!(self.mode(), Mode::Setpoint(..)).then(|| self.shed_mw.unwrap_or(self.written.1.told_p()))
+        let has_setpoint = matches!(self.mode(), Mode::Setpoint(..));
+        has_setpoint.then(|| self.shed_mw.unwrap_or(self.written.1.told_p())).or(self.default_mw)
     }
 
     /// When the timer runs out. Call [`take_changes`](Self::take_changes) then.

@@ -32,6 +32,7 @@ mod rig;
 mod run;
 mod simulation;
 mod spells;
+mod steering;
 mod summary;
 mod sweep;
 mod takeovers;

@@ -88,17 +88,6 @@ pub(crate) enum Outage {
 }
 
 impl Entry {
-    /// The devices, by index, that take up a mode with this. Those that an applied session left out go to their fallbacks.
-    pub fn modes(&self, network: &Network) -> impl Iterator<Item = (usize, Mode)> {
-        let (changed, setpoints) = match &self.what {
-            &HostEvent::Device(device, mode) => (Some((device, mode)), &[][..]),
-            HostEvent::Told(Order::Apply { setpoints, .. }) => (None, &setpoints[..]),
-            _ => (None, &[][..]),
-        };
-        let left_out = network.devices_at(self.bus).zip(setpoints).filter(|(_, setpoint)| setpoint.is_none());
-        changed.into_iter().chain(left_out.map(|(device, _)| (device, Mode::Fallback)))
-    }
-
     /// Passes it on to the record, if it belongs there.
     pub fn record(self, network: &Network, recorder: &mut Recorder<impl Sink>) -> io::Result<()> {
         let what = match self.what {

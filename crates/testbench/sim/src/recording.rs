@@ -4,6 +4,7 @@ use crate::log::{Entry, HostEvent};
 use crate::observer::Observer;
 use crate::parts::{Part, Parts};
 use crate::run::{LONGEST_STRETCH, Run, Stretch};
+use crate::steering::Steering;
 use crate::{Error, Meters, Options, Summary, Viewer};
 use feederwide_grid::Case;
 use feederwide_grid::progress::Progress;
@@ -61,12 +62,12 @@ fn record_part(
     let mut weather = options.weather.map(|sky| Weather::new(real_case, sky, options.seed));
     let step = if weather.is_some() { Weather::STEP } else { LONGEST_STRETCH };
     let span = options.period * case.sessions().len() as u32;
-    let mut unwritten = None;
+    let (mut unwritten, mut steering) = (None, Steering::new(case.network()));
     loop {
         if let Some(weather) = &mut weather {
             // Readings close the loop, so here the plant cannot lag behind the hosts.
             if let Some(Stretch { log, .. }) = unwritten.take() {
-                steer(case, log, &mut plant, &mut observer)?;
+                steer(case, log, &mut steering, &mut plant, &mut observer)?;
             }
             if let Some(session) = run.due_session() {
                 *run.posed.to_mut().conditions_mut(session) = weather.forecast(session);
@@ -79,10 +80,11 @@ fn record_part(
         let mut written = Ok(());
         unwritten = rayon::in_place_scope(|scope| {
             if let Some(Stretch { from, begins, log }) = unwritten {
-                let (plant, observer, written) = (&mut plant, &mut observer, &mut written);
+                let (steering, plant, observer, written) =
+                    (&mut steering, &mut plant, &mut observer, &mut written);
                 scope.spawn(move |_| {
                     begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
-                    *written = steer(case, log, plant, observer);
+                    *written = steer(case, log, steering, plant, observer);
                 });
             }
             run.next_stretch(step, viewer)
@@ -106,10 +108,10 @@ fn record_part(
 pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record, Summary), Error> {
     let mut observer = Observer::new(case, options, Record::default())?;
     let mut plant = Plant::new(case).with_power_cuts(options.power_cuts(case)?);
-    let mut run = Run::boot(case, options, &mut None)?;
+    let (mut run, mut steering) = (Run::boot(case, options, &mut None)?, Steering::new(case.network()));
     while let Some(Stretch { from, begins, log }) = run.next_stretch(LONGEST_STRETCH, &mut None) {
         begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
-        steer(case, log, &mut plant, &mut observer)?;
+        steer(case, log, &mut steering, &mut plant, &mut observer)?;
     }
     let excursions = plant.finish(run.now().as_secs_f64()).iter().filter_map(Excursion::applied).collect();
     let (record, summary) = observer.finish(&run)?;
@@ -119,14 +121,19 @@ pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record
 fn steer(
     case: &Case,
     log: Vec<Entry>,
+    steering: &mut Steering,
     plant: &mut Plant,
     observer: &mut Observer<impl Sink>,
 ) -> io::Result<()> {
     log.into_iter().try_for_each(|entry| {
         let time_s = entry.at.as_secs_f64();
-        entry.modes(case.network()).for_each(|(device, mode)| plant.steer(time_s, device, mode));
+        steering
+            .modes(&entry, case.network())
+            .into_iter()
+            .for_each(|(device, mode)| plant.steer(time_s, device, mode));
         match entry.what {
             HostEvent::Shed(device, shed_mw) => plant.shed(time_s, device, shed_mw),
+            HostEvent::Bound(device, bound_mw) => plant.bound(time_s, device, bound_mw),
             HostEvent::Moved(stepper, _, position) => {
                 plant.move_stepper(time_s, entry.bus, stepper, position)
             }

@@ -4,6 +4,7 @@ use crate::log::HostEvent;
 use crate::observer::Observer;
 use crate::recording::{close_record, open_record, write_issued};
 use crate::run::{LONGEST_STRETCH, Run, Stretch};
+use crate::steering::Steering;
 use crate::{Error, Options, Summary};
 use feederwide_grid::{Case, Conditions};
 use feederwide_model::{DeviceId, Instant, Position, Session};
@@ -23,6 +24,7 @@ pub struct Simulation<'a> {
     observer: Observer<'a, Files>,
     options: Options,
     folder: PathBuf,
+    steering: Steering,
     modes: Vec<Mode>,
     shed_mw: Vec<Option<f64>>,
     positions: BTreeMap<DeviceId, Position>,
@@ -36,6 +38,7 @@ impl<'a> Simulation<'a> {
             run: Run::boot(case, options, &mut None)?,
             options: options.clone(),
             folder: folder.into(),
+            steering: Steering::new(case.network()),
             modes: vec![Mode::Local; case.network().devices().len()],
             shed_mw: vec![None; case.network().devices().len()],
             positions: case.network().steppers().map(|(_, one)| (one.id, one.position)).collect(),
@@ -118,7 +121,7 @@ impl<'a> Simulation<'a> {
     fn see(&mut self, stretch: Stretch) -> Result<bool, Error> {
         let mut has_news = false;
         for entry in stretch.log {
-            for (device, mode) in entry.modes(self.run.posed.network()) {
+            for (device, mode) in self.steering.modes(&entry, self.run.posed.network()) {
                 has_news |= self.modes[device].take_up(mode);
             }
             match entry.what {

@@ -96,7 +96,10 @@ impl Machine {
                 process.starting.extend(places);
                 process.epochs.insert(home, epoch);
             }
-            Output::Stopped(_) => self.record_stops(queue),
+            Output::Stopped(home) => {
+                self.dismiss_clients(home);
+                self.record_stops(queue)
+            }
             Output::LeftDevices(home) => {
                 let is_stopped = |bus| self.shard_of(bus) == Some(home);
                 let stopped =

@@ -19,12 +19,12 @@ pub(crate) enum Exchange {
     /// It is time for the client to poll.
     Due,
     Poll,
-    /// That host's controls, and its time in seconds.
-    Controls(HostId, Vec<Offer>, i64),
+    /// That host's controls, the limit of its default control, and its time in seconds.
+    Controls(HostId, Vec<Offer>, Option<f64>, i64),
     Reports(Vec<(u64, Report)>),
 }
 
-/// A process's driver of each device, and when that was last visited.
+/// A process's driver of each device, and until when that serves its client.
 pub(super) type Servers = BTreeMap<DeviceId, (EndDevice, Instant)>;
 
 /// The client of one device.
@@ -101,15 +101,26 @@ impl Machine {
         let (setup, now) = (Setup { device: target.device, timing, poll }, self.read(queue.now));
         let process = self.process.as_mut().expect("only a live process asks");
         let now = process.host.last_time().at(now.instant);
-        let (server, visited_at) = process.servers.entry(device).or_insert_with(|| {
+        let (server, serves_until) = process.servers.entry(device).or_insert_with(|| {
             let mut server = EndDevice::new(setup, process.host.memo_of(device), now);
             server.take_ideal_nameplate(now.instant);
             (server, now.instant)
         });
-        *visited_at = now.instant;
+        *serves_until = now.instant + UNVISITED;
         let answer = server.carry_out(request, process.host.restraint_of(device), now);
         self.answer(asker, answer);
         true
+    }
+
+    /// As in a node, the end of a shard's lease ends the service of its clients.
+    pub(super) fn dismiss_clients(&mut self, home: HostId) {
+        let devices = self.atlas.devices.iter().filter(|(_, (bus, _))| self.shard_of(*bus) == Some(home));
+        for device in Vec::from_iter(devices.map(|(&device, _)| device)) {
+            if let Some((_, serves_until)) = self.process.as_mut().and_then(|it| it.servers.get_mut(&device))
+            {
+                *serves_until = Instant::default();
+            }
+        }
     }
 
     pub(super) fn exchange(&mut self, device: DeviceId, exchange: Exchange, queue: &mut EventQueue) {
@@ -118,7 +129,7 @@ impl Machine {
             (self.atlas.home_of(bus), |exchange: Exchange| Input::Polling(device, exchange.into()));
         let is_reached = !self.faults.now.paused && !self.is_cut_off_from(home);
         let server = self.process.as_mut().and_then(|process| process.servers.get_mut(&device));
-        let server = server.filter(|(_, visited_at)| is_reached && now < *visited_at + UNVISITED);
+        let server = server.filter(|(_, serves_until)| is_reached && now < *serves_until);
         match (exchange, server) {
             (Exchange::Due, _) => {
                 queue.schedule(queue.now + self.world.poll.expect("clients poll"), input(Exchange::Due));
@@ -133,18 +144,23 @@ impl Machine {
                 if !wait.is_zero() {
                     return queue.schedule(queue.now + wait, input(Exchange::Poll));
                 }
-                server.fetch_default();
+                let default_mw = server.fetch_default();
                 let time_s = server.time(now).wall.as_micros().div_euclid(1_000_000);
-                let controls =
-                    Exchange::Controls(self.number, server.fetch_controls(|_, _| true, now), time_s);
+                let controls = Exchange::Controls(
+                    self.number,
+                    server.fetch_controls(|_, _| true, now),
+                    default_mw,
+                    time_s,
+                );
                 self.reach(home, input(controls), Duration::ZERO, queue);
             }
-            (Exchange::Controls(host, offers, time_s), _) => {
+            (Exchange::Controls(host, offers, default_mw, time_s), _) => {
                 if !self.can_poll(device, host, queue.now) {
                     return;
                 }
                 let mut client = self.clients.remove(&device).unwrap_or_default();
                 let registers = self.device(bus, position);
+                registers.default_mw = default_mw;
                 let take = |offer: Offer| Some((offer.id, client.take(offer, time_s, registers, queue.now)?));
                 let reports = offers.into_iter().filter_map(take).collect();
                 self.clients.insert(device, client);

@@ -405,7 +405,8 @@ impl RegisterMap {
         match change {
             Some(Change::Hold(session, setpoint, shed_mw)) => {
                 self.of_session = if session == Session(0) { self.of_session } else { (session, setpoint) };
-                self.is_bridging &= !self.holds_setpoint();
+                self.is_bridging &=
+                    !self.holds_setpoint() || self.functions.iter().any(|one| self.is_slow_curve(one));
                 let is_cap_left = self.is_shedding && !span.contains(&self.functions[0].value.start);
                 let is_cap_left = is_cap_left || (self.is_capped && session != Session(0));
                 (self.order, self.is_shedding) = ((session, setpoint), shed_mw.is_some() || is_cap_left)
@@ -477,11 +478,15 @@ impl RegisterMap {
                 Reversion::To { .. } => {
                     function.role == Role::Real && value <= self.rating_mw - function.step
                 }
-                Reversion::Curve(model) => {
-                    f64::from(self.get(&at(curve_at(model, 1).start, Crv::RSP_TMS))) != FALLBACK_RESPONSE_S
-                }
+                Reversion::Curve(_) => !self.is_slow_curve(function),
             })
         })
+    }
+
+    fn is_slow_curve(&self, function: &Function) -> bool {
+        let Reversion::Curve(model) = function.reversion else { return false };
+        self.in_force(function).is_some()
+            && f64::from(self.get(&at(curve_at(model, 1).start, Crv::RSP_TMS))) == FALLBACK_RESPONSE_S
     }
 
     /// It holds a session for as long as any part of a setpoint is in force, and is `otherwise`. The setpoint is that

@@ -26,8 +26,7 @@ fn a_cap_holds_while_its_device_sheds() {
 }
 
 #[test]
-#[should_panic(expected = "gave orders next to devices that apply session 1")]
-fn known_issue_adjacent_clients_hold_two_sessions_beside_stopped_clocks() {
+fn a_host_that_wakes_with_stopped_clocks_serves_no_client_once_it_knows_that_its_lease_has_ended() {
     let (case, mut options) = small_failover_scenario(2_100_000_425);
     options.devices.set_poll(Duration::from_secs(5));
     checked(&case, &Options { orders: true, ..as_shipped(&case, options) });
@@ -35,15 +34,14 @@ fn known_issue_adjacent_clients_hold_two_sessions_beside_stopped_clocks() {
 
 #[test]
 #[should_panic(expected = "the plant was beyond its limits")]
-fn known_issue_a_voltage_passes_its_limit_with_curves_fallback_caps_and_an_order() {
+fn known_issue_a_battery_at_its_rating_stays_at_the_end_of_its_curve() {
     let (case, options) = small_scenario(2_100_004_381);
     let case = case.with_curves().with_solar_fallback(0.001);
     checked(&case, &with_registers(Options { orders: true, ..as_shipped(&case, options) }));
 }
 
 #[test]
-#[should_panic(expected = "has two different setpoints")]
-fn known_issue_a_session_has_two_setpoints_for_a_device_after_restarts_under_a_cap() {
+fn a_load_that_rests_at_a_lifted_cap_goes_straight_to_its_setpoint() {
     let options = with_registers(under_a_cap(20, Profile::Field, 2_100_000_102, 11));
     assert_passes("restarts-under-a-cap", Options { meters: Meters::Erratic, ..options });
 }
@@ -56,4 +54,26 @@ fn known_issue_a_bus_reports_nothing_of_one_of_several_quick_sessions() {
         "no-report-with-skewed-clocks",
         Options { orders: false, layout: LinkLayout::Real, ..options },
     );
+}
+
+#[test]
+fn the_plant_keeps_a_load_parked_that_a_session_has_left_out() {
+    let seed = 2_100_003_526;
+    let (case, mut options) = small_scenario(seed);
+    let case = case.with_curves().with_solar_fallback(0.001).unbalanced(seed).with_steppers(seed);
+    options.devices.set_poll(Duration::from_secs(5));
+    checked(&case, &Options { orders: true, ..as_shipped(&case, options) });
+}
+
+#[test]
+fn a_bridge_s_curve_that_a_release_uncovers_is_no_setpoint() {
+    let (case, options) = small_scenario(2_100_004_399);
+    checked(&case, &with_registers(as_shipped(&case, options)));
+}
+
+#[test]
+fn a_device_that_is_lost_on_a_bridge_has_a_narrow_range() {
+    let (case, options) = small_scenario(947_040_091);
+    let case = case.with_curves().with_solar_fallback(0.001);
+    checked(&case, &with_registers(as_shipped(&case, options)));
 }
