@@ -14,12 +14,15 @@ use anyhow::{Result, bail};
 use feederwide_controller::LinkKeys;
 use feederwide_grid::transaction::Transaction;
 use feederwide_node::{Bundle, Keyring, Keys, Part, files};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Kept beside the bundles while a rotation is under way, and names its last step.
 const PROGRESS_FILE: &str = "rotation";
+
+/// Beside it, a digest of each link's keys as that step has left them.
+const DIGESTS_FILE: &str = "rotation-digests.json";
 
 /// One of the three steps of a rotation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +48,7 @@ impl Rotation {
     pub fn plan(dir: &Path) -> Result<Self> {
         let progress = dir.join(PROGRESS_FILE);
         let last = if progress.exists() { files::read_text(&progress)? } else { String::new() };
-        let step = match last.trim() {
+        let next = match last.trim() {
             "offer" => RotationStep::Switch,
             "switch" => RotationStep::Retire,
             "" if !progress.exists() => RotationStep::Offer,
@@ -53,6 +56,7 @@ impl Rotation {
         };
         let bundles = bundles_in(dir)?;
         let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
+        let step = if is_as_left(dir, &keys)? { next } else { RotationStep::Offer };
         // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
         let mut has_standbys = false;
         for (bundle, keys) in bundles.iter().zip(&mut keys) {
@@ -86,10 +90,38 @@ impl Rotation {
         match self.step {
             RotationStep::Offer => fs::write(aside.join(PROGRESS_FILE), "offer")?,
             RotationStep::Switch => fs::write(aside.join(PROGRESS_FILE), "switch")?,
-            RotationStep::Retire => transaction.remove(dir, PROGRESS_FILE)?,
+            RotationStep::Retire => {
+                let mut present =
+                    [PROGRESS_FILE, DIGESTS_FILE].into_iter().filter(|name| dir.join(name).exists());
+                return Ok(present.try_for_each(|name| transaction.remove(dir, name))?);
+            }
         }
-        Ok(())
+        let digests =
+            BTreeSet::from_iter(self.keys.iter().flat_map(|(_, keys)| of_links(keys)).map(digest_of));
+        Ok(files::write_json(&aside.join(DIGESTS_FILE), &digests, files::PUBLIC)?)
     }
+}
+
+fn of_links(keys: &Keys) -> impl Iterator<Item = &LinkKeys> {
+    keys.links.values().flat_map(BTreeMap::values)
+}
+
+fn digest_of(keys: &LinkKeys) -> u64 {
+    let [a, b, c, d, e, f, g, h, ..] =
+        keys.current.derive(&("rotation", keys.also_accepted.map(|key| key.0))).0;
+    u64::from_le_bytes([a, b, c, d, e, f, g, h])
+}
+
+/// Whether the last step that is noted in `dir` has made these `keys`. The note may come from a backup, and the keys from the
+/// hosts. Some links may have been added since, and an earlier release has noted no digests.
+fn is_as_left(dir: &Path, keys: &[Keys]) -> Result<bool> {
+    let path = dir.join(DIGESTS_FILE);
+    let noted: Option<BTreeSet<u64>> = path.exists().then(|| files::read_json(&path)).transpose()?;
+    let is_noted = |keys: &LinkKeys| {
+        noted.as_ref().map_or(keys.also_accepted.is_some(), |noted| noted.contains(&digest_of(keys)))
+    };
+    let mut links = keys.iter().flat_map(of_links).peekable();
+    Ok(links.peek().is_none() || links.any(is_noted))
 }
 
 impl RotationStep {
