@@ -86,7 +86,7 @@ impl<T: Tap> Host<T> {
             return;
         }
         if self.cappings.check_due <= now {
-            self.review_order_time(now);
+            self.review_order_time(now, out);
             self.note_unheld(now);
             self.release_former_for_orders();
             self.begin_and_end_cappings(now, out);

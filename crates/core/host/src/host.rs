@@ -156,6 +156,7 @@ impl<T: Tap> Host<T> {
         };
         host.reload(config, now, out);
         host.recall_deposits();
+        host.recall_order_time(now.instant);
         other_hosts.iter().for_each(|(bus, record)| host.recall_other_hosts(*bus, record, now.instant));
         host
     }

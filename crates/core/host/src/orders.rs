@@ -4,6 +4,7 @@
 //! cap in its record. So the record never has a lower one than the orders [could leave](OrderBook::highest_fallback_mw), and the
 //! case's own cap is taken away only once every standby has that record.
 
+mod expiry;
 mod keeping;
 mod taking;
 mod telling;
@@ -14,7 +15,7 @@ pub use taking::{KeptOrder, OrderRefusal, OrderedDevice};
 use crate::bus::Bus;
 use crate::order_book::{OrderBook, Scope, StandingOrder};
 use crate::shard::Guard;
-use crate::{Host, Now, Output, Tap};
+use crate::{Host, Output, Tap};
 use feederwide_controller::Slot;
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, HostId, InjectionRange, Instant, Site, UnixTime,
@@ -36,8 +37,7 @@ pub(crate) struct Orders {
     doubted: BTreeSet<DeviceId>,
     /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until then.
     unreadable: BTreeSet<Vec<u8>>,
-    /// While an order can expire: the time that most of a tree's hosts last agreed on.
-    tree_time: Option<Now>,
+    clock: expiry::OrderClock,
     /// The shards whose standbys may lack the records that go with the book, each since when.
     uncopied: BTreeMap<HostId, Instant>,
     /// While there are books: each device, also if it is switched out, after its home and its bus.
@@ -270,28 +270,5 @@ impl<T: Tap> Host<T> {
             }
         }
         children
-    }
-
-    /// Keeps the time of the orders up to date, for as long as that matters.
-    pub(crate) fn review_order_time(&mut self, now: Instant) {
-        let mut standing = self.orders.books.values().flat_map(|book| book.standing().values());
-        if standing.any(|order| order.until < StandingOrder::FOR_GOOD) {
-            self.read_tree_time(now);
-        } else {
-            self.orders.tree_time = None;
-        }
-    }
-
-    fn read_tree_time(&mut self, instant: Instant) {
-        let wall =
-            self.buses.iter().find_map(|bus| bus.running.as_ref()?.controller.time_of_majority(instant));
-        self.orders.tree_time = wall.map(|wall| Now { instant, wall }).or(self.orders.tree_time);
-    }
-
-    /// One wrong wall clock must neither end an order nor bring one back. So this is the time of a tree's majority, or
-    /// else that of the host's groups.
-    fn order_time(&self) -> UnixTime {
-        let own = self.last_time();
-        self.orders.tree_time.map_or(own, |agreed| agreed.at(own.instant)).wall.max(StandingOrder::LIFTED)
     }
 }

@@ -5,7 +5,7 @@ use crate::order_book::{OrderBook, StandingOrder};
 use crate::{Host, Output, Record, Tap};
 use feederwide_controller::tagged::{Tagged, Value};
 use feederwide_controller::{Records, Slot};
-use feederwide_model::{BusId, Device, DeviceId, HostId, Instant, Site};
+use feederwide_model::{BusId, Device, DeviceId, HostId, Instant, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The sealed pieces that a host keeps for each other one.
@@ -18,23 +18,26 @@ struct Saved {
     book: OrderBook,
     /// Only in one of a host's records.
     deposits: Deposits,
+    /// A time that most of a tree's hosts have agreed on.
+    time: Option<UnixTime>,
 }
 
 impl Tagged for Saved {
     fn write(&self) -> Value {
         let as_bytes = |pieces: &[Vec<u8>]| Vec::from_iter(pieces.iter().cloned().map(Value::Bytes));
         let deposits = Vec::from_iter(self.deposits.iter().map(|(&host, pieces)| (host, as_bytes(pieces))));
-        [self.home.write(), self.book.write(), self.book.hearsay.write(), deposits.write()].write()
+        [self.home.write(), self.book.write(), self.book.hearsay.write(), deposits.write(), self.time.write()]
+            .write()
     }
 
     fn read(value: Value) -> Option<Self> {
-        let [home, book, hearsay, deposits] = Tagged::read(value)?;
+        let [home, book, hearsay, deposits, time] = Tagged::read(value)?;
         let mut book = OrderBook::read(book)?;
         book.hearsay = Tagged::read(hearsay)?;
         let bytes =
             |pieces: Vec<Value>| pieces.into_iter().filter_map(|piece| piece.into_bytes().ok()).collect();
         let deposits = Vec::read(deposits)?.into_iter().map(|(host, pieces)| (host, bytes(pieces))).collect();
-        Some(Self { home: Tagged::read(home)?, book, deposits })
+        Some(Self { home: Tagged::read(home)?, book, deposits, time: Tagged::read(time)? })
     }
 }
 
@@ -60,7 +63,8 @@ impl Orders {
         for (&bus, records) in saved {
             let record = records.remove(&Slot::Orders);
             let opened = record.and_then(|record| Records::of_bus(bus).open(Slot::Orders, &record));
-            let Some(Saved { home, book, deposits }) = opened else { continue };
+            let Some(Saved { home, book, deposits, time }) = opened else { continue };
+            orders.clock.saved = orders.clock.saved.max(time);
             orders.occupied.extend((!book.is_empty() || !deposits.is_empty()).then_some(bus));
             orders.deposits.extend(deposits);
             if !book.is_empty() {
@@ -129,10 +133,11 @@ impl<T: Tap> Host<T> {
     }
 
     pub(super) fn save_book(&mut self, home: HostId, now: Instant, out: &mut Vec<Output>) {
-        let Orders { books, keepers, occupied, deposits, .. } = &mut self.orders;
+        let Orders { books, keepers, occupied, deposits, clock, .. } = &mut self.orders;
         let Some(&bus) = keepers.get(&home) else { return };
         let deposits = if keepers.keys().next() == Some(&home) { deposits.clone() } else { Deposits::new() };
-        let saved = Saved { home, book: books.get(&home).cloned().unwrap_or_default(), deposits };
+        let saved =
+            Saved { home, book: books.get(&home).cloned().unwrap_or_default(), deposits, time: clock.saved };
         occupied.insert(bus);
         self.disk.write(bus, Slot::Orders, Records::of_bus(bus).seal(Slot::Orders, &saved).into(), now, out);
     }

@@ -130,6 +130,27 @@ fn one_wrong_clock_neither_ends_an_order_nor_brings_one_back() {
     }
 }
 
+#[test]
+fn a_wrong_clock_changes_no_order_while_its_host_has_restarted_and_heard_no_other() {
+    for wall_lag_s in [-3600.0, 3600.0] {
+        let mut fleet = keeping_caps(true, &[0, 1, 2, 3, 4]);
+        let lasts = wall_lag_s < 0.0;
+        let until =
+            UnixTime::from_micros(fleet.wall().as_micros() + if lasts { 100_000_000 } else { 10_000_000 });
+        cap(&mut fleet, 1, &[2], 1.0, until);
+        fleet.run_for(20);
+        (fleet.machines[2].wall_lag_s, fleet.machines[2].is_cut) = (wall_lag_s, true);
+        fleet.start(2);
+        for step in 0..2000 {
+            fleet.machines[2].is_cut &= step < 600;
+            fleet.step();
+            assert_eq!(is_capped(&mut fleet), lasts, "at a lag of {wall_lag_s} s, in step {step}");
+        }
+        fleet.run_for(60);
+        assert!(!is_capped(&mut fleet), "it has not expired, at a lag of {wall_lag_s} s");
+    }
+}
+
 /// Each order or lifting reaches only one host that can run the device, and one disk at a time is replaced.
 #[test]
 fn drawn_orders_liftings_and_disks_leave_exactly_the_standing_orders() {
