@@ -108,7 +108,9 @@ impl VoltVar {
 
     /// Whether it has the curve of a bridge, which its timer will replace by the fallback.
     pub async fn is_on_passing_bridge(&self, device: &mut Connection) -> Result<bool, Fault> {
-        Ok(self.bridged_q(device).await?.is_some()
+        let Some(q) = self.bridged_q(device).await? else { return Ok(false) };
+        let curve = Bridge { q, cap_mw: None }.curve(self.fallback);
+        Ok(device.holds(&self.image(ACTIVE, curve, FALLBACK_RESPONSE_S)).await?
             && device.read(self.timer).await? > 0
             && self.reverts_to_fallback(device).await?)
     }
