@@ -158,11 +158,11 @@ impl Problem {
                 resolution.lifted_cap(device, self.forecast.ranges[index]).filter(|_| power.p == range.p_ref);
             let setpoint = Setpoint { cap, ..power.into() };
             if device.has_curve() && !resolution.lacks_curves && slopes[index] > 0.0 {
-                return Some(Setpoint { widening_pu, ..setpoint }.with_curve(
-                    device,
-                    estimate.terminal_voltage(&self.site, device),
-                    slopes[index],
-                ));
+                return Some(
+                    Setpoint { widening_pu, ..setpoint }
+                        .with_curve(device, estimate.terminal_voltage(&self.site, device), slopes[index])
+                        .sparing_real_power(&self.site, device),
+                );
             }
             Some(setpoint)
         };

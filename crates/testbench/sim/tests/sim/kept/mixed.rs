@@ -33,8 +33,7 @@ fn a_host_that_wakes_with_stopped_clocks_serves_no_client_once_it_knows_that_its
 }
 
 #[test]
-#[should_panic(expected = "the plant was beyond its limits")]
-fn known_issue_a_battery_at_its_rating_stays_at_the_end_of_its_curve() {
+fn a_battery_at_its_rating_does_not_stay_at_the_end_of_its_curve() {
     let (case, options) = small_scenario(2_100_004_381);
     let case = case.with_curves().with_solar_fallback(0.001);
     checked(&case, &with_registers(Options { orders: true, ..as_shipped(&case, options) }));
