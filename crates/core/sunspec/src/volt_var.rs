@@ -110,7 +110,9 @@ impl VoltVar {
     pub async fn is_on_passing_bridge(&self, device: &mut Connection) -> Result<bool, Fault> {
         let Some(q) = self.bridged_q(device).await? else { return Ok(false) };
         let curve = Bridge { q, cap_mw: None }.curve(self.fallback);
-        Ok(device.holds(&self.image(ACTIVE, curve, FALLBACK_RESPONSE_S)).await?
+        // An earlier fallback was never stored in the session's place.
+        let images = [ACTIVE, SESSION].map(|slot| self.image(slot, curve, FALLBACK_RESPONSE_S));
+        Ok(device.holds(&images.concat()).await?
             && device.read(self.timer).await? > 0
             && self.reverts_to_fallback(device).await?)
     }
