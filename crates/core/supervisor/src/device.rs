@@ -510,13 +510,11 @@ impl DeviceVisits {
         }
         let due = self.shedding.due(now).into_iter().fold(self.renewals.due(terms), Instant::min);
         // Marks that hosts share could come round between two renewals.
-        let can_wait = has_own_marks(self.timing, self.rank)
-            && !self.is_order_open(now)
-            && !self.adjusted.is_due
-            && !self.is_missed;
+        let can_wait =
+            has_own_marks(self.timing, self.rank) && !self.is_order_open(now) && !self.adjusted.is_due;
         let renewal =
             (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now });
-        let renewal = renewal.or(self.is_missed.then_some(now));
+        let renewal = renewal.or(self.is_missed.then_some(self.read_at + self.timing.revert / 2));
         renewal.into_iter().chain(is_capping.then_some(now + CLOSEST_WATCH)).min()
     }
 }

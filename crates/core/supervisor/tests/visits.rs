@@ -967,6 +967,16 @@ fn a_holdover_visits_only_to_renew_unless_hosts_share_marks() {
 }
 
 #[test]
+fn nor_does_it_take_the_gateway_from_a_successor_that_has_failed_at_the_device() {
+    let (mut bench, mut own) = (Bench::default(), Incarnation { rank: Some(0), ..Incarnation::new() });
+    bench.change_over(&mut own, 1);
+    bench.readings = 0;
+    own.supervisor.set_missed(|_| true);
+    assert!(is_held_over(&mut bench, &mut own));
+    assert_eq!(bench.readings, 4);
+}
+
+#[test]
 fn a_holdover_leaves_a_device_that_a_successor_has_marked_and_reports_no_problem() {
     let (mut bench, mut own) = (Bench::default(), Incarnation { rank: Some(1), ..Incarnation::new() });
     bench.change_over(&mut own, 1);

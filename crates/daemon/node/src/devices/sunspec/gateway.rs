@@ -26,6 +26,9 @@ const ATTEMPTS: u32 = 5;
 /// A gateway may take this long to notice that a connection has ended.
 const CLOSING_TIME: Duration = Duration::from_millis(50);
 
+/// A connection that ends later than this may have waited for a dead unit.
+const REFUSAL_TIME: Duration = Duration::from_millis(200);
+
 /// A stall looks like a limit, so a gateway is soon offered more connections again. Each time that it turns them away
 /// at once, the next of these applies.
 const NARROWED_FOR: [Duration; 3] =
@@ -97,6 +100,8 @@ pub(super) struct Route {
     gateway: Arc<Gateway>,
     unit: u8,
     has_failed: bool,
+    /// Whether that was only for being turned away at once, as while another host has the gateway. That costs the others nothing.
+    was_turned_away: bool,
     /// Whether, since it was last read, a connection has stayed open and brought nothing.
     was_unanswered: bool,
     greeting: Greeting,
@@ -146,6 +151,7 @@ impl Gateways {
             gateway: Arc::clone(gateway),
             unit,
             has_failed: false,
+            was_turned_away: false,
             was_unanswered: false,
             greeting: Greeting::Unknown(0),
             connected_at: Instant::default(),
@@ -214,6 +220,7 @@ impl Route {
                 }
                 Err(failure) => failure,
             };
+            let was_turned_away = matches!(setback, Setback::Cut) && clock::now() < began + REFUSAL_TIME;
             if !matches!(setback, Setback::Unit) {
                 self.gateway.state.send_modify(|state| state.wanted_until = clock::now() + ALIVE_FOR);
             }
@@ -233,7 +240,7 @@ impl Route {
                     }
                 };
             if !is_worth_another {
-                self.has_failed = true;
+                (self.has_failed, self.was_turned_away) = (true, was_turned_away);
                 return Err(fault);
             }
         }
@@ -350,7 +357,7 @@ impl Route {
 
     async fn wait_for_place(&self) -> Place {
         let gateway = &self.gateway;
-        let is_doubtful = self.has_failed && self.is_narrowed();
+        let is_doubtful = self.has_failed && !self.was_turned_away && self.is_narrowed();
         let _doubtful =
             if is_doubtful { Some(Arc::clone(&gateway.doubtful).lock_owned().await) } else { None };
         let _next = gateway.queue.lock().await;
@@ -467,6 +474,19 @@ mod tests {
             }
             assert_eq!(attempts.get(), expected);
         }
+    }
+
+    /// Another host had the gateway. A unit that has failed for a fault of its own is now waiting for its turn.
+    #[tokio::test]
+    async fn a_unit_that_was_turned_away_does_not_queue_with_those_that_may_be_dead() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut route = Gateways::new(Duration::ZERO).route(listener.local_addr().unwrap(), 1);
+        drop(listener);
+        assert!(route.open(|_| async { Ok(()) }).await.is_err());
+        let narrowed = || Narrowing { width: 1, until: Instant::NEVER, ..Narrowing::default() };
+        route.gateway.state.send_modify(|state| state.narrowed = narrowed());
+        let _other = route.gateway.doubtful.lock().await;
+        assert!(timeout(REQUEST_TIME, route.wait_for_place()).await.is_ok());
     }
 
     #[test]
