@@ -44,9 +44,6 @@ const PENDING_REST: Duration = Duration::from_millis(250);
 /// A write that has waited this long for the lease is reported. A host that starts needs a grant's length and two round trips.
 const LEASE_WAIT: Duration = Duration::from_secs(14);
 
-/// A device whose first reading takes this long is renewed at once. Its mark needs another visit, which may come too late.
-const SLOW_VISIT: Duration = Duration::from_millis(500);
-
 /// A renewal must be sent within this time of the answer that it rests on.
 const READING_LASTS: Duration = Duration::from_secs(10);
 
@@ -202,8 +199,6 @@ pub(crate) struct DeviceVisits {
     /// When its cap was last read back, or else the start and how old that reading was then.
     read_at: Instant,
     recalled_age: Duration,
-    /// Whether it has yet to be read.
-    is_unread: bool,
     /// Whether a probe has come since the last poll.
     is_probed: bool,
     polled_at: Instant,
@@ -261,7 +256,6 @@ impl DeviceVisits {
             reporter: Reporter::new(position, device.id, now),
             read_at: now,
             recalled_age: Duration::ZERO,
-            is_unread: true,
             is_probed: false,
             polled_at: now,
         }

@@ -11,7 +11,6 @@ impl DeviceVisits {
         turn: &mut Turn,
     ) {
         let is_unexplained = self.keeps_unexplained_cap(reading);
-        let is_first = std::mem::take(&mut self.is_unread) && turn.now < self.read_at + self.timing.revert;
         self.note_found(reading);
         let (contents, is_driven) = (reading.contents, self.found.is_driven);
         if let Some(change) = change {
@@ -90,10 +89,6 @@ impl DeviceVisits {
             if change.is_none() {
                 self.shedding.step(setpoint, self.counted_on().capability, reading.terminals, turn.now);
             }
-        }
-        if is_first && asked + SLOW_VISIT <= turn.now && self.may_renew_as_found(reading, turn) {
-            let right = Right::Renewal(self.renew_until(turn.now, turn.terms));
-            return self.write(Change::Renew, right, reading, turn);
         }
         if self.needs_reading || is_new_successor {
             // A reading from before an order is no evidence for it, and a successor may change the terms.

@@ -83,16 +83,6 @@ impl DeviceVisits {
         })
     }
 
-    /// Whether it holds the goal's setpoint under a former holder's mark, which may be renewed like one that is adopted.
-    pub(super) fn may_renew_as_found(&self, reading: &Reading, turn: &Turn) -> bool {
-        let values = self.goal().values(None, reading.resolution);
-        values.is_some_and(|values| reading.has_values(values))
-            && (self.found.is_driven && reading.contents.is_whole && reading.contents.lasts.is_some())
-            && self.restrained.wanted.is_none()
-            && !turn.terms.is_holdover
-            && turn.now < self.renew_until(turn.now, turn.terms)
-    }
-
     /// Ends a visit that has nothing to write.
     pub(super) fn rest_at(&mut self, reading: &Reading, asked: Instant, turn: &mut Turn) {
         let state = match self.found {
