@@ -33,3 +33,26 @@ To renew under another's mark after failed visits too would let a paused host do
 
 None of 12 handbacks dropped a setpoint with a `revert_s` of 45, and none of 6 with the default at 20 ms a request.
 The test is `known_issue_a_new_holder_is_too_late_for_some_of_eight`.
+
+## The queue
+
+A trace of every request at the gateway showed two more causes.
+
+1. The new holder's units are turned away while the former still has the connection. They then counted as perhaps dead, and such units get one turn between them in each round. One device waited 17 s for its first reading.
+2. The former holder read every device that its successor had failed at, at its usual pace, [to see whether it had died](drain-compared-counts-of-devices.md). That kept the successor out for up to 30 s.
+
+A unit that was turned away at once now queues like any other. And a holdover reads such a device for its renewals, or every 15 s if it has no setpoint.
+These handovers dropped a setpoint, with eight devices at one connection and 110 ms a request:
+
+| design | |
+| --- | --- |
+| before | 7 of 12 |
+| **with both changes** | 2 of 12 |
+| and a renewal at the first reading (the commit "Renew a slow device at its first reading") | 2 of 12, and 6 of 12 at 130 ms |
+
+The two were not measured apart. The last passes the test of eight devices, but on a real gateway it lengthens the first round, and was taken out.
+The earlier attempts at it most likely never ran: a controller probes its devices as it boots, and a reading from before a probe leads to no write.
+
+**Left.** The gateway is busy nearly all the time, and visits to the marked devices take turns from the others.
+
+**Tests.** `a_unit_that_was_turned_away_does_not_queue_with_those_that_may_be_dead` in the node, and `nor_does_it_take_the_gateway_from_a_successor_that_has_failed_at_the_device` in the supervisor.

@@ -152,11 +152,11 @@ impl Seat {
         if arrival != Arrival::Stale {
             Remark::all_in(&message.news.outbid).for_each(|remark| self.hear_remark(from.host, remark));
         }
-        // A majority that has restarted with clocks that are behind can choose too low an epoch. The lease would then have no
-        // spare, and this standby could never say that it has left the devices.
+        // A majority that has restarted with clocks that are behind can choose too low an epoch, or the same again. The lease
+        // would then have no spare, and this standby could never say that it has left the devices.
         for &(_, epoch) in message.news.outbid.iter().filter(|(of, _)| *of == home) {
             let counts = arrival == Arrival::Newest && self.has_candidate(from.host);
-            let is_higher = self.member.lease(now).is_some_and(|lease| lease.epoch < epoch);
+            let is_higher = self.member.lease(now).is_some_and(|lease| lease.epoch <= epoch);
             if counts && is_higher && epoch.0 <= credible.0 - CLOCKS_DIFFER_MS {
                 self.member.learn_of(epoch);
                 self.member.release(now);

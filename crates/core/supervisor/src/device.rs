@@ -391,8 +391,9 @@ impl DeviceVisits {
         !self.is_failing || now < self.own_until
     }
 
+    /// One that has been moved here gets that mark from its former host.
     pub fn is_marked_over(&self) -> bool {
-        self.is_marked_over
+        self.is_marked_over && !self.is_moved
     }
 
     pub fn awaits_client(&self) -> bool {

@@ -208,10 +208,9 @@ fn known_issue_a_bus_that_is_handed_back_after_a_switch_doubts_an_old_session() 
     assert_recovers("handback-after-a-switch", with_standbys(150, Profile::Bursty, 8, 57104357));
 }
 
-/// A device is moved away from a host whose clock is 32 s behind, and back.
+/// Two of three hosts lose their disks, and one's clock is behind. A device is then moved away from that, and back.
 #[test]
-#[should_panic(expected = "may still be renewing its setpoint")]
-fn known_issue_a_device_that_has_moved_back_still_fails_a_calm_session() {
+fn an_epoch_that_is_chosen_twice_keeps_no_standby_from_granting() {
     assert_recovers("moved-under-a-slow-clock", with_standbys(150, Profile::Field, 3, 57105480));
 }
 
@@ -227,4 +226,12 @@ fn known_issue_a_restart_beside_a_paused_host_and_a_switch_leaves_doubt() {
 #[should_panic(expected = "is wider than what it may be doing")]
 fn known_issue_a_rewired_bus_keeps_a_wide_range_for_a_device_that_is_back() {
     assert_recovers("found-again-after-a-switch", with_witnesses(70, Profile::Field, 6, 57202026));
+}
+
+/// Both hosts of a moved device mark it, just as the new one meets a neighbour after a gap in its lease.
+#[test]
+fn the_mark_of_a_moved_device_s_former_host_displaces_nobody() {
+    let mut options = with_witnesses(300, Profile::Bursty, 5, 946010160);
+    options.devices.request_time = Duration::from_millis(20);
+    assert_recovers("marked-by-its-former-host", options);
 }
