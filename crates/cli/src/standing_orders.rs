@@ -39,11 +39,15 @@ pub fn check_renumbering(renumbered: &Renumbered, bundles: &Path, hosts: Vec<Cli
 
 /// Nothing could lift the cap of a `removed` inverter, or keep up that of any other device.
 pub fn check_removal(removed: &BTreeSet<DeviceId>, bundles: &Path, hosts: Vec<Client>) -> Result<()> {
+    // Only these have the devices that are switched out.
+    let reports = ask_all(hosts.clone(), |host: Client| async move { host.orders().await })?;
     let buses = ask_all(hosts, Client::snapshot)?.into_iter().flatten().flat_map(|snapshot| snapshot.buses);
     let shown = buses
         .flat_map(|bus| bus.devices)
         .filter(|it| it.order.is_some_and(|it| it.export_kw.or(it.import_kw).is_some()));
     let mut capped = BTreeSet::from_iter(shown.map(|status| status.device));
+    let reported = reports.into_iter().flatten().flat_map(|report| report.devices);
+    capped.extend(reported.filter(|it| it.is_capped).map(|it| it.device));
     let fleet = Fleet::read(bundles)?;
     for cap in logged_beside(bundles)?.filter(|order| order.action != Action::HandBack) {
         let covered = fleet

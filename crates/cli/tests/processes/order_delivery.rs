@@ -4,7 +4,7 @@ use crate::broker::Broker;
 use crate::host::{Host, start_all};
 use crate::inverters::{Inverters, write_case};
 use crate::orders::most_kw;
-use crate::support::{Bench, assert_says, wait_until};
+use crate::support::{Bench, assert_says, curl, wait_until};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -259,6 +259,11 @@ fn a_switched_out_device_that_has_not_complied_is_counted() {
     hosts[0].start();
     wait_until("it is counted", || hosts[0].status()["noncompliant_devices"] == 1);
     wait_until("it is a problem", || hosts[0].shown().contains("have not complied with an order"));
+    let page = std::net::TcpListener::bind((hosts[0].ip(), 0)).unwrap().local_addr().unwrap();
+    let _watch = bench.start(&format!("watch case --bundles bundles --listen {page}"));
+    let view = || curl(&[&format!("http://{page}/view.json"), "--compressed"]).1;
+    wait_until("the live view lists it", || view().contains("have not complied with an order"));
+    bench.refuses("change case --bundles bundles --remove-device 1 --plain-http", "an order caps device 1");
 }
 
 #[test]

@@ -262,6 +262,9 @@ pub struct DeviceCompliance {
     /// Whether the device itself would keep the order if no host reached it any more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_lasting: bool,
+    /// Whether it is held to a cap, and not handed back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_capped: bool,
 }
 
 impl From<OrderedDevice<'_>> for DeviceCompliance {
@@ -274,6 +277,7 @@ impl From<OrderedDevice<'_>> for DeviceCompliance {
             compliance: order.map_or(Compliance::NotDriven, |order| order.compliance),
             p_kw: status.and_then(|status| status.p_kw),
             is_lasting: order.is_some_and(|order| order.is_lasting),
+            is_capped: order.is_some_and(|order| order.export_kw.or(order.import_kw).is_some()),
         }
     }
 }

@@ -58,6 +58,9 @@ pub struct NodeSummary {
     pub clock_error_s: Option<f64>,
     pub has_working_disk: bool,
     pub ordered_devices: usize,
+    /// Of its `noncompliant_devices`, those that no note names, since their buses do not run here.
+    #[serde(default)]
+    pub other_noncompliant_devices: usize,
     /// The writes that its disk has refused.
     pub store_failures: u64,
     /// Whether its links, setpoints and measurements were left out, for want of a token.
@@ -121,7 +124,10 @@ pub enum Subject {
 impl Summary {
     /// Of all that a node says of itself.
     pub fn of(node: NodeStatus, buses: &[BusStatus]) -> Self {
+        let orders = buses.iter().flat_map(|bus| &bus.devices).filter_map(|real| real.order);
+        let named = orders.filter_map(|order| noncompliance(order.compliance)).count();
         let node = NodeSummary {
+            other_noncompliant_devices: node.noncompliant_devices.saturating_sub(named),
             uptime_s: node.uptime_s.round(),
             failover: node.failover.map(|failover| FailoverStatus { rejected: 0, ..failover }),
             broker_problem: node.broker_problem,

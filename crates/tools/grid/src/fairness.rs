@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 /// No plant underbids to less than this share of the price of line losses, or it would be curtailed just to save those.
 const LEAST_PRICE_SHARE: f64 = 0.15;
 
+/// Where that is over this share of a plant's own price, it would leave no room to underbid, and the losses on its path count.
+const FLOOR_SHARE_MAX: f64 = 0.3;
+
 /// A plant gives way for another's voltage only if it has this share of that one's effect on it.
 const LEAST_EFFECT: f64 = 0.3;
 
@@ -121,11 +124,14 @@ impl Losses {
         };
         let worst =
             Worst::of(case, plants.iter().map(|&(index, bus, lost)| (bus, lost, own_prices(index)[0])));
+        let lost_on_path = marginal_losses(case, forecast);
         let offer = |(index, bus, lost): (usize, usize, f64)| {
             let (device, range) = (case.network().devices()[index].1, forecast.ranges[index]);
             // No price is above the plant's own, since it might then pay to waste power, and no session could be proved.
             let (sun, [own, last]) = (sun_mw(&device, range), own_prices(index));
-            let first = (own * worst.discount(case, bus, lost, own)).max(LEAST_PRICE_SHARE * price_of_losses);
+            let floor = (LEAST_PRICE_SHARE * price_of_losses)
+                .min((FLOOR_SHARE_MAX * own).max(lost_on_path[bus] * price_of_losses));
+            let first = (own * worst.discount(case, bus, lost, own)).max(floor);
             let cost_pp = (last - first) / (2.0 * sun);
             let cost_p = price - first + 2.0 * cost_pp * (range.p_ref - sun);
             (first < own && sun > LEAST_SHARE * device.s_max_mva && !forecast.costs.contains_key(&index))
@@ -200,6 +206,22 @@ impl Worst {
         };
         way_up(case, bus).flat_map(rivals).map(|(at, rival)| against(at, rival)).fold(1.0, f64::min)
     }
+}
+
+/// By bus index, the most that is lost on the way of one more MW. Ratings bound the exports.
+fn marginal_losses(case: &Case, forecast: &Conditions) -> Vec<f64> {
+    let mut exports = Vec::from_iter(forecast.loads.iter().map(|load| -load.p));
+    for (&(bus, _), range) in case.network().devices().iter().zip(&forecast.ranges) {
+        exports[bus] += range.p_max;
+    }
+    let mut shares = Vec::<f64>::new();
+    for (bus, (site, export)) in case.sites().iter().zip(case.network().sum_below(exports)).enumerate() {
+        shares.push(case.parent(bus).zip(site.line).map_or(0.0, |(parent, line)| {
+            let rating = line.i_max_pu.filter(|_| site.wiring.is_none()).unwrap_or(f64::INFINITY);
+            shares[parent] + 2.0 * line.r_pu * export.clamp(0.0, rating)
+        }));
+    }
+    shares
 }
 
 fn way_up(case: &Case, bus: usize) -> impl Iterator<Item = usize> {

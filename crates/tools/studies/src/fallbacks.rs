@@ -49,8 +49,8 @@ pub fn safe_fallbacks(case: &Case, progress: Progress) -> Result<Fallbacks, Stud
         let beyond_help = Vec::from_iter(proofs.iter().filter_map(Proof::bus_beyond_help));
         found.warnings.extend(beyond_help.first().map(|(session, bus)| {
             format!(
-                "in {} sessions of the tree of bus {}, loads and batteries alone may break a limit, such as at bus {bus} in \
-                 session {session}. No cap mends that, so the caps only keep the sun from making it worse",
+                "in {} sessions of the tree of bus {}, loads, batteries and the devices' own reactive power alone may break a \
+                 limit, such as at bus {bus} in session {session}. No cap mends that, so the caps only keep the sun from making it worse",
                 beyond_help.len(),
                 tree.source
             )

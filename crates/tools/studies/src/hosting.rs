@@ -46,19 +46,17 @@ pub fn hosting_capacity(
         )));
     }
     let (trees, mut rows) = (sunny_trees(case)?, Vec::new());
-    for (Sunny { tree, sessions }, control) in trees.iter().flat_map(|tree| [(tree, false), (tree, true)]) {
-        // A car that is planned for may be full, or may wait for a cheaper hour.
-        let is_car = |&index: &usize| case.storage(index).is_some_and(|own| own.due_hour.is_some());
-        let cars = tree.devices.clone().filter(is_car).map(|index| (index - tree.devices.start, 0.0));
-        let idle =
-            Vec::from_iter(sessions.iter().map(|(session, own)| (*session, own.with_fixed(cars.clone()))));
-        let sessions = &Vec::from_iter(idle.iter().map(|(session, own)| (*session, own.problem())));
+    for ((nth, sunny), control) in trees.iter().enumerate().flat_map(|tree| [(tree, false), (tree, true)]) {
         let (mut low, mut high) = (GREATEST_FACTOR.recip(), GREATEST_FACTOR);
         let (mut hosted, mut limit) = ((0.0, 0.0), format!("none, up to {GREATEST_FACTOR} times as much"));
         let mut factor = 1.0;
         while high > (1.0 + ACCURACY) * low {
             progress(rows.len() as f64 / (2 * trees.len()) as f64)?;
-            match if control { with_control(sessions, factor)? } else { without_control(sessions, factor) } {
+            let tried = match case.rated_for(factor) {
+                Some(case) => trial(&case, &sunny_trees(&case)?[nth], control, factor)?,
+                None => trial(case, sunny, control, factor)?,
+            };
+            match tried {
                 Ok(share) if 100.0 * share <= percent + 0.001 => (low, hosted) = (factor, (factor, share)),
                 Ok(_) => (high, limit) = (factor, format!("more than {percent}% would be curtailed")),
                 Err(why) => (high, limit) = (factor, why),
@@ -66,10 +64,10 @@ pub fn hosting_capacity(
             // Sessions far beyond the capacity are the slowest to solve.
             factor = (low * high).sqrt().clamp(factor / 2.0, factor * 2.0);
         }
-        let present_kva = KW_PER_MW * sunny_ratings_mva(sessions);
+        let present_kva = KW_PER_MW * sunny_ratings_mva(&sunny.sessions);
         let (hosted_kva, curtailed_percent) = (hosted.0 * present_kva, 100.0 * hosted.1.max(0.0));
         rows.push(HostingRow {
-            source: tree.source,
+            source: sunny.tree.source,
             control,
             present_kva,
             hosted_kva,
@@ -78,6 +76,20 @@ pub fn hosting_capacity(
         });
     }
     Ok(rows)
+}
+
+fn trial(
+    case: &Case,
+    Sunny { tree, sessions }: &Sunny,
+    control: bool,
+    factor: f64,
+) -> Result<Trial, StudyError> {
+    // A car that is planned for may be full, or may wait for a cheaper hour.
+    let is_car = |&index: &usize| case.storage(index).is_some_and(|own| own.due_hour.is_some());
+    let cars = tree.devices.clone().filter(is_car).map(|index| (index - tree.devices.start, 0.0));
+    let idle = Vec::from_iter(sessions.iter().map(|(session, own)| (*session, own.with_fixed(cars.clone()))));
+    let sessions = &Vec::from_iter(idle.iter().map(|(session, own)| (*session, own.problem())));
+    if control { with_control(sessions, factor) } else { Ok(without_control(sessions, factor)) }
 }
 
 /// A plant that never has sun does not grow, and so does not count.

@@ -125,3 +125,26 @@ fn a_plants_own_reactive_power_counts_and_survives_writing() {
     giving.write(folder.path()).unwrap();
     assert_eq!(Case::read(folder.path()).unwrap(), giving);
 }
+
+#[test]
+fn a_made_up_rating_grows_with_the_plants_and_a_real_one_does_not() {
+    let [made_up, edited] = ["1.2", "1.3"].map(|rating| {
+        let buses = format!(
+            "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,made_up_i_max_pu\n0,,,,,1,1,\n\
+             1,2,0.001,0.001,5,0.95,1.05,\n2,0,0,0.002,{rating},0.95,1.05,1.2"
+        );
+        let forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,0,900,,0,900";
+        hosted(&case_of(&[("buses", &buses), ("devices", PLANT), ("forecast", forecast)]))
+    });
+    assert!(made_up.iter().all(|row| (5400.0..6000.0).contains(&row.hosted_kva)), "{made_up:?}");
+    assert!(edited.iter().all(|row| row.hosted_kva < 1600.0), "{edited:?}");
+}
+
+#[test]
+#[should_panic(expected = "half its sun would be safe")]
+fn known_issue_a_plants_own_reactive_power_does_not_shrink_with_its_cap() {
+    let forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,0,900,400,0,900";
+    let case =
+        case_of(&[("buses", &BUSES.replace("1.02", "1.042")), ("devices", PLANT), ("forecast", forecast)]);
+    assert!(cap_kw(&case) > 400.0, "at a fixed power factor, half its sun would be safe");
+}

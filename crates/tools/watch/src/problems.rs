@@ -84,7 +84,8 @@ impl Problems {
             *unheard_by.entry(down.0 as usize).or_default() += 1;
         }
         // A host that does not answer is the likeliest cause of the others' problems, so it must not be cut off the list.
-        let mut order: Vec<_> = hosts.iter().enumerate().filter(|(_, view)| view.buses > 0).collect();
+        let mut order: Vec<_> =
+            hosts.iter().enumerate().filter(|(_, view)| view.buses + view.ordered_devices > 0).collect();
         order.sort_by_key(|(_, view)| view.answers);
         for (host, view) in order {
             let mut reasons = match &*answers.readings[host] {
@@ -187,6 +188,9 @@ fn of_node(
             .map(|own| format!("it was provisioned as host {own} of the list")),
         node.is_withheld.then(|| "its token is missing or wrong, so its links and setpoints are not shown. Give `watch` the bundles".to_owned()),
         node.broker_problem.as_ref().map(|why| format!("it has no connection to the broker: {why}")),
+        Some(node.other_noncompliant_devices).filter(|&count| count > 0).map(|count| {
+            format!("{count} devices at buses that it does not run have not complied with an order: `order status` names them")
+        }),
         node.has_seen_second_copy.then(|| "a second copy of it has been running".to_owned()),
         node.clock_error_s
             .filter(|&error| error != 0.0)

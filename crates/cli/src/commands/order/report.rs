@@ -128,7 +128,7 @@ pub fn write(fleet: &Fleet, audit: &Audit, path: &Path) -> Result<()> {
     let names = Vec::from_iter(fleet.names());
     let mut table = csv::Writer::from_path(path).with_context(|| path.display().to_string())?;
     table.write_record(["device", "bus", "host", "orders", "compliance", "p_kw", "is_lasting"])?;
-    for (host, DeviceCompliance { device, bus, orders, compliance, p_kw, is_lasting }) in
+    for (host, DeviceCompliance { device, bus, orders, compliance, p_kw, is_lasting, .. }) in
         audit.devices.values()
     {
         let orders = Vec::from_iter(orders.iter().map(u64::to_string)).join(" ");

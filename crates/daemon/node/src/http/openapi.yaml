@@ -300,6 +300,7 @@ components:
               compliance: { $ref: "#/components/schemas/Compliance" }
               p_kw: { type: number }
               is_lasting: { type: boolean, description: Whether the device would keep the order if no host reached it. }
+              is_capped: { type: boolean, description: "Whether it is held to a cap, and not handed back." }
         kept:
           type: array
           description: Each order that the node keeps and does not know to be lifted, even if it has no device for it.

@@ -111,3 +111,13 @@ fn a_plant_with_a_higher_tariff_gives_way_too() {
     let lost = lost(&case);
     assert!(lost[5] > 5.0 && lost[4] > lost[5] / 3.0, "{lost:?}");
 }
+
+#[test]
+fn a_rule_still_spares_the_worst_plant_where_losses_are_dear() {
+    let [least, proportional] = ["least_cost", "proportional"].map(|rule| {
+        let mut case = street(rule, "", "").unwrap();
+        case.sessions().for_each(|session| case.conditions_mut(session).loss_price = 500.0);
+        lost(&case).into_iter().fold(0.0, f64::max)
+    });
+    assert!(proportional < 0.8 * least, "{least} {proportional}");
+}

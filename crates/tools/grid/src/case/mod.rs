@@ -122,6 +122,8 @@ pub struct Case {
     differs_in: Option<String>,
     columns_note: Option<String>,
     referrals: BTreeMap<BusId, f64>,
+    /// The buses whose lines have a rating only for the relaxation's sake.
+    made_up_ratings: BTreeSet<BusId>,
     /// By source, the rules other than that of the least cost.
     rules: BTreeMap<BusId, Rule>,
 }

@@ -38,6 +38,7 @@ impl Case {
             coordinates: self.coordinates.clone(),
             differs_in: self.differs_in.clone(),
             rules: self.rules.clone(),
+            made_up_ratings: self.made_up_ratings.clone(),
             referrals: self.referrals.clone(),
             ..Self::default()
         }

@@ -5,7 +5,14 @@
 //! is too high for any real current to reach.
 
 use super::Case;
+use super::read::open;
+use crate::table::{Cell, InputError};
 use feederwide_model::{BusId, Line, Site, tolerance};
+use std::collections::BTreeSet;
+use std::path::Path;
+
+/// The safe rating that a reactance was given. An `i_max_pu` that differs from it is a true one.
+pub(super) const MADE_UP: &str = "made_up_i_max_pu";
 
 /// A line counts as a reactance if its resistance is at most this share of that.
 const MAX_RESISTANCE_SHARE: f64 = 0.1;
@@ -35,7 +42,34 @@ fn is_unrated_reactance(line: &Line) -> bool {
     line.i_max_pu.is_none() && line.x_pu > 0.0 && line.r_pu <= MAX_RESISTANCE_SHARE * line.x_pu
 }
 
+/// The buses in this table whose ratings are still the made-up ones.
+pub(super) fn read_made_up(path: &Path) -> Result<BTreeSet<BusId>, InputError> {
+    let (mut table, mut buses) = (open(path, &["bus"], &["i_max_pu", MADE_UP])?, BTreeSet::new());
+    while let Some([bus, rating, made_up]) = table.next_row()? {
+        if made_up
+            .optional(Cell::number)?
+            .is_some_and(|made_up| rating.number().is_ok_and(|own| own == made_up))
+        {
+            buses.insert(BusId(bus.integer()?));
+        }
+    }
+    Ok(buses)
+}
+
 impl Case {
+    /// The same with made-up ratings that devices so many times as large cannot reach. Nothing if it needs no change.
+    pub fn rated_for(&self, factor: f64) -> Option<Self> {
+        (factor > 1.0 && !self.made_up_ratings.is_empty()).then(|| {
+            self.clone().with_each_bus(|spec| {
+                if let Some((_, line)) =
+                    spec.feed.as_mut().filter(|_| self.made_up_ratings.contains(&spec.bus))
+                {
+                    line.i_max_pu = line.i_max_pu.map(|rating| factor * rating);
+                }
+            })
+        })
+    }
+
     /// Those of the balanced trees, with parents before their children. An unbalanced tree has no relaxation.
     pub fn unrated_reactances(&self) -> Vec<UnratedReactance> {
         let lines = self.sites().iter().zip(self.greatest_currents()).filter_map(|(site, current)| {

@@ -78,6 +78,7 @@ impl Case {
             storage: case.read_storage(folder)?,
             differs_in: super::differences::read(folder)?,
             rules: super::fairness::read(folder)?,
+            made_up_ratings: super::reactances::read_made_up(&folder.join(BUSES.0))?,
             referrals: read_referred(&folder.join(BUSES.0))?,
             ..case
         };

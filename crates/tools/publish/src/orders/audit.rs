@@ -146,8 +146,15 @@ impl Audit {
                 self.findings.insert(Finding::Missed(device));
             }
             let compliance = Compliance::NotDriven;
-            let unheard =
-                |bus| DeviceCompliance { device, bus, orders, compliance, p_kw: None, is_lasting: false };
+            let unheard = |bus| DeviceCompliance {
+                device,
+                bus,
+                orders,
+                compliance,
+                p_kw: None,
+                is_lasting: false,
+                is_capped: false,
+            };
             self.devices.extend(place.map(|(bus, home)| (device, (home, unheard(bus)))));
         }
         let held = BTreeSet::from_iter(self.devices.values().flat_map(|(_, device)| &device.orders));

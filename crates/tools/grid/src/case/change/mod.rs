@@ -9,6 +9,7 @@ pub use names::Names;
 pub use sheet::Fields;
 
 use super::limits::LIMITS;
+use super::reactances::MADE_UP;
 use super::read::read_network;
 use super::switches::SWITCHES;
 use super::{
@@ -29,9 +30,6 @@ const LINE_COLUMNS: [&str; 5] = ["r_pu", "x_pu", "i_max_pu", MADE_UP, "phases"];
 
 /// What `limits.csv` says of the line that feeds a bus. `switches.csv` keeps it for one that is out of service.
 const LINE_LIMITS: [&str; 3] = ["i_margin_share", "i_margin_price", "i_excess_price"];
-
-/// The safe rating that a reactance was given. An `i_max_pu` that differs from it is a true one.
-const MADE_UP: &str = "made_up_i_max_pu";
 
 /// What to do to a case. The steps are taken in the order of these fields.
 #[derive(Clone, Debug, Default, PartialEq)]
