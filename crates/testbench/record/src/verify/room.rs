@@ -76,12 +76,12 @@ impl<'a> Enclosure<'a> {
         Some(Self { problem, flows_mw, bounded, buses: problem.enclose_legs(&ranges)? })
     }
 
-    /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
+    /// The least costs of setpoints that keep room for the ranges wherever the `committed` ones do: exactly, and then as its votes may
     /// have estimated. Each is solved for only if it is asked for.
-    pub fn least_costs(&self) -> impl Iterator<Item = f64> {
+    pub fn least_costs(&self, committed: &[Power]) -> impl Iterator<Item = f64> {
         [0.0, ESTIMATE_TOLERANCES].into_iter().filter_map(|tolerances| {
             let room = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances)));
-            Some(central::optimum(&self.problem.with_room(&room)).ok()??.cost)
+            Some(central::optimum_near(&self.problem.with_room(&room), committed)?.cost)
         })
     }
 
@@ -93,15 +93,21 @@ impl<'a> Enclosure<'a> {
             for LegExtremes { leg, expected, worst, .. } in &self.buses[bus] {
                 let (kind, edge) = (cost.kind as usize, cost.bound(Reach::InMargin, tolerances));
                 let [needed, left] = [worst[kind], edge].map(|end| cost.kind.sign() * (end - expected[kind]));
-                room.legs_pu[leg.place()][kind] =
-                    needed.min(left - SLACK * cost.kind.tolerance() * cost.limit.at).max(0.0);
+                // A commit that uses the tolerance of one limit of a voltage can leave more than the whole band for the other.
+                let own = &mut room.legs_pu[leg.place()];
+                let left = match cost.kind {
+                    Limit::Current => left,
+                    _ => left.min(site.v_max_pu - site.v_min_pu - own[0] - own[1]),
+                };
+                own[kind] = needed.min(left - SLACK * cost.kind.tolerance() * cost.limit.at).max(0.0);
             }
         }
         if let Some(&(limit, flow_mw)) = self.bounded.get(&self.problem.sites()[bus].bus) {
             for bound in limit.bounds().filter(|bound| !bound.is_target) {
                 let needed_mw = &mut room.flow_mw[usize::from(bound.kind == Limit::Export)];
-                *needed_mw =
-                    needed_mw.min(tolerances * bound.tolerance_mw - bound.excess_mw(flow_mw)).max(0.0);
+                *needed_mw = needed_mw
+                    .min((tolerances - SLACK) * bound.tolerance_mw - bound.excess_mw(flow_mw))
+                    .max(0.0);
             }
         }
         room

@@ -261,7 +261,8 @@ impl SessionCheck<'_> {
             && let Some(enclosure) =
                 Enclosure::new(self.own, problem, &powers(&setpoints), |range| !range.is_assumed)
         {
-            let mut least_costs = enclosure.least_costs();
+            let committed = powers(&setpoints);
+            let mut least_costs = enclosure.least_costs(&committed);
             while gap > self.allowed_gap()
                 && let Some(least) = least_costs.next()
             {
