@@ -292,3 +292,37 @@ The first rows have the real layout and seeds from 942000, on which the choice w
 
 A failed session counts as 60 s. We expected harder pressing to expose fewer limits, and it exposed three times as many. The cause was not traced.
 The gain on these regions is small. It is large on the small feeders of the tests, whose room can be made. The fourth row is the commit `Keep the room that a limit had reached`.
+
+## True swings, and nothing assumed
+
+The strict policy still [assumed wide unbalanced ranges](bugs/a-wide-unbalanced-range-was-assumed.md), and [room was credited by the linear circuit](bugs/room-was-credited-by-the-linear-circuit.md).
+
+These are 800 random cases of 3 to 5 buses with one large silent device, half of them unbalanced. Each commit was held against a separate optimum whose worst corners are no worse.
+About 93 have no solution under any rule. The constants were chosen on these cases.
+
+| | assumed | not converged | over 1% too dear | the dearest but one | a limit broken that could be kept |
+| --- | --- | --- | --- | --- | --- |
+| before | 16 | 12 | 14 | 4.5% | 20 |
+| tighter errors of a leg, and exact swings | 15 | 1 | 10 | 4.7% | 7 |
+| and never assumed | 0 | 7 | | | |
+| and currents at their real corners, less allowance, and several widths of region | 0 | 3 | 12 | 2.3% | 5 |
+| and one bus's steps travel whole | 0 | 2 | 6 | 1.5% | 6 |
+
+The dearest costs 15% throughout. The first two changes were built together, so their own gains were not measured.
+
+These are unbalanced regions in the real layout, each under its three scripts of outages, as in [the last section](#insisting-on-room). Each was run once.
+
+| | applied | assumed | exposed limits | s outside | s to decide, in all |
+| --- | --- | --- | --- | --- | --- |
+| 400 buses, seeds from 942000: before | 120 of 120 | 7 | 358 | 278 | 202 |
+| never assumed, with one width of region | 119 | 0 | 437 | 284 | 282 |
+| and allowances follow the swing at the devices | 120 | 0 | 412 | 283 | 217 |
+| 2,400 buses, seed 920000: before | 30 of 30 | 0 | 895 | 241 | |
+| as the row above that | 30 | 0 | 914 | 332 | 109 |
+| with twice that allowance | 30 | 0 | 814 | 323 | 99 |
+
+Of those further seconds outside, 77 were one line 0.6% over its rating after a site was lost in a session without ranges. The allowance is now doubled for the first 0.05 pu, since doubling it throughout failed 5 of the small cases.
+
+**What failed.** These were changes of one condition or constant, and were not committed.
+- A limit that lacks only the proof's allowance could wait 10 s before it declares that. Of the small cases, 95 then had a mark in place of 120. But regions had up to twice as many exposed limits, and two tests on balanced feeders lost all their room, since a session that is unproved at 10 s stops insisting.
+- Half the balanced allowance exposed 451 limits in place of 395, on 30 generated feeders.

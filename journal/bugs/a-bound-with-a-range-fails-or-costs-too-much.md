@@ -24,7 +24,6 @@ A plant that is expected at all its sun can only lower the export, so that bound
 - A last step of 10% of the way, in place of 6%, left 4 failures. But `verify` found 8 cases wrong, and those that were read, at 16%, had overstated marks.
 - Never assuming a range of over 0.12 pu, with regions that grow faster than the spread, failed 14 more cases. Only 16 had assumed. Most fail since a region does not hold the voltage, even with a faster growth.
 
-**Still open.** The 12 are all unbalanced. The 6 cost up to 15% too much, probably by the credit for the linear swing. A bound on a host of 0.3.0 cannot be exposed, and fails as before.
+**What was left** is in [the wide ranges](a-wide-unbalanced-range-was-assumed.md) and [the credit for room](room-was-credited-by-the-linear-circuit.md). A bound on a host of 0.3.0 cannot be exposed, and fails as before.
 
 **Tests.** `room::a_bound_is_proved_although_the_whole_range_leads_away_from_it` and `room::room_at_a_bound_on_export_is_judged_with_the_losses_that_a_range_saves`.
-What is open has `room::known_issue_an_unbalanced_bound_is_not_proved_for_a_wide_range` and `room::known_issue_a_bound_is_credited_with_its_linear_swing`.

@@ -241,6 +241,8 @@ impl Iteration {
     pub fn set_device(&mut self, site: &Site, device: usize, facts: DeviceFacts) -> bool {
         let has_other_range = self.devices.set_bounds(device, facts)
             && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device));
+        // The next step may take the device in.
+        self.needs_step |= self.solver.miss().is_some();
         (self.devices.set_condition(device, facts.condition) || has_other_range) && self.pose_again(site)
     }
 

@@ -23,7 +23,9 @@ pub struct Spread {
     pub flow_mw: [Swing; 2],
     /// The farthest that a voltage phasor may move, in any direction.
     pub voltage_pu: f64,
-    /// The same for a current.
+    /// The same at the devices with ranges at and beyond the bus, on average.
+    pub at_devices_pu: f64,
+    /// The farthest that a current may move.
     pub current_pu: f64,
     /// How far beyond its limits the bus lets the ranges take it, for want of room. Unlike the rest, this is proved.
     pub exposure: Declaration,
@@ -126,6 +128,11 @@ impl Zonotope {
         Self(generators)
     }
 
+    /// The `g_k`.
+    pub fn generators(&self) -> &[Vector] {
+        &self.0
+    }
+
     /// Whether it has no generator.
     pub fn is_zero(&self) -> bool {
         self.0.is_empty()
@@ -139,6 +146,13 @@ impl Zonotope {
     /// The one step that all its generators make together.
     pub fn summed(&self) -> Self {
         Self(Vec::from_iter(Some(self.0.iter().sum()).filter(|sum| *sum != Vector::zeros())))
+    }
+
+    /// The sum of those generators that have more than this `share` of their length along `direction`, on the phasors that they change.
+    pub fn sum_towards(&self, direction: &Vector, share: f64) -> Vector {
+        let lengths = padded::magnitudes(direction);
+        let leads = |one: &&Vector| one.dot(direction) > share * padded::magnitudes(one).dot(&lengths);
+        self.0.iter().filter(leads).sum()
     }
 
     /// The point about which it is symmetric.
@@ -171,6 +185,11 @@ impl Zonotope {
 
     fn changes(&self, phasor: usize) -> impl Iterator<Item = Complex> {
         self.0.iter().map(move |generator| Complex::new(generator[2 * phasor], generator[2 * phasor + 1]))
+    }
+
+    /// The change of one phasor that goes farthest in this `direction`.
+    pub fn corner(&self, phasor: usize, direction: Complex) -> Complex {
+        self.changes(phasor).filter(|change| (change * direction.conj()).re > 0.0).sum()
     }
 
     /// How far one phasor can move along `axis`, against it, and at right angles to its left and its right.
@@ -309,6 +328,12 @@ fn extend(extents: &mut [f64; Zonotope::BOX_NUMBERS], Complex { re, im }: Comple
 /// Any direction will do for a phasor that has none.
 fn unit(phasor: Complex) -> Complex {
     if phasor.norm_sqr().is_normal() { phasor / phasor.norm_sqr().sqrt() } else { Complex::ONE }
+}
+
+impl FromIterator<Vector> for Zonotope {
+    fn from_iter<I: IntoIterator<Item = Vector>>(generators: I) -> Self {
+        Self(generators.into_iter().collect())
+    }
 }
 
 /// Each change of one set, plus each of the other.

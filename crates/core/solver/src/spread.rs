@@ -13,18 +13,23 @@
 //! [cones](Zonotope::coned). The voltages travel as a box for each leg. None is symmetric, so an inverter that is expected at all its
 //! sun takes no room from the upper limits of its phase.
 //!
+//! Each bus then corrects its own swings for [what the exact power flow does](corners).
+//!
 //! No proof of a limit rests on this. The [room](crate::room) that the optimum keeps does, so the messages also carry
 //! the [`Withdrawals`] of ranges, to the source and back. A bus that has those from its parent has sums without those ranges.
 
 mod allowance;
+mod corners;
 mod message;
 mod path;
+mod sole;
 mod withdrawals;
 
 pub use message::SpreadMessage;
 pub use withdrawals::Withdrawals;
 
-use allowance::{farthest, moves};
+use allowance::{farthest, given_away, moves};
+use corners::{Below, Corners};
 use feederwide_model::padded::{self, Matrix};
 use feederwide_model::{
     Complex, InjectionRange, Leg, Legs, MOST_PHASES, Phasors, Port, Power, Site, Spread, Swing, Tie, Zonotope,
@@ -32,6 +37,7 @@ use feederwide_model::{
 use message::{Numbers, Staleness};
 use nalgebra::DMatrix;
 use path::Path;
+use sole::Sole;
 use withdrawals::Ledger;
 
 /// The proof of a bound on the real power that arrives needs about this share of its swing to spare...
@@ -151,16 +157,19 @@ impl Spreads {
             return;
         }
         let (circuit, point) = (Circuit::of(site), point().or_unloaded(site));
-        let currents = self.currents(site, ranges, &circuit, point.voltage.as_slice());
-        let along = padded::vector(point.voltage.as_slice());
-        let (middle_mw, half_mw) = (currents.any.middle().dot(&along), currents.any.half_width(&along));
+        let own = own_currents(site, ranges, point.voltage.as_slice());
+        let currents = self.currents(site, own.clone(), &circuit, point.voltage.as_slice());
+        let below = self.below(site, ranges, &circuit, point.voltage.as_slice());
+        let linear_mw = linear_mw(&currents.any, point.voltage.as_slice());
         let of_caution_mw = (caution - 1.0).max(0.0) * FLOW_CAUTION_SHARE * currents.any.reach().sum();
+        let share = FLOW_ALLOWANCE_SHARE.max(if site.wiring.is_some() { below.voltage_pu } else { 0.0 });
         self.own = Spread {
+            at_devices_pu: below.voltage_pu,
             current_pu: currents.any.reach().max(),
-            flow_mw: [middle_mw, -middle_mw].map(|mw| half_mw + mw).map(|mw| Swing {
-                linear: mw as f32,
-                allowance: (caution * FLOW_ALLOWANCE_SHARE * mw + of_caution_mw) as f32,
-                ..Swing::default()
+            flow_mw: [0, 1].map(|way| {
+                let (linear, exact) = (linear_mw[way], below.flow_mw[way]);
+                let allowance = caution * share * linear + of_caution_mw + given_away(site, linear, exact);
+                Swing { linear: exact as f32, allowance: allowance as f32, ..Swing::default() }
             }),
             up_to_date: [currents.stale.up_to_date(); 3],
             ..Spread::default()
@@ -174,51 +183,76 @@ impl Spreads {
         if let Some(path) = &path {
             voltages.any[0] = path.whole;
         }
-        self.tell(site, &circuit, &point, (&voltages, path), &currents);
+        let sole = match site.wiring {
+            Some(_) => Sole::new(&own[0], &self.heard, &circuit, point.parent_voltage.len()),
+            None => Sole::default(),
+        };
+        let corners =
+            Corners::new(&self.heard[0], &circuit, &point, (&currents.any, &voltages.any, sole), below);
+        self.tell(site, &circuit, &corners, (&voltages, path.as_ref()), &currents);
         self.own.up_to_date[..2].fill(voltages.stale.up_to_date());
         self.own.voltage_pu = voltages.any[..MOST_PHASES].iter().map(farthest).fold(0.0, f64::max);
+        // The unbalanced proof makes its errors at the devices, and they move this bus in proportion.
+        let widest_pu = self.own.voltage_pu.max(if site.wiring.is_some() { below.voltage_pu } else { 0.0 });
         for Leg { from, to, .. } in all_legs(point.voltage.len()) {
             let leg = site.wiring.as_ref().map_or(Leg::BALANCED, |wiring| wiring.leg(from, to));
             let any = moves(&leg, &point, voltages.any[leg.place()], &currents.any);
             let when_held = voltages.held.extents_across(&leg, leg.voltage(point.voltage.as_slice()));
             let held = moves(&leg, &point, when_held, &currents.held);
+            let exact = corners.swings(&leg, path.as_ref().map(|path| path.of_others));
             self.own.towards_limits[leg.place()] = std::array::from_fn(|kind| Swing {
-                linear: any[kind].outward as f32,
+                linear: exact[kind] as f32,
                 when_held: held[kind].outward as f32,
-                allowance: any[kind].allowance(site, self.own.voltage_pu, caution) as f32,
+                allowance: any[kind].allowance(site, widest_pu, caution, exact[kind]) as f32,
             });
         }
+    }
+
+    /// Of the bus's own `ranges` and its subtrees. Its own voltages count as they were at the last update.
+    fn below(
+        &self,
+        site: &Site,
+        ranges: &[(usize, InjectionRange)],
+        circuit: &Circuit,
+        voltage: &[Complex],
+    ) -> Below {
+        let steps = ranges.iter().flat_map(|(_, range)| range.steps_from(range.expected));
+        let own = steps.map(|step| {
+            (
+                Complex::from(step).norm(),
+                Below { flow_mw: [-step.p, step.p], voltage_pu: self.own.voltage_pu },
+            )
+        });
+        let children = self.heard[site.child_ports()].iter().zip(&circuit.children);
+        let of_children = children.filter(|(heard, _)| heard.has_ranges()).map(|(heard, child)| {
+            let currents = child.currents(site, heard, voltage);
+            let told = Below::told(&heard.for_corners(child.phases)).unwrap_or_else(|| Below {
+                flow_mw: linear_mw(&currents, &child.picked(voltage)),
+                voltage_pu: self.own.voltage_pu,
+            });
+            (currents.reach().sum(), told)
+        });
+        Below::together(own.chain(of_children))
     }
 
     /// Those that the bus and its subtrees draw at this `voltage`.
     fn currents(
         &self,
         site: &Site,
-        ranges: &[(usize, InjectionRange)],
+        [mut any, mut held]: [Zonotope; 2],
         circuit: &Circuit,
         voltage: &[Complex],
     ) -> Changes<Zonotope> {
-        let (mut any, mut held) = (Zonotope::default(), Zonotope::default());
-        if !ranges.is_empty() {
-            let legs = legs(site);
-            any = Zonotope::of_devices(&legs, voltage, ranges, |_, range| range.steps_from(range.expected));
-            held = Zonotope::of_devices(&legs, voltage, ranges, |_, range| {
-                [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
-            });
-        }
         let mut sizes = vec![(any.reach().sum(), Staleness::default())];
         for (heard, child) in self.heard[site.child_ports()]
             .iter()
             .zip(&circuit.children)
             .filter(|(heard, _)| heard.has_ranges())
         {
-            let its = match site.wiring {
-                Some(_) => Zonotope::from_box(&heard.any.all(), &child.picked(voltage)),
-                None => heard.any.as_generators(1),
-            };
+            let its = child.currents(site, heard, voltage);
             sizes.push((its.reach().sum(), heard.stale));
             any = any + its.mapped(&child.selection.transpose());
-            held = held + heard.held.as_generators(child.phases).mapped(&child.selection.transpose());
+            held = held + heard.held.as_sum(child.phases).mapped(&child.selection.transpose());
         }
         Changes { any, held: held.summed(), stale: Staleness::mean(&sizes) }
     }
@@ -247,7 +281,7 @@ impl Spreads {
             let own = drops.extents_across(&leg, leg.voltage(voltage));
             any[leg.place()].iter_mut().zip(own).for_each(|(sum, more)| *sum += more);
         }
-        let held = above.held.as_generators(parent_voltage.len()).mapped(&circuit.ratio)
+        let held = above.held.as_sum(parent_voltage.len()).mapped(&circuit.ratio)
             + currents.held.mapped(&-circuit.impedance);
         let stale = Staleness::mean(&[(inherited, above.stale), (size(&any) - inherited, currents.stale)]);
         Changes { any, held: held.summed(), stale }
@@ -257,18 +291,19 @@ impl Spreads {
         &mut self,
         site: &Site,
         circuit: &Circuit,
-        point: &OperatingPoint,
-        (voltages, path): (&Changes<LegBoxes>, Option<Path>),
+        corners: &Corners,
+        (voltages, path): (&Changes<LegBoxes>, Option<&Path>),
         currents: &Changes<Zonotope>,
     ) {
-        let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
+        let (voltage, parent_voltage) =
+            (corners.point.voltage.as_slice(), corners.point.parent_voltage.as_slice());
         let [any, held] = [&currents.any, &currents.held].map(|own| own.mapped(&circuit.ratio.transpose()));
         self.to_tell[0] = SpreadMessage {
             any: match site.wiring {
                 Some(_) => Numbers::new(any.boxed(parent_voltage)),
                 None => Numbers::of_phasors(&any.coned()),
             },
-            held: Numbers::of_sum(&held, parent_voltage.len()),
+            held: Numbers::of_sum(&held, parent_voltage.len(), &corners.for_parent(circuit)),
             stale: currents.stale,
             ..SpreadMessage::default()
         };
@@ -277,7 +312,11 @@ impl Spreads {
             let of_path = path.iter().flat_map(|path| path.numbers_for(&self.heard[port]));
             self.to_tell[port] = SpreadMessage {
                 any: Numbers::new(all_legs(child.phases).flat_map(|leg| boxes[leg.place()]).chain(of_path)),
-                held: Numbers::of_sum(&voltages.held.mapped(&child.selection), child.phases),
+                held: Numbers::of_sum(
+                    &voltages.held.mapped(&child.selection),
+                    child.phases,
+                    &corners.for_child(child),
+                ),
                 stale: voltages.stale,
                 ..SpreadMessage::default()
             };
@@ -295,6 +334,26 @@ struct Changes<Set> {
 
 /// How far the voltage of each leg can move, by its place: its [extents](Zonotope::extents) along itself.
 type LegBoxes = [[f64; Zonotope::BOX_NUMBERS]; Leg::PLACES];
+
+/// What a bus's own `ranges` can change of its currents at this `voltage`, and what they do if all hold their setpoints.
+fn own_currents(site: &Site, ranges: &[(usize, InjectionRange)], voltage: &[Complex]) -> [Zonotope; 2] {
+    if ranges.is_empty() {
+        return Default::default();
+    }
+    let legs = legs(site);
+    let any = Zonotope::of_devices(&legs, voltage, ranges, |_, range| range.steps_from(range.expected));
+    let held = Zonotope::of_devices(&legs, voltage, ranges, |_, range| {
+        [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
+    });
+    [any, held]
+}
+
+/// By how much these `currents` raise and lower the real power, if the `voltage` stays.
+fn linear_mw(currents: &Zonotope, voltage: &[Complex]) -> [f64; 2] {
+    let along = padded::vector(voltage);
+    let (middle_mw, half_mw) = (currents.middle().dot(&along), currents.half_width(&along));
+    [half_mw + middle_mw, half_mw - middle_mw]
+}
 
 /// Loads between any two of so many `phases` may be forecast.
 fn all_legs(phases: usize) -> impl Iterator<Item = Leg> {
@@ -354,6 +413,14 @@ struct Child {
 }
 
 impl Child {
+    /// Those that it has been `heard` to draw, at a bus with this `voltage`.
+    fn currents(&self, site: &Site, heard: &SpreadMessage, voltage: &[Complex]) -> Zonotope {
+        match site.wiring {
+            Some(_) => Zonotope::from_box(&heard.any.all(), &self.picked(voltage)),
+            None => heard.any.as_generators(1),
+        }
+    }
+
     fn picked(&self, voltage: &[Complex]) -> Vec<Complex> {
         padded::phasors(&(self.selection * padded::vector(voltage)))[..self.phases].to_vec()
     }

@@ -35,7 +35,7 @@ impl VoltageRange {
         Self::within(
             own,
             DeclaredLimit::bound_for_ranges,
-            widening_pu(own.site, own.spread).map(|more| usual_pu + more),
+            widening_pu(own.site, own.spread, own.tactics).map(|more| usual_pu + more),
         )
     }
 

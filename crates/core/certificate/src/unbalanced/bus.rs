@@ -2,7 +2,7 @@
 
 use super::{Contents, Frozen};
 use crate::{Obstacle, Summary};
-use feederwide_model::{Complex, Consumption, DeviceKind, Leg, Legs, PhaseEstimate, Phasors, Port, Wiring};
+use feederwide_model::{Consumption, DeviceKind, Leg, Legs, PhaseEstimate, Phasors, Port, Wiring};
 use nalgebra::DMatrix;
 
 pub struct Bus<'a> {
@@ -85,19 +85,6 @@ impl<'a> Bus<'a> {
             projection: self.wiring.children[child].projection.clone(),
             current: self.own.estimate.outflows[child].clone(),
         }
-    }
-
-    /// For each leg, the most by which the ranges can change its consumption.
-    pub fn greatest_changes(&self) -> Vec<f64> {
-        let mut changes = vec![0.0; self.legs.all.len()];
-        for (device, range) in self.own.ranges {
-            let legs = &self.legs.of_device[*device];
-            let distance =
-                |corner| (Complex::from(corner) - Complex::from(self.own.setpoints[*device])).norm();
-            let greatest = range.corners().into_iter().map(distance).fold(0.0, f64::max);
-            legs.iter().for_each(|&leg| changes[leg] += greatest / legs.len() as f64);
-        }
-        changes
     }
 
     /// What the fixed load costs at the energy price, with the solar energy that is paid for whether it is taken or not.

@@ -4,7 +4,7 @@ use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::soundness::{TOO_MUCH, audit_every_centre};
 use crate::{for_seeds, random};
-use feederwide_certificate::{Obstacle, widening_pu};
+use feederwide_certificate::{Obstacle, Tactics, widening_pu};
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{Complex, ControlMode, InjectionRange, Phasors, Power, Reach, tolerance};
 use feederwide_solver::OperatingPoint;
@@ -102,8 +102,8 @@ fn corners_and_inner_points_keep_what_was_proved() {
             assert!(truth.worst_excess < TOO_MUCH, "{truth:?}");
             for bus in tree.buses().skip(1).filter(|&bus| tree.case.sites()[bus].has_curves()) {
                 let rise = state.v[bus].sqrt() - tree.voltage(bus);
-                let widening =
-                    widening_pu(&tree.case.sites()[bus], &tree.spreads[bus])[usize::from(rise > 0.0)];
+                let widening = widening_pu(&tree.case.sites()[bus], &tree.spreads[bus], Tactics::USUAL)
+                    [usize::from(rise > 0.0)];
                 assert!(rise.abs() < 0.7501 * tolerance::CURVE_PU + widening);
             }
         }

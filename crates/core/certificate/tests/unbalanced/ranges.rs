@@ -3,7 +3,7 @@
 use crate::frozen_tree::{FrozenTree, case_of, matrix};
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
-use feederwide_certificate::widening_pu;
+use feederwide_certificate::{Tactics, widening_pu};
 use feederwide_model::{ControlMode, InjectionRange, Limit, Phasors, Power, Reach, tolerance};
 use feederwide_solver::OperatingPoint;
 use rand::{Rng, SeedableRng};
@@ -103,7 +103,8 @@ fn corners_and_inner_points_keep_the_limits_and_the_dead_bands() {
             for (bus, device, _) in problem.devices().filter(|(bus, ..)| tree.sites[*bus].has_curves()) {
                 let estimated =
                     problem.wiring(bus).terminal_voltage(device, tree.estimates[bus].voltage.as_slice());
-                let band = 0.87 * tolerance::CURVE_PU + widening_pu(&tree.sites[bus], &tree.spreads[bus])[0];
+                let band = 0.87 * tolerance::CURVE_PU
+                    + widening_pu(&tree.sites[bus], &tree.spreads[bus], Tactics::USUAL)[0];
                 assert!((problem.terminal_voltage(&state, bus, device) - estimated).abs() <= band);
             }
         }

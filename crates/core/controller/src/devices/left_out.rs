@@ -7,13 +7,14 @@
 //! The session is solved and costed, and meets its targets, at the likeliest point. An inverter that was never seen to keep
 //! its case's cap is expected at that only if its sun strains a limit. The solver makes room on a line by lowering its current,
 //! which is the wrong way if the flow may reverse. So where that exposes a bus's own line, a device whose likeliest point
-//! rests on a passing limit or an unread cap is solved at the end of its range that loads the line most.
+//! rests on a passing limit or an unread cap is solved at the end of its range that loads the line most, if some
+//! setpoints keep the limits there.
 //!
 //! With best effort, a session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
-//! So does any unbalanced bus whose ranges are too wide for its proof.
+//! So does a bus whose ranges are very wide. No other policy assumes anything.
 
 use super::{Devices, State};
-use crate::Lingering;
+use crate::{DeviceCondition, Lingering};
 use feederwide_model::{
     ACCURACY_SHARE, Capability, ControlMode, Curve, Declaration, Device, DeviceKind, DeviceRange,
     InjectionRange, Limit, Power, Reach, Site, tolerance,
@@ -88,9 +89,28 @@ impl Devices {
             .into_iter()
             .any(|fallback_mw| differs(Device { fallback_mw, ..*device }.fallback(one.forecast).p));
         let overloads = rating.is_some_and(|rating| at_least.max(at_most) > rating);
-        let turns = is_doubtful && overloads && differs(p_mw[end]) && state.worst_end.is_none();
+        let turns = is_doubtful
+            && overloads
+            && differs(p_mw[end])
+            && state.worst_end.is_none()
+            && !state.has_turned_back;
         state.worst_end = state.worst_end.or(turns.then_some(end));
         turns
+    }
+
+    /// Undoes that for the rest of the session, since no setpoints keep the limits. Returns whether that changes the problem.
+    pub fn turn_back(&mut self, one: &LeftOut) -> bool {
+        let state = &mut self.states[one.device];
+        let had_turned = state.worst_end.take().is_some();
+        state.has_turned_back |= had_turned;
+        had_turned
+    }
+
+    /// A device that missed the session's probe stays out of it, unless it has no solution. This takes `one` in if it is ready
+    /// by now, and returns whether it is.
+    pub fn take_in(&mut self, one: &LeftOut) -> bool {
+        let state = &mut self.states[one.device];
+        matches!(state.condition, Some(DeviceCondition::Ready(_))) && std::mem::take(&mut state.is_left_out)
     }
 
     /// Takes how far the bus `declared` that its voltage may pass its limits, where fallback curves answer. Returns whether
@@ -186,7 +206,6 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::DeviceCondition;
     use feederwide_model::{BusId, DeviceId, DeviceKind, Forecast, Resolution};
 
     const SUN: DeviceRange = DeviceRange { p_ref: 0.03, p_min: 0.001, p_max: 0.03 };

@@ -105,6 +105,8 @@ struct State {
     strains_limit: bool,
     /// The end of its real powers that the session solves it at, in place of the likeliest.
     worst_end: Option<usize>,
+    /// Whether the session has had no solution there.
+    has_turned_back: bool,
     /// The cap that was read back before it fell silent, once that is too long ago to narrow its range.
     former_cap_mw: Option<f64>,
     /// If it has two rates, the session keeps it to the convex part that is nearest to this.
@@ -194,6 +196,7 @@ impl Devices {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
             (state.lingered, state.part_near, state.worst_end) = (state.lingering, None, None);
+            state.has_turned_back = false;
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {

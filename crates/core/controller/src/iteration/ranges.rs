@@ -28,10 +28,10 @@ pub(crate) const RANGE_PATIENCE: Duration = Duration::from_secs(35);
 /// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
 const CROSSINGS_FOR_CAUTION: u32 = 12;
 
-/// The unbalanced proof seldom covers ranges that move a voltage phasor farther than this. A bus that is moved so far assumes its own
-/// devices for the rest of the session, once it is exposed or has tried for 5 s. Its whole tree would otherwise keep old setpoints.
+/// With best effort, an unbalanced bus that the ranges move farther than this assumes its own devices for the rest of the session,
+/// once it is exposed or has tried for 5 s.
 const WIDEST_PU: f64 = 0.12;
-/// The same for the magnitude of an exposed balanced bus, with best effort.
+/// The same for the magnitude of an exposed balanced bus.
 const WIDEST_BALANCED_PU: f32 = 0.22;
 
 /// From each of the [`CAUTIONS`] on, the premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it.
@@ -91,7 +91,11 @@ impl Iteration {
         let Some(problem) = &self.problem else { return };
         let (age, caution) = CAUTIONS[self.range_reviews];
         let has_had_time = self.has_had_time(age);
-        let caution = if has_had_time && site.wiring.is_none() { caution } else { CAUTIONS[0].1 };
+        let caution = if has_had_time && site.wiring.is_none() && self.shortfall.steps(None) == 0 {
+            caution
+        } else {
+            CAUTIONS[0].1
+        };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
         self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
         if !ranges.is_empty() && self.are_ranges_too_wide(site) {
@@ -119,14 +123,14 @@ impl Iteration {
     fn are_ranges_too_wide(&self, site: &Site) -> bool {
         let (spread, is_exposed) =
             (self.spreads.own(), self.solver.spread().exposure != Declaration::default());
-        match site.wiring {
+        let is_wide = match site.wiring {
             Some(_) => spread.voltage_pu > WIDEST_PU && (is_exposed || self.range_reviews > 0),
             None => {
-                site.softness.is_best_effort
-                    && is_exposed
+                is_exposed
                     && spread.towards_limits[0][..2].iter().any(|swing| swing.linear > WIDEST_BALANCED_PU)
             }
-        }
+        };
+        site.softness.is_best_effort && is_wide
     }
 
     /// After a step: lets the left-out devices follow what the prices and the declared voltages say of them.
@@ -147,7 +151,10 @@ impl Iteration {
             if premium < strained && urgency == Urgency::SessionOpen {
                 has_changed |= self.devices.expect_case_cap(&site.devices[one.device], one);
             }
-            if self.solver.spread().exposure.of(Limit::Current) != Reach::Kept {
+            if self.solver.miss().is_some() {
+                has_changed |= self.devices.turn_back(one)
+                    | (urgency == Urgency::SessionOpen && self.devices.take_in(one));
+            } else if self.solver.spread().exposure.of(Limit::Current) != Reach::Kept {
                 has_changed |=
                     self.devices.expect_worst_end(site, one, self.solver.operating_point().flow_mw());
             }

@@ -1,4 +1,4 @@
-//! Which limits declare more, because the unbalanced proof needs more room for the ranges than was estimated.
+//! Which limits declare more, because the proof needs more room for the ranges than was estimated.
 //!
 //! A limit's condition travels inwards with the votes, and is found to fail only where enough of the tree is known. The bus
 //! that finds so tells the branch from which the condition came, and each bus there tells those beyond it. Their limits that

@@ -25,16 +25,16 @@ const WIDEST_CURVE_PU: f64 = 0.2;
 /// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
 /// further tries and the last resort begin with the usual ones.
 pub(super) const STAGES: [(Duration, Tactics); 11] = [
-    (Duration::from_secs(10), softening(narrowing(PAIRING))),
+    (Duration::from_secs(10), widening(7.0, softening(narrowing(PAIRING)))),
     (LATE, searching(Tactics::USUAL)),
-    (Duration::from_secs(19), turning(1.0, softening(doubting(3.0)))),
-    (Duration::from_secs(22), turning(1.8, doubting(8.0))),
-    (Duration::from_secs(25), Tactics::USUAL),
-    (Duration::from_secs(31), PAIRING),
+    (Duration::from_secs(19), widening(1.0, turning(1.0, softening(doubting(3.0))))),
+    (Duration::from_secs(22), widening(2.5, turning(1.8, doubting(8.0)))),
+    (Duration::from_secs(25), widening(7.0, Tactics::USUAL)),
+    (Duration::from_secs(31), widening(11.0, PAIRING)),
     (Duration::from_secs(35), Tactics::USUAL),
-    (Duration::from_secs(41), searching(narrowing(doubting(3.0)))),
-    (Duration::from_secs(43), narrowing(doubting(8.0))),
-    (Duration::from_secs(45), Tactics::USUAL),
+    (Duration::from_secs(41), widening(2.5, searching(narrowing(doubting(3.0))))),
+    (Duration::from_secs(43), widening(1.0, narrowing(doubting(8.0)))),
+    (Duration::from_secs(45), widening(7.0, Tactics::USUAL)),
     (GIVING_UP_COST, doubting(50.0)),
 ];
 const PAIRING: Tactics = Tactics { pairs_legs: true, ..Tactics::USUAL };
@@ -59,6 +59,10 @@ const fn turning(strength: f64, tactics: Tactics) -> Tactics {
 
 const fn narrowing(tactics: Tactics) -> Tactics {
     Tactics { narrows_regions: true, ..tactics }
+}
+
+const fn widening(spreads_per_pu: f64, tactics: Tactics) -> Tactics {
+    Tactics { spreads_per_pu, ..tactics }
 }
 
 const fn searching(tactics: Tactics) -> Tactics {
@@ -109,6 +113,7 @@ impl Basis<'_> {
         let staged = stage.map_or(Tactics::USUAL, |&(_, tactics)| tactics);
         let Softness { is_best_effort, .. } = self.site.softness;
         let (has_margin, is_unbalanced) = (self.site.softness.has_margin(), self.site.wiring.is_some());
+        let widening = |tactics| widening_pu(self.site, self.iteration.solver().spread(), tactics);
         Tactics {
             edge_doubts: if has_margin { staged.edge_doubts } else { 1.0 },
             edge_share: if staged.edge_doubts > 1.0 { 1.0 } else { self.iteration.solver().edge_share() },
@@ -118,6 +123,12 @@ impl Basis<'_> {
             turning_legs: staged.turning_legs.filter(|_| is_unbalanced && !has_margin && !is_best_effort),
             searches_widely: staged.searches_widely && is_unbalanced && !self.site.devices.is_empty(),
             narrows_regions: staged.narrows_regions && is_unbalanced && (has_margin || is_best_effort),
+            spreads_per_pu: if widening(staged) == widening(Tactics::USUAL) {
+                Tactics::USUAL
+            } else {
+                staged
+            }
+            .spreads_per_pu,
         }
     }
 
@@ -197,7 +208,7 @@ pub(super) fn assess(
         }),
     };
     let setpoints = || Plan {
-        setpoints: match widening_pu(own.site, own.spread) {
+        setpoints: match widening_pu(own.site, own.spread, own.tactics) {
             [below, above] if below.max(above) > WIDEST_CURVE_PU => {
                 problem.setpoints(&injections, &own.estimate, &vec![0.0; slopes.len()], [0.0; 2])
             }

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// What a vote's message holds beside its summary and any recovery reply is at most this.
 const ROOM_FOR_THE_AGREEMENT: usize = 223;
+/// Ranges that move their own voltages farther than this leave no room within any usual limits.
+const WIDE_PU: f64 = 0.1;
+
 const _: () = assert!(Summary::MAX_BYTES + ROOM_FOR_THE_AGREEMENT <= feederwide_link::MAX_VALUE_BYTES);
 
 /// As [`balanced::says_more_when_late`]. An unbalanced bus may then search longer for its lower bound.
@@ -58,9 +61,14 @@ impl Vote<'_> {
         self.either(balanced::bound_cost, unbalanced::bound_cost)
     }
 
-    /// As [`unbalanced::failing_for_ranges`]. A balanced tree makes more room instead.
+    /// As [`unbalanced::failing_for_ranges`]. A balanced tree makes more room instead, unless the ranges below the bus are too wide for any.
     pub fn failing_for_ranges(&self, towards: Option<Port>) -> Vec<Option<Port>> {
-        self.either(|_, _| Vec::new(), |own, heard| unbalanced::failing_for_ranges(own, heard, towards))
+        let if_balanced = |own: &Frozen, heard: &[(Port, Summary)]| {
+            let below =
+                heard.iter().map(|(port, _)| Some(*port)).filter(|&port| port != own.site.parent_port());
+            below.chain([None]).filter(|_| own.spread.at_devices_pu > WIDE_PU).collect()
+        };
+        self.either(if_balanced, |own, heard| unbalanced::failing_for_ranges(own, heard, towards))
     }
 
     /// The limits that lack room for the ranges, each with the most that those can take it beyond itself.

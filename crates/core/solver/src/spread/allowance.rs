@@ -1,7 +1,7 @@
 //! How far one magnitude can move in the linear circuit, and how much more room the proof needs.
 //!
-//! That circuit leaves out the losses and how loads answer their voltages, and the proof gives a little away. `journal/ranges.md`
-//! has the measurements behind these constants.
+//! [The exact swing](super::corners) is only estimated, and the proof gives a little away. `journal/ranges.md` has the
+//! measurements behind these constants.
 
 use super::OperatingPoint;
 use feederwide_model::{Leg, Limit, Site, Zonotope};
@@ -11,7 +11,10 @@ const SHARE: f64 = 0.03;
 /// ...and this much more of it for each pu that the bus's voltages can move, on a balanced and on an unbalanced feeder.
 /// A voltage falls faster than the linear circuit says, and rises slower, so the first has one for each of [`Limit::ALL`].
 const BALANCED_SHARES_PER_PU: [f64; 3] = [0.7, 2.0, 1.0];
-const UNBALANCED_SHARE_PER_PU: f64 = 3.5;
+const UNBALANCED_SHARE_PER_PU: f64 = 1.0;
+/// There the outward part of the way counts twice, and so do the first so many pu. Declaring more for a wide range would only
+/// lower the voltages for which its errors must be bounded.
+const DOUBLED_PU: f64 = 0.05;
 /// The balanced proof is nearly exact at the expected point. So at first no more of the way counts than this many times its outward part.
 const BALANCED_WAYS: f64 = 2.0;
 /// But a voltage is off by this share of the whole way, times the square of how far the voltages can move.
@@ -37,22 +40,34 @@ pub struct Move {
 }
 
 impl Move {
-    /// What the proof needs beyond `outward`, at a bus whose voltages can move by `voltage_pu`. A `caution` above 1 allows it more.
-    pub fn allowance(&self, site: &Site, voltage_pu: f64, caution: f64) -> f64 {
+    /// What the proof needs beyond the `exact` swing, where voltages can move by `voltage_pu`. A `caution` above 1 allows it more.
+    pub fn allowance(&self, site: &Site, voltage_pu: f64, caution: f64, exact: f64) -> f64 {
         let more = (caution - 1.0).max(0.0);
-        let (way, per_pu, merging) = match site.wiring {
-            Some(_) => (self.farthest, UNBALANCED_SHARE_PER_PU, FIRST_MERGING + more),
-            None => (
-                self.farthest.min(BALANCED_WAYS * self.outward + more * self.farthest),
-                BALANCED_SHARES_PER_PU[self.kind as usize],
-                more,
-            ),
+        let (of_errors, merging) = match site.wiring {
+            Some(_) => {
+                let ways =
+                    (voltage_pu + voltage_pu.min(DOUBLED_PU)) * self.farthest + voltage_pu * self.outward;
+                (SHARE * self.farthest + UNBALANCED_SHARE_PER_PU * ways, FIRST_MERGING + more)
+            }
+            None => {
+                let way = self.farthest.min(BALANCED_WAYS * self.outward + more * self.farthest);
+                ((SHARE + BALANCED_SHARES_PER_PU[self.kind as usize] * voltage_pu) * way, more)
+            }
         };
         let of_bends =
             if self.kind == Limit::Current { 0.0 } else { BEND_PER_PU2 * voltage_pu.powi(2) * self.farthest };
         let of_merges = (MERGING_SHARE * self.farthest).min(MERGING_TOLERANCES * self.tolerance);
-        caution * of_bends.max((SHARE + per_pu * voltage_pu) * way) + merging * of_merges + self.further
+        let further = (self.further - (exact - self.outward).max(0.0)).max(0.0);
+        caution * of_bends.max(of_errors)
+            + merging * of_merges
+            + further
+            + given_away(site, self.outward, exact)
     }
+}
+
+/// The unbalanced proof is linear, so it needs the `linear` swing even where the `exact` one is less.
+pub fn given_away(site: &Site, linear: f64, exact: f64) -> f64 {
+    if site.wiring.is_some() { (linear - exact).max(0.0) } else { 0.0 }
 }
 
 /// For one limited `leg`, and each of [`Limit::ALL`].

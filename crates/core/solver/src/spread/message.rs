@@ -1,7 +1,7 @@
 //! What neighbours tell each other of the ranges behind them.
 
 use super::Withdrawals;
-use feederwide_model::{Complex, Zonotope, padded};
+use feederwide_model::{Complex, Zonotope};
 use serde::{Deserialize, Serialize};
 
 /// A box that has changed by this share of its longest side is worth a message.
@@ -12,11 +12,16 @@ const LEAST_REFRESHED: f64 = 0.05 * u16::MAX as f64;
 /// No honest extent comes near this.
 const LARGEST: f32 = 1e6;
 
+/// A number that is no change travels in this unit. It is then never news, and a host that takes it for a change is none the worse.
+pub(super) const ASIDE_UNIT: f64 = 1e12;
+/// No change that matters is less than this.
+const LEAST: f64 = 1e-9;
+
 /// What the ranges behind a cut can change there. Most are empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpreadMessage {
     pub(super) any: Numbers,
-    /// The one change that they make if all hold their setpoints.
+    /// The one change that they make if all hold their setpoints. [`Self::for_corners`] follows it.
     pub(super) held: Numbers,
     pub(super) stale: Staleness,
     /// Those of the sender's subtree. Away from the source, those that the source had heard of.
@@ -40,6 +45,11 @@ impl SpreadMessage {
 
     pub(super) fn has_ranges(&self) -> bool {
         !self.any.0.is_empty()
+    }
+
+    /// What [the corners](super::corners) need at a cut of so many `phases`. A host of 0.3.0 sends none.
+    pub(super) fn for_corners(&self, phases: usize) -> Vec<f64> {
+        self.held.all().into_iter().skip(2 * phases).map(|number| number * ASIDE_UNIT).collect()
     }
 
     /// Whether it earns noticeably less credit than the `former`, in some direction. Both have boxes, unless they `are_cones`.
@@ -88,8 +98,15 @@ impl Numbers {
         Self::new(phasors.iter().flat_map(|phasor| [phasor.re, phasor.im]))
     }
 
-    pub fn of_sum(changes: &Zonotope, phases: usize) -> Self {
-        Self::of_phasors(&padded::phasors(&(2.0 * changes.middle()))[..phases])
+    /// The sum of some `changes`, and then some numbers `aside`.
+    pub fn of_sum(changes: &Zonotope, phases: usize, aside: &[f64]) -> Self {
+        let sum = 2.0 * changes.middle();
+        Self::new(sum.iter().copied().take(2 * phases).chain(aside.iter().map(|number| number / ASIDE_UNIT)))
+    }
+
+    /// The change that such numbers begin with.
+    pub fn as_sum(&self, phases: usize) -> Zonotope {
+        Self(self.0.iter().copied().take(2 * phases).collect()).as_generators(phases)
     }
 
     /// Numbers that make no sense count for nothing.
@@ -106,7 +123,7 @@ impl Numbers {
     /// As a share of the greatest.
     fn change(&self, before: &Self) -> f64 {
         let (new, old) = (self.all(), before.all());
-        let greatest = new.iter().chain(&old).map(|number| number.abs()).fold(f64::MIN_POSITIVE, f64::max);
+        let greatest = new.iter().chain(&old).map(|number| number.abs()).fold(LEAST, f64::max);
         let changes = new.iter().zip(&old).map(|(new, old)| (new - old).abs() / greatest);
         changes.fold(f64::from(self.0.len() != before.0.len()), f64::max)
     }

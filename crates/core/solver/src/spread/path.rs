@@ -11,17 +11,17 @@
 //! The terms of each sum are of different devices, so their boxes add up exactly. `A_c` and `Z_j` follow the box of `δV_j` in
 //! the message. Without them, that box stands for `A_c` and the path begins anew, which gives the sum of the lines' boxes.
 
+use super::message::ASIDE_UNIT;
 use super::{Circuit, LegBoxes, OperatingPoint, SpreadMessage, through};
 use feederwide_model::{Complex, Zonotope, padded};
-
-/// An impedance travels in this unit. A message's news is a share of its greatest number, which must not be that.
-const IMPEDANCE_UNIT_PU: f64 = 1e12;
 
 type Extents = [f64; Zonotope::BOX_NUMBERS];
 
 pub(super) struct Path {
     /// `δV_j`.
     pub whole: Extents,
+    /// `A_j`.
+    pub of_others: Extents,
     /// `Z_j`.
     impedance: Complex,
     voltage: Complex,
@@ -47,7 +47,8 @@ impl Path {
         let line = padded::phasors(&(circuit.impedance * padded::vector(&[Complex::ONE])))[0];
         let path = Self {
             whole: of_others,
-            impedance: upstream * IMPEDANCE_UNIT_PU + line,
+            of_others,
+            impedance: upstream * ASIDE_UNIT + line,
             voltage: point.voltage[0],
         };
         let own = path.drop(currents);
@@ -56,8 +57,7 @@ impl Path {
 
     /// `A_c` and `Z_j`, for the `child` that has said this.
     pub fn numbers_for(&self, child: &SpreadMessage) -> [f64; 6] {
-        let (its, Complex { re, im }) =
-            (self.drop(&child.any.as_generators(1)), self.impedance / IMPEDANCE_UNIT_PU);
+        let (its, Complex { re, im }) = (self.drop(&child.any.as_generators(1)), self.impedance / ASIDE_UNIT);
         let [ahead, back, left, right] = std::array::from_fn(|side| (self.whole[side] - its[side]).max(0.0));
         [ahead, back, left, right, re, im]
     }

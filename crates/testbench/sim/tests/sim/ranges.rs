@@ -18,12 +18,26 @@ fn losing(share: f64) -> Options {
 }
 
 /// `verify` then holds the cost against an optimum that keeps the room which its own power flows call for.
-#[test]
-fn room_is_kept_although_it_costs_more_than_the_tolerance() {
-    let (case, options) = (sunny(100, 15, 6).with_solar_fallback(0.0015), losing(0.15));
+fn assert_costly_room_is_kept(share: f64) {
+    let (case, options) = (sunny(100, 15, 6).with_solar_fallback(0.0015), losing(share));
     let Trial { summary, record, .. } = passed(&case, &options);
     let last = verify(&case, &record, &summary.allowances(&options)).unwrap().sessions.pop().unwrap();
-    assert!(last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0, "{last:?}");
+    assert!(
+        last.gap_percent > Some(1.0) && last.gap_with_room_percent.unwrap() < 1.0,
+        "no room is kept: {last:?}"
+    );
+}
+
+#[test]
+fn room_is_kept_although_it_costs_more_than_the_tolerance() {
+    assert_costly_room_is_kept(0.15);
+}
+
+/// One of these inverters can raise its lateral by 0.25 pu. The limits there then keep no room for the smaller ones either.
+#[test]
+#[should_panic(expected = "no room is kept")]
+fn known_issue_a_limit_that_cannot_have_all_its_room_keeps_none() {
+    assert_costly_room_is_kept(0.1);
 }
 
 /// Once its cap has aged, one inverter can raise its lateral by over 0.22 pu.

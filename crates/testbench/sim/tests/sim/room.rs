@@ -138,25 +138,92 @@ fn no_curve_answers_a_range_that_is_wider_than_any_dead_band() {
 }
 
 /// If the inverter gave less, it would absorb less too. That raises the voltage behind the transformer, but lowers it at the cable's end.
-fn losing_an_inverter_with_a_fixed_power_factor() -> Record {
-    let case = feeder(
+fn with_a_fixed_power_factor() -> Case {
+    feeder(
         "0,,,,,1.02,1.02\n1,0,0.02,0.12,,0.9,1.08\n2,1,0.4,0.04,,0.9,1.08",
         "0,2,solar,200,-0.48,0,10,0\n1,2,solar,200,0,0,10,0",
         "2,,20,5,,\n2,0,150,,0,150\n2,1,55,,0,55",
-    );
-    committed(&case, &losing(0, 2))
+    )
 }
 
 #[test]
 fn no_room_is_kept_for_a_rise_that_the_next_line_undoes() {
-    let of_neighbour = last_setpoint(&losing_an_inverter_with_a_fixed_power_factor());
+    let of_neighbour = last_setpoint(&committed(&with_a_fixed_power_factor(), &losing(0, 2)));
     assert!(of_neighbour.p > 0.0545, "{of_neighbour:?}");
+}
+
+/// Three plants share the end of a lateral, and device 3 is tiny. Returns what the others are told in all when these fall silent.
+/// Each kW is half a percent of the cost, and 57 are safe.
+fn kept_on_a_lateral_mw(silent: &str) -> f64 {
+    let rows = [
+        "1,,1,38,3,,",
+        "2,,1,19,2,,",
+        "2,0,,80,,0,80",
+        "2,1,,80,,0,80",
+        "2,2,,48,,0,48",
+        "1,3,,0.01,,0,0.01",
+    ];
+    let rows = String::from_iter((1..=3).flat_map(|n| rows.map(|row| format!("\n{n},{row}"))));
+    let case = case_of([
+        "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg
+         0,,1,,,,1.03,1.03,0\n1,0,1,0.173,0.366,0.15,0.95,1.05,\n2,1,1,0.681,0.114,,0.95,1.05,",
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+         0,2,1,solar,100,0,-15,10,20\n1,2,1,solar,100,,-15,10,20\n2,2,1,solar,60,,-15,100,20\n3,1,1,solar,1,0,0,10,0",
+        "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
+        &format!("session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{rows}"),
+    ]);
+    let lost = format!("who = {{ devices = [{silent}] }}; session = 1; after_s = 200");
+    let record = committed(&case, &with_script(&script(&lost, "'unreachable'")));
+    record.setpoints.iter().filter(|row| row.session.0 == 3).map(|row| row.setpoint.p).sum()
+}
+
+#[test]
+fn one_unbalanced_range_is_not_credited_as_a_box() {
+    let kept_mw = kept_on_a_lateral_mw("0");
+    assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
+}
+
+#[test]
+#[should_panic(expected = "the room is needless")]
+fn known_issue_the_ranges_of_two_unbalanced_buses_are_credited_as_boxes() {
+    let kept_mw = kept_on_a_lateral_mw("0, 3");
+    assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
+}
+
+/// The silent plant stops, and the voltage falls by 2%. The same power then takes that much more current.
+#[test]
+fn a_rating_keeps_room_for_the_voltage_that_a_range_lowers() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.2,0.1,0.2,0.9,1.1",
+        "0,1,solar,120,0,0,10,0\n1,1,battery,300,0,200,10,0",
+        "1,,50,10,,\n1,0,100,,0,100\n1,1,-250,,-250,0",
+    );
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [0.0, 0.1]);
+}
+
+/// All its sun would carry twice the line's rating.
+#[test]
+fn an_inverter_whose_cap_has_aged_fails_no_session_by_its_sun() {
+    let case = feeder(
+        "0,,,,,1,1\n1,0,0.01,0.01,0.3,0.95,1.05\n2,1,0.02,0.02,0.015,0.95,1.05",
+        "0,2,solar,30,,-15,10,10\n1,1,solar,10,,-15,10,10",
+        "1,,2,0,,\n2,,2,0,,\n2,0,28,,0,28\n1,1,8,,0,8",
+    );
+    let exposed = committed(
+        &case.with_solar_fallback(0.006),
+        &Options { period: std::time::Duration::from_secs(1200), ..losing(0, 2) },
+    )
+    .exposed;
+    assert!(exposed.iter().any(|row| row.violation.limit == Limit::Current), "{exposed:?}");
 }
 
 #[test]
 #[should_panic(expected = "the mark is needless")]
 fn known_issue_a_limit_with_its_room_is_exposed_for_what_the_proof_gives_away() {
-    assert!(losing_an_inverter_with_a_fixed_power_factor().exposed.is_empty(), "the mark is needless");
+    assert!(
+        committed(&with_a_fixed_power_factor(), &losing(0, 2)).exposed.is_empty(),
+        "the mark is needless"
+    );
 }
 
 /// Between 70 and 80 kW from the plant would keep the rating whatever the load does.
@@ -172,15 +239,13 @@ fn known_issue_a_rating_is_exposed_if_its_room_needs_a_greater_current() {
 }
 
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_a_linear_swing_is_credited_although_the_true_one_is_less() {
+fn a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more() {
     let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,-20,,0,40";
     passed(&small_case(None, SOLAR_AND_BATTERY, forecast), &losing(1, 2));
 }
 
 #[test]
-#[should_panic(expected = "it is assumed")]
-fn known_issue_a_very_wide_range_on_an_unbalanced_feeder_is_assumed() {
+fn a_very_wide_range_on_an_unbalanced_feeder_gets_a_proved_bound() {
     let case = case_of([
         "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1,1,0 -120 120\n1,0,1,2,0.5,,0.9,1.1,",
         "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,flex,100,0,200,100,0",
@@ -211,13 +276,30 @@ fn a_bound_is_proved_although_the_whole_range_leads_away_from_it() {
 }
 
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_a_bound_is_credited_with_its_linear_swing() {
+fn a_bound_on_export_is_not_credited_with_what_the_lines_would_lose() {
     commit_with_a_silent_device("credited-export");
 }
 
 #[test]
-#[should_panic(expected = "has not converged")]
-fn known_issue_an_unbalanced_bound_is_not_proved_for_a_wide_range() {
+fn an_unbalanced_bound_is_proved_for_a_wide_range() {
     commit_with_a_silent_device("wide-range");
+}
+
+/// The plant can move its voltage by 0.27 pu.
+#[test]
+#[should_panic(expected = "has not converged")]
+fn known_issue_no_bound_is_proved_for_the_widest_unbalanced_ranges() {
+    commit_with_a_silent_device("widest-range");
+}
+
+/// Its sun alone breaks the limit, and it is back 5 s into the second session.
+#[test]
+fn a_session_without_a_solution_takes_in_a_device_that_has_come_back() {
+    let case = feeder(
+        "0,,,,,1.02,1.02\n1,0,0.3,0.1,,0.95,1.05",
+        "0,1,solar,400,0,-15,10,0",
+        "1,,20,5,,\n1,0,320,,0,320",
+    );
+    let away = script("who = { devices = [0] }; session = 1; after_s = 200; for_s = 105", "'unreachable'");
+    committed(&case, &with_script(&away));
 }
