@@ -5,7 +5,7 @@ use crate::ability::Learnt;
 use crate::conduct::Conduct;
 use crate::lapse::TimerFaults;
 use feederwide_controller::tagged;
-use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Session, UnixTime};
+use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Power, Session, UnixTime};
 use std::time::Duration;
 
 /// What is known of one device or stepper. An empty one is safe: it claims nothing.
@@ -40,6 +40,8 @@ pub struct DeviceRecord {
     pub(crate) rests_idle: bool,
     /// [Likewise](crate::Reading::kept_cap), unless nothing explained that. A release without this leaves `None`.
     pub(crate) kept_cap: Option<i32>,
+    /// What it was parked at, if no controller's order is to follow. That would otherwise pass for a setpoint.
+    pub(crate) parked_at: Option<Power>,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -74,7 +76,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 40 has_foreign_curve };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve };
 
     struct Conduct { 0 power, 1 ignores_cap };
 

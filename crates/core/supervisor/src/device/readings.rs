@@ -174,6 +174,11 @@ impl DeviceVisits {
                 && !reading.is_half
                 && !is_whole;
         }
+        if matches!(self.goal(), Goal::Adopt | Goal::Keep(_) | Goal::Leave)
+            && self.has_former_parking(reading)
+        {
+            (self.ordered, self.progress) = (Goal::Release, Progress::Met);
+        }
         if self.mark == Some(holder) && self.holder != holder {
             (self.holder, self.lasts) = (holder, lasts);
             // A former incarnation that renews without a lease may have read the device just before.

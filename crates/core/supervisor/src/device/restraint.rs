@@ -121,6 +121,14 @@ impl DeviceVisits {
         own.is_some_and(|own| reading.has_values(Values::of(own.into(), None, reading.resolution)))
     }
 
+    /// Whether a former incarnation has parked it, for an order that has ended.
+    pub(super) fn has_former_parking(&self, reading: &Reading) -> bool {
+        let parked_at = self.reporter.record.parked_at.filter(|_| self.restrained.wanted.is_none());
+        reading.contents.is_in_force
+            && parked_at
+                .is_some_and(|own| reading.has_values(Values::of(own.into(), None, reading.resolution)))
+    }
+
     pub(super) fn is_parked(&self, reading: &Reading) -> bool {
         self.restrained.cap().is_some()
             && self.restrained.parked_at == Some(self.parking())

@@ -127,6 +127,13 @@ impl DeviceVisits {
             Change::Park(power) => self.restrained.parked_at = Some(power),
             Change::Renew | Change::Release | Change::Bridge(_) | Change::Fallback | Change::Rehearse(_) => {}
         }
+        match change {
+            Change::Park(power) if !matches!(self.ordered, Goal::Hold(..) | Goal::Release) => {
+                self.reporter.record.parked_at = Some(power)
+            }
+            Change::Hold(..) => self.reporter.record.parked_at = None,
+            _ => {}
+        }
         // It needs time to come down to a new cap too.
         if self.found.lacks_cap && matches!(change, Change::Fallback | Change::Park(_)) {
             self.conduct.note_new_cap(turn.now);

@@ -530,3 +530,24 @@ fn a_hand_back_is_repeated_after_a_cap_that_came_and_went_without_a_lease() {
     fleet.run_for(60);
     assert_eq!(fleet.rig.bound_mw(DeviceId(2)), None);
 }
+
+#[test]
+fn parking_ends_with_its_order_although_its_host_restarts_before_it_can_take_it_out() {
+    for control in [ControlMode::Untimed, ControlMode::Fixed] {
+        let case =
+            chains(&[5]).with_each_bus(|spec| spec.devices.iter_mut().for_each(|it| it.control = control));
+        let mut fleet = Fleet::new(case, &[0, 1, 2, 3, 4], false);
+        fleet.run_for(60);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(5);
+        assert!(is_within(&mut fleet, 2, 1.0));
+        fleet.machines[2].out_of_reach.insert(2);
+        fleet.run_for(1);
+        cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+        fleet.run_for(1);
+        fleet.start(2);
+        fleet.machines[2].out_of_reach.clear();
+        fleet.run_for(120);
+        assert_eq!(held_kw(&mut fleet, 2), None, "{control:?}");
+    }
+}
