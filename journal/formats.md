@@ -37,7 +37,7 @@ The gains of tags and of negotiation were not measured apart. Neither is meant t
 ### What went wrong with the earlier files
 - **Comparing the two releases' struct definitions was not enough.** They showed `SessionId` in both, but in 0.2.0 it is an era and a number, and later a time of issue and a number. Every vote was unreadable until the test on real files showed it.
   The real time of issue is on disk only for the newest session. Using it where known would let two buses name one commit differently, and one of them would release its devices. So every old session is dated 1970, in its order.
-  The price is that a broker's repeat of the last forecast passes for a new session, which shows as `in_doubt` until the next.
+  A broker's repeat of the last forecast then [passed for a new session](bugs/an-upgrade-put-an-applied-session-in-doubt.md).
 - **We expected the upgraded fleet to show its setpoints as applied.** The wire's break restarts the whole tree, so there is no survivor, and the buses rightly only renew what the devices hold. The tests read the commits from the store instead.
 - **0.2.0's fingerprints leave out which neighbours share a host,** and one node cannot work out its whole tree's new one. Rewriting every bundle and roster was set aside, as it is a further step. A site of such a fleet keeps the old rule until it is altered.
   The register of devices at first worked the trees out again without that rule, which a test now catches.

@@ -692,3 +692,19 @@ fn a_false_receipt_does_not_keep_a_forecast_from_being_retained() {
     drop(older);
     wait_until("the second is retained again", || subscribe("-C 1").contains(r#""session":2,"#));
 }
+
+#[test]
+fn a_forecast_that_was_retained_before_an_upgrade_from_store_4_starts_no_session() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, host) = (broker.start(), &hosts[0]);
+    bench.exits(&to_broker(&bench, 1, &format!("--provisional {} --wait-s 1", table(&bench, 2))), 1);
+    fs::create_dir_all(host.path("data")).unwrap();
+    host.write("data/state-4.db", "");
+    host.start();
+    host.wait_until_ready();
+    wait_until("it has the later message", || host.buses()[0]["provisional_forecast"] == 2);
+    assert_ne!(host.buses()[0]["forecast"], 1);
+    bench.succeed(&to_broker(&bench, 2, ""));
+    wait_until_applied(&hosts, 2);
+}

@@ -188,9 +188,9 @@ impl Stage {
 /// ever more rarely until a good one comes.
 pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>, data_dir: PathBuf) {
     let (mut is_failing, mut receipts, mut reports) = (false, JoinSet::new(), JoinSet::new());
-    let early_refusals = tokio::task::spawn_blocking(|| EarlyRefusals::open(data_dir))
-        .await
-        .expect("a panic ends the process");
+    let open = || (crate::store::left_version_4_at(&data_dir), EarlyRefusals::open(data_dir));
+    let (upgraded_at, early_refusals) =
+        tokio::task::spawn_blocking(open).await.expect("a panic ends the process");
     let bad_messages = Arc::new(AtomicU64::new(0));
     let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
     loop {
@@ -206,6 +206,10 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 }
                 is_failing = true;
                 intake.engine.ask(|engine| engine.broker_problem = Some(problem)).await;
+            }
+            // Store 4 named its sessions without their times of issue, so this would pass for a new one.
+            Arrival::Forecast { id, is_retained: true, .. }
+                if id.topic == Topic::Forecast && upgraded_at.is_some() && id.issued_unix_s < upgraded_at => {
             }
             Arrival::Forecast { id, submission, is_retained } => {
                 let (stage, must_save) =

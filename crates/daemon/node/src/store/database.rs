@@ -142,7 +142,7 @@ impl Database {
             return Err(StoreError::OtherFleet);
         }
         if version != STORE_VERSION {
-            database.upgrade(version, owner, &path.with_file_name(format!("state-{version}.db")))?;
+            database.upgrade(version, owner, &path.with_file_name(name_of_copy(version)))?;
         }
         let saved = database.read_all()?;
         Ok((database, saved))
@@ -260,6 +260,17 @@ pub(crate) fn read_foreign_store(dir: &Path, fleet: u32) -> Option<Saved> {
     let mut database = Database::connect(&path).ok()?;
     database.ask::<u32>("SELECT number FROM fleet").ok().filter(|&own| own != fleet)?;
     database.read_all().ok()
+}
+
+/// What an upgrade leaves of a store of this `version`.
+fn name_of_copy(version: u32) -> String {
+    format!("state-{version}.db")
+}
+
+/// When the store in `dir` was upgraded from version 4, in seconds since 1970, if it was.
+pub(crate) fn left_version_4_at(dir: &Path) -> Option<f64> {
+    let copied_at = fs::metadata(dir.join(name_of_copy(4))).ok()?.modified().ok()?;
+    Some(copied_at.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs_f64())
 }
 
 /// Gives `take` each row's number and records, oldest first. Without those of a damaged pack, the disk is merely older.

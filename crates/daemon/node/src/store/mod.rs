@@ -14,7 +14,7 @@ mod torn;
 mod upgrade;
 
 pub use database::{STORE_VERSION, StoreError, copy_store, read_store};
-pub(crate) use database::{Saved, read_foreign_store};
+pub(crate) use database::{Saved, left_version_4_at, read_foreign_store};
 pub(crate) use mark::Mark;
 pub use upgrade::{OLDEST_STORE_VERSION, Owner as StoreOwner, upgraded as upgraded_records};
 
