@@ -30,10 +30,12 @@ pub(crate) struct Control {
     pub on: i32,
     /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
     /// off. It is released by going back to this value, as it does by itself when its timer runs out.
-    /// Under an operator's cap, the setpoint of a battery or a load has one of 0.
+    /// Under an operator's cap, the setpoint of a battery or a load has one of 0, and that of an inverter with a foreign limit has that cap.
     pub cap: Option<i32>,
     /// For a control that could keep one: the value and the switch that it reverts to.
     pub reversion: Option<[Register; 2]>,
+    /// Whether the device may give less than its value although it is no limit, as a solar inverter may.
+    pub is_ceiling: bool,
 }
 
 /// How one control was found.
@@ -87,6 +89,7 @@ impl Control {
             on: ENABLED,
             cap: None,
             reversion: None,
+            is_ceiling: false,
         }
     }
 
@@ -234,7 +237,7 @@ impl Control {
         Ok(device.read(enable).await? == ENABLED
             && device.read(self.enable).await? != DISABLED
             && device.read(value).await? == device.read(self.value).await?
-            && (self.is_limit() || device.read(value).await? == 0))
+            && (self.is_limit() || self.is_ceiling || device.read(value).await? == 0))
     }
 
     pub async fn read(&self, device: &mut Connection) -> Result<Found<f64>, Fault> {

@@ -5,6 +5,7 @@ use crate::bridge::Spares;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{Control, DISABLED, ENABLED};
 use crate::older::{Mirroring, OlderLimit};
+use crate::owner::{self, Handling};
 use crate::quirks::Latch;
 use crate::ratings::PowerLimit;
 use crate::rivals::Rivals;
@@ -43,6 +44,8 @@ pub(crate) struct Controls {
     pub leftovers: Snapshot,
     /// The switch of a foreign limit that those put back.
     pub restored_switch: Option<Register>,
+    /// Under a hand-back, if `real` is a limit that the owner had set.
+    pub owners_limit: Option<Handling>,
     pub spares: Spares,
     pub rivals: Rivals,
     pub capability: Capability,
@@ -74,15 +77,20 @@ impl Controls {
         (self.order, self.ceiling_mw) = (order, order.export_mw.filter(|_| device.has_timer()));
     }
 
-    /// Has a battery or a load under an operator's cap revert to no power.
-    pub fn rest_under(&mut self, order: Cap, device: &Device) {
-        if order != Cap::default() && device.has_timer() && device.kind != DeviceKind::Solar {
-            self.real.revert_to(0);
-        }
+    /// Has the setpoint revert to what keeps an operator's cap: that of an inverter, and otherwise no power. Returns whether it will.
+    pub fn rest_under(&mut self, order: Cap, device: &Device) -> bool {
+        let counts = match device.kind {
+            DeviceKind::Solar => order.export_mw.map(|mw| self.real.counts_within(mw)),
+            DeviceKind::Battery | DeviceKind::Flex => (order != Cap::default()).then_some(0),
+        };
+        counts.filter(|_| device.has_timer()).and_then(|counts| self.real.revert_to(counts)).is_some()
     }
 
     pub async fn read(&self, device: &mut Connection, mirroring: &mut Mirroring) -> Result<Reading, Fault> {
-        let real = self.real.read(device).await?;
+        let mut real = self.real.read(device).await?;
+        if let Some(handling) = &self.owners_limit {
+            (real.is_in_force, real.has_former_cap) = (matches!(handling, Handling::Restore(_)), false);
+        }
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_on, real.is_in_force);
         let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
         let (mut lacks_curve, mut has_reactive) = (false, false);
@@ -158,6 +166,12 @@ impl Controls {
         } else if let Some(&Control { cap: Some(cap), levels, .. }) = capping {
             cap_mw = cap_mw.min(f64::from(cap) * levels.step * self.growth);
         }
+        let rests_at = self.real.cap.filter(|_| real.is_set_up && !self.real.is_limit());
+        if let Some(counts) = rests_at.filter(|_| self.real.is_ceiling) {
+            let rest_mw = f64::from(counts) * self.real.levels.step;
+            cap_mw = cap_mw.min(rest_mw * self.growth);
+            limit_mw = limit_mw.into_iter().chain([rest_mw.max(real.value)]).reduce(f64::min);
+        }
         if let Some(limit) = &self.older_limit {
             let mut own = Vec::new();
             for control in self.separate_cap.iter().chain(&self.spares.limit).chain([&self.real]) {
@@ -182,7 +196,7 @@ impl Controls {
             partial_claim,
             is_whole_but_for_cap: has_setpoint && !has_rivals,
             held_mw: held_mw.into_iter().chain(bridge.and_then(|bridge| bridge.cap_mw)).reduce(f64::min),
-            rests_idle: real.is_set_up && self.real.cap.is_some() && !self.real.is_limit(),
+            rests_idle: rests_at.is_some() && !self.real.is_ceiling,
             is_half: has_reactive && !real.is_in_force,
             bridge,
             resolution: Resolution {
@@ -242,12 +256,20 @@ impl Controls {
                 self.real.release(writer).await
             }
             Change::Release => {
-                let outcome = self.switch_off(writer, None).await?;
+                let owners = self.owners_limit.as_ref().map(|_| self.real.enable);
+                let outcome = self.switch_off(writer, owners).await?;
+                if let Some(Handling::Restore(values)) = &self.owners_limit {
+                    owner::restore(writer, &self.real, values).await?;
+                }
                 outcome.and(self.spares.release(writer).await).and(self.fallback_curve(writer).await)
             }
             Change::Bridge(bridge) => self.bridge(writer, bridge).await,
             Change::Fallback => {
-                self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await?;
+                for control in
+                    self.separate_cap.iter().chain(self.owners_limit.is_none().then_some(&self.real))
+                {
+                    control.keep_cap(writer).await?;
+                }
                 self.undo_leftovers(writer).await?;
                 writer.ensure_all(&self.rivals.switches).await?;
                 self.fallback_curve(writer).await

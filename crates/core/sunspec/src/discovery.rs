@@ -92,6 +92,7 @@ async fn controls_704(
     let functions =
         [watts_704(model, at), solar_limit, w_max.and_then(|w_max| watts_pct_704(model, at, w_max))];
     let mut real = choose(device, functions, "a real-power control in model 704")?;
+    real.is_ceiling = device.kind == DeviceKind::Solar && !real.is_limit();
     let is_real_limit = limit().is_some_and(|limit| limit.enable == real.enable);
     let mut separate = limit().filter(|_| !is_real_limit);
     let capping = if is_real_limit { Some(&mut real) } else { separate.as_mut() };
@@ -137,6 +138,7 @@ async fn controls_704(
         spares: Spares { are_borrowed: !leftovers.is_empty(), ..spares },
         leftovers,
         restored_switch: None,
+        owners_limit: None,
         rivals: Rivals::default(),
         capability,
         cone: older.cone,
@@ -189,6 +191,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         leftovers: Vec::new(),
         spares: Spares { rating_mw: device.most_p(), ..Spares::default() },
         restored_switch: None,
+        owners_limit: None,
         rivals: Rivals::default(),
         capability,
         cone: older.cone,

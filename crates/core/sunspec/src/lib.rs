@@ -18,6 +18,7 @@
 //! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `ratings`, `older` | the limits that a device publishes |
 //! | `memo` | what outlasts the driver: the models that a device had, and the settings that it has displaced |
+//! | `owner` | an owner's limit in an inverter that is handed back |
 //! | `rivals` | functions that may override a setpoint |
 //! | `quirks` | how one device departs from the standard |
 //! | `quantity` | a number with its scale factor |
@@ -41,6 +42,7 @@ mod memo;
 mod meter;
 mod models;
 mod older;
+mod owner;
 mod permission;
 mod probe;
 mod quantity;

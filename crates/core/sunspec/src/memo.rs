@@ -5,13 +5,15 @@ use crate::connection::{Connection, Register};
 use crate::control::ENABLED;
 use crate::controls::Controls;
 use crate::models::Models;
+use crate::owner::OwnersLimit;
+use crate::ratings::PowerLimit;
 use feederwide_model::{Device, Instant};
 use feederwide_supervisor::{Cap, Restraint};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use sunspec::models::{model123::Model123, model704::Model704};
 
-/// A memo begins with this, as none of another driver does. One with other fields needs another.
+/// A memo begins with this, as none of another driver does. Further fields follow the others, and may be absent.
 const FORMAT: u8 = 0xf1;
 
 /// A model that stays away for this long has gone with a change of firmware.
@@ -31,6 +33,8 @@ pub(crate) struct Memo {
     limit: Limit,
     /// Which of its constant power factors were found on, and have had to give way to setpoints.
     power_factors: [bool; 3],
+    #[serde(skip)]
+    pub owners_limit: OwnersLimit,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -49,15 +53,20 @@ enum Limit {
 
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+        let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
+        Some(Self { owners_limit: postcard::from_bytes(rest).unwrap_or_default(), ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
-        postcard::to_allocvec(&(FORMAT, self)).ok()
+        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit)).ok()
     }
 
     /// An operator's cap takes the place of a foreign limit, and so must be no looser than that.
     pub fn tighten(&self, restraint: Restraint) -> Restraint {
+        if let (Restraint::CapOnly(cap), export_mw @ Some(_)) = (restraint, self.owners_limit.displaced_mw())
+        {
+            return Restraint::CapOnly(cap.and(Cap { export_mw, import_mw: None }));
+        }
         let Limit::Foreign { mw, .. } = self.limit else { return restraint };
         let tighten = |cap: Cap| Cap { export_mw: cap.export_mw.map(|cap_mw| cap_mw.min(mw)), ..cap };
         match restraint {
@@ -77,8 +86,19 @@ impl Memo {
         Ok(())
     }
 
-    /// Notes the power factors that setpoints displace, and has a hand-back switch them on again.
-    pub fn note_power_factors(&mut self, models: &Models, controls: &mut Controls, hands_back: bool) {
+    /// Whether the limit beside `WSet` is someone else's, and as that one has left it.
+    pub fn has_intact_limit(&self) -> bool {
+        matches!(self.limit, Limit::Foreign { is_displaced: false, .. })
+    }
+
+    /// Notes the power factors that setpoints displace, and has a hand-back switch them on again, once.
+    pub async fn note_power_factors(
+        &mut self,
+        unit: &mut Connection,
+        models: &Models,
+        controls: &mut Controls,
+        hands_back: bool,
+    ) -> Result<(), Fault> {
         let switches = [
             Register::of("PFWInjEna", models.at(), Model704::PFW_INJ_ENA),
             Register::of("PFWAbsEna", models.at(), Model704::PFW_ABS_ENA),
@@ -87,59 +107,102 @@ impl Memo {
         for ((was_on, switch), model) in self.power_factors.iter_mut().zip(switches).zip([704, 704, 123]) {
             *was_on = models.count(&[model]) > 0
                 && (*was_on || controls.rivals.switches.iter().any(|rival| rival.0 == switch));
-            controls.leftovers.extend((*was_on && hands_back).then_some((switch, ENABLED)));
+            if *was_on && hands_back {
+                *was_on = unit.read(switch).await? != ENABLED;
+                controls.leftovers.push((switch, ENABLED));
+            }
         }
+        Ok(())
     }
 
-    /// Notes whose the limit is. A foreign one is left alone, and is put back once the driver has no cap to keep in it.
+    /// Notes whose the limit beside `WSet` is. The device is to keep a cap of `cap_mw`, if any.
     pub async fn note_limit(
         &mut self,
         unit: &mut Connection,
         models: &Models,
         device: &Device,
-        controls: &mut Controls,
+        controls: &Controls,
+        cap_mw: Option<f64>,
     ) -> Result<(), Fault> {
-        let is_separate = device.has_timer() && !controls.real.is_limit();
-        let Some(limit) = controls.power_limit.as_ref().filter(|_| is_separate) else { return Ok(()) };
-        let registers @ [.., switch] = [
-            Register::of("WMaxLimPct", models.at(), Model704::W_MAX_LIM_PCT),
-            Register::of("WMaxLimPctRvrt", models.at(), Model704::W_MAX_LIM_PCT_RVRT),
-            Register::of("WMaxLimPctRvrtTms", models.at(), Model704::W_MAX_LIM_PCT_RVRT_TMS),
-            Register::of("WMaxLimPctEnaRvrt", models.at(), Model704::W_MAX_LIM_PCT_ENA_RVRT),
-            Register::of("WMaxLimPctEna", models.at(), Model704::W_MAX_LIM_PCT_ENA),
-        ];
-        let snapshot = unit.snapshot(&registers).await?;
+        let Some(limit) = separate_limit(device, controls) else { return Ok(()) };
+        let snapshot = unit.snapshot(&limit_registers(models)).await?;
         let found @ [_, _, timer_s, afterwards, _] = std::array::from_fn(|nth| snapshot[nth].1);
         // The driver gives it a claim as its timer, and two claims differ by less than half.
         let claim_s = controls.real.read(unit).await?.timer_s;
-        let has_claim = timer_s.abs_diff(claim_s) <= claim_s.unsigned_abs() / 2;
-        let is_used = controls.separate_cap.is_some();
+        let has_claim = timer_s > 0 && timer_s.abs_diff(claim_s) <= claim_s.unsigned_abs() / 2;
+        let now_mw = limit.now(unit).await?;
+        let reverts_to_on = afterwards == ENABLED;
         self.limit = match self.limit {
-            Limit::Foreign { values, mw, is_displaced } if is_used || (is_displaced && values != found) => {
-                Limit::Foreign { values, mw, is_displaced: true }
+            Limit::Foreign { values, mw, is_displaced } if values != found => {
+                let may_be_ours = match cap_mw {
+                    // A device that restarts may forget what it reverts to.
+                    Some(cap_mw) if is_displaced => {
+                        let least_mw = cap_mw.min(mw) - 2.0 * limit.step_mw;
+                        has_claim || reverts_to_on || now_mw.is_none_or(|now_mw| now_mw >= least_mw)
+                    }
+                    Some(_) => has_claim && reverts_to_on,
+                    None => is_displaced && (has_claim || reverts_to_on || now_mw.is_none()),
+                };
+                if may_be_ours {
+                    Limit::Foreign { values, mw, is_displaced: true }
+                } else {
+                    Limit::of(found, now_mw)
+                }
             }
-            _ if is_used => Limit::Own,
-            Limit::Own | Limit::Unused
-                if afterwards == ENABLED && timer_s > 0 && (has_claim || self.limit == Limit::Own) =>
+            Limit::Own if cap_mw.is_some() || (reverts_to_on && timer_s > 0) => Limit::Own,
+            Limit::Unused
+                if reverts_to_on && (has_claim || (device.fallback_mw.is_some() && cap_mw.is_some())) =>
             {
                 Limit::Own
             }
-            _ => limit.now(unit).await?.map_or(Limit::Unused, |mw| Limit::Foreign {
-                values: found,
-                mw,
-                is_displaced: false,
-            }),
+            _ => Limit::of(found, now_mw),
         };
-        if let (Limit::Foreign { mw, .. }, Some(_)) = (self.limit, controls.ceiling_mw) {
-            controls.capability.p_max = controls.capability.p_max.min(mw);
-            controls.lifted_mw = mw;
-        }
-        if let (Limit::Foreign { values, is_displaced, .. }, false) = (self.limit, is_used) {
-            (controls.spares.limit, controls.is_limit_foreign) = (None, true);
-            controls.leftovers.retain(|(register, _)| !registers.contains(register));
-            controls.leftovers.extend(registers.into_iter().zip(values).filter(|_| is_displaced));
-            controls.restored_switch = is_displaced.then_some(switch);
-        }
         Ok(())
     }
+
+    /// A foreign limit beside `WSet` is left alone, or is put back once the `controls` have no cap to keep in it.
+    pub fn respect_limit(&mut self, models: &Models, device: &Device, controls: &mut Controls) {
+        if separate_limit(device, controls).is_none() {
+            return;
+        }
+        match (&mut self.limit, controls.separate_cap.is_some()) {
+            (Limit::Foreign { mw, is_displaced, .. }, true) => {
+                *is_displaced = true;
+                if controls.ceiling_mw.is_some() {
+                    controls.capability.p_max = controls.capability.p_max.min(*mw);
+                    controls.lifted_mw = *mw;
+                }
+            }
+            (&mut Limit::Foreign { values, is_displaced, .. }, false) => {
+                let registers @ [.., switch] = limit_registers(models);
+                (controls.spares.limit, controls.is_limit_foreign) = (None, true);
+                controls.leftovers.retain(|(register, _)| !registers.contains(register));
+                controls.leftovers.extend(registers.into_iter().zip(values).filter(|_| is_displaced));
+                controls.restored_switch = is_displaced.then_some(switch);
+            }
+            (limit, true) => *limit = Limit::Own,
+            (_, false) => {}
+        }
+    }
+}
+
+impl Limit {
+    /// One that is none of the driver's, and limits the device to `now_mw` if it is on.
+    fn of(values: [i32; 5], now_mw: Option<f64>) -> Self {
+        now_mw.map_or(Self::Unused, |mw| Self::Foreign { values, mw, is_displaced: false })
+    }
+}
+
+fn separate_limit<'a>(device: &Device, controls: &'a Controls) -> Option<&'a PowerLimit> {
+    controls.power_limit.as_ref().filter(|_| device.has_timer() && !controls.real.is_limit())
+}
+
+fn limit_registers(models: &Models) -> [Register; 5] {
+    [
+        Register::of("WMaxLimPct", models.at(), Model704::W_MAX_LIM_PCT),
+        Register::of("WMaxLimPctRvrt", models.at(), Model704::W_MAX_LIM_PCT_RVRT),
+        Register::of("WMaxLimPctRvrtTms", models.at(), Model704::W_MAX_LIM_PCT_RVRT_TMS),
+        Register::of("WMaxLimPctEnaRvrt", models.at(), Model704::W_MAX_LIM_PCT_ENA_RVRT),
+        Register::of("WMaxLimPctEna", models.at(), Model704::W_MAX_LIM_PCT_ENA),
+    ]
 }

@@ -110,7 +110,7 @@ pub(crate) fn lasting_mw(device: &Device, able: Capability, model: Option<&Model
 pub(crate) struct PowerLimit {
     enable: Register,
     value: Register,
-    step_mw: f64,
+    pub step_mw: f64,
     timer: Option<Register>,
     /// What the switch and the value become when the timer runs out.
     reversion: Option<[Register; 2]>,

@@ -6,6 +6,7 @@ use crate::measuring::{Measured, Sensors};
 use crate::memo::Memo;
 use crate::models::Models;
 use crate::older::Mirroring;
+use crate::owner::Handling;
 use crate::quirks::Quirks;
 use crate::service::KnownPoints;
 use crate::writer::Writer;
@@ -44,6 +45,8 @@ impl Target {
             {
                 device.fallback_mw = device.fallback_mw.into_iter().chain(cap.export_mw).reduce(f64::min);
             }
+            // Its parking keeps that too, for good.
+            Some(Restraint::CapOnly(_)) if !device.has_timer() => device.fallback_mw = None,
             Some(Restraint::HandBack) => {
                 device.fallback_mw = None;
                 if device.control == ControlMode::Curve {
@@ -127,15 +130,63 @@ impl Unit {
         let mut connection = Connection::new(line, self.quirks.longest_read.at(self.began.instant));
         let models = Models::list(&mut connection).await?.of_device(self.target.device.kind)?;
         let serial = models.identify(&mut connection, serial).await?;
-        let restraint = self.restraint.map(|it| self.memo.as_ref().map_or(it, |memo| memo.tighten(it)));
-        let mut controls =
-            discovery::discover(&mut connection, &models, &self.target.under(restraint)).await?;
-        if self.restraint != self.refused_to_rest_under {
-            controls
-                .rest_under(self.restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
-        }
-        controls.keep_to(restraint.and_then(Restraint::cap).unwrap_or_default(), &self.target.device);
+        let controls = self.find_controls(&mut connection, &models).await?;
         Ok(Opened { connection, controls, sensors: Sensors::of(&models), models: Some(models), serial })
+    }
+
+    /// How to drive it under the orders, as far as the memo tells whose its limit is.
+    async fn find_controls(&self, connection: &mut Connection, models: &Models) -> Result<Controls, Fault> {
+        let (device, may_rest) = (&self.target.device, self.restraint != self.refused_to_rest_under);
+        let (order, memo) = (self.restraint.and_then(Restraint::cap).unwrap_or_default(), self.memo.as_ref());
+        // A foreign limit that is never overwritten needs no memo, which a lost disk would take.
+        if may_rest
+            && order.export_mw.is_some()
+            && device.fallback_mw.is_none()
+            && memo.is_some_and(Memo::has_intact_limit)
+        {
+            let mut controls = discovery::discover(connection, models, &self.target).await?;
+            if controls.real.is_ceiling && controls.rest_under(order, device) {
+                controls.keep_to(order, device);
+                return Ok(controls);
+            }
+        }
+        let restraint = self.restraint.map(|it| memo.map_or(it, |memo| memo.tighten(it)));
+        let mut controls = discovery::discover(connection, models, &self.target.under(restraint)).await?;
+        if may_rest && device.kind != DeviceKind::Solar {
+            controls.rest_under(order, device);
+        }
+        controls.keep_to(restraint.and_then(Restraint::cap).unwrap_or_default(), device);
+        Ok(controls)
+    }
+
+    /// Has the memo take note of a discovery, and amends the `controls` by what it knows.
+    async fn consult_memo(
+        &mut self,
+        connection: &mut Connection,
+        models: &Models,
+        controls: &mut Controls,
+    ) -> Result<(), Fault> {
+        let (device, restraint) = (self.target.device, self.restraint);
+        let memo = self.memo.get_or_insert_default();
+        memo.check_models(models, self.began.instant)?;
+        let plan = |memo: &Memo| restraint.map(|it| (memo.tighten(it), memo.has_intact_limit()));
+        let (before, cap_mw) = (plan(memo), self.target.under(restraint).device.fallback_mw);
+        memo.note_limit(connection, models, &device, controls, cap_mw).await?;
+        if controls.real.is_limit() {
+            memo.owners_limit.note(connection, &controls.real, &device, restraint).await?;
+        }
+        if plan(memo) != before {
+            *controls = self.find_controls(connection, models).await?;
+        }
+        let (memo, hands_back) = (self.memo.get_or_insert_default(), restraint == Some(Restraint::HandBack));
+        memo.respect_limit(models, &device, controls);
+        if hands_back {
+            controls.owners_limit = memo.owners_limit.handling(&controls.real);
+        } else if let Some(mw) = memo.owners_limit.displaced_mw() {
+            controls.real.levels.most =
+                f64::from(controls.real.counts_within(mw)) * controls.real.levels.step;
+        }
+        memo.note_power_factors(connection, models, controls, hands_back).await
     }
 
     /// Gives registers the values that they were `found` with, in that order, whoever has claimed the device.
@@ -165,12 +216,10 @@ impl Unit {
         unpaused_since: Instant,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
-        let memo = self.memo.get_or_insert_default();
         if let Some(models) = models.take() {
-            memo.check_models(&models, self.began.instant)?;
-            memo.note_power_factors(&models, controls, self.restraint == Some(Restraint::HandBack));
-            memo.note_limit(connection, &models, &self.target.device, controls).await?;
+            self.consult_memo(connection, &models, controls).await?;
         }
+        let memo = self.memo.get_or_insert_default();
         let mut measured = Measured::default();
         if let Request::Write { change, holder, until } = request {
             connection.forget();
@@ -192,6 +241,10 @@ impl Unit {
                     self.refused_to_rest_under = self.restraint;
                 }
             })?;
+            if change == Change::Release && controls.owners_limit.is_some() {
+                memo.owners_limit.note_restored();
+                controls.owners_limit = Some(Handling::Leave);
+            }
         } else {
             measured = sensors.read(connection, self.target.device.kind, &mut self.known_points).await?;
         }

@@ -3,7 +3,7 @@
 use crate::orders::{bound_w, export_cap, make};
 use crate::supervised::Bench;
 use crate::*;
-use feederwide_supervisor::Restraint;
+use feederwide_supervisor::{Compliance, Restraint};
 
 fn restarted(unit: &mut Visits) -> Visits {
     let mut next = unit.line.unit(DEVICE);
@@ -85,4 +85,129 @@ fn known_issue_a_device_without_revert_values_keeps_no_cap_by_itself() {
     let mut bench = Bench::starting_at(&Rig::of_model_123().0, DEVICE);
     bench.restrain(export_cap(0.0));
     assert!(bench.status().order.unwrap().is_lasting, "its cap ends with its timer");
+}
+
+#[test]
+fn a_power_factor_that_its_owner_has_since_switched_off_stays_off() {
+    let rig = make(true);
+    rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);
+    let mut bench = Bench::starting_at(&rig, DEVICE);
+    bench.apply(setpoint());
+    bench.restrain(Some(Restraint::HandBack));
+    bench.run(10.0);
+    rig.put(CONTROLS, Model704::PFW_INJ_ENA, 0);
+    for restraint in [None, Some(Restraint::HandBack)] {
+        bench.restrain(restraint);
+    }
+    assert_eq!(rig.word(Model704::PFW_INJ_ENA), 0);
+}
+
+/// Of each kind that the driver tells apart: the rig, the device, and the addresses of its limit's switch, value and timer.
+fn limited_makes() -> Vec<(Rig, Device, [usize; 3])> {
+    let newer = [
+        at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA),
+        at(CONTROLS, Model704::W_MAX_LIM_PCT),
+        at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS),
+    ];
+    let mut all = Vec::new();
+    for control in [ControlMode::Fixed, ControlMode::Untimed] {
+        for fallback_mw in [None, Some(0.008)] {
+            let (device, (rig, _, older)) = (Device { control, fallback_mw, ..DEVICE }, Rig::of_model_123());
+            let older = [
+                at(older, Model123::W_MAX_LIM_ENA),
+                at(older, Model123::W_MAX_LIM_PCT),
+                at(older, Model123::W_MAX_LIM_PCT_RVRT_TMS),
+            ];
+            rig.served().words[older[2]] = 0;
+            all.extend([(make(true), device, newer), (make(false), device, newer), (rig, device, older)]);
+        }
+    }
+    all
+}
+
+fn cap_only(mw: f64) -> Option<Restraint> {
+    export_cap(mw).and_then(Restraint::cap).map(Restraint::CapOnly)
+}
+
+#[test]
+fn an_owner_s_limit_is_never_raised_by_a_cap_and_is_back_after_it() {
+    for (cap_mw, seen_for_s) in [(0.006, 10.0), (0.006, 0.0), (0.0005, 10.0), (0.0, 10.0)] {
+        for (nth, (rig, device, limit)) in limited_makes().into_iter().enumerate() {
+            let (mut bench, what) =
+                (Bench::starting_at(&rig, device), format!("make {nth}, {cap_mw}, {seen_for_s}"));
+            let found = |words: &[u16]| limit.map(|address| words[address]);
+            bench.apply(setpoint());
+            bench.restrain(Some(Restraint::HandBack));
+            bench.run(10.0);
+            limit.into_iter().zip([1, 10, 0]).for_each(|(address, word)| rig.served().words[address] = word);
+            bench.run(seen_for_s);
+            rig.served().history.clear();
+            for restraint in [cap_only(cap_mw), Some(Restraint::HandBack)] {
+                bench.restrain(restraint);
+                bench.run(10.0);
+                assert!(bench.status().order.unwrap().compliance >= Compliance::Unmeasured, "{what}");
+                let memo = bench.unit.read().unwrap().memo.unwrap();
+                bench.unit = rig.unit(device);
+                bench.unit.unit.recall(&memo);
+            }
+            let served = rig.served();
+            assert!(served.history.iter().all(|words| matches!(found(words), [1, ..=10, _])), "{what}");
+            assert_eq!(found(&served.words), [1, 10, 0], "{what}");
+        }
+    }
+}
+
+/// With a limit of this many per cent that never ends.
+fn set_limit(rig: &Rig, per_cent: i32) {
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, per_cent);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_ENA, 1);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_ENA_RVRT, 0);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 0);
+}
+
+#[test]
+fn a_foreign_limit_that_is_first_found_or_is_changed_under_a_cap_is_kept() {
+    for is_changed in [false, true] {
+        let rig = make(true);
+        set_limit(&rig, if is_changed { 50 } else { 20 });
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.restrain(export_cap(0.004));
+        if is_changed {
+            set_limit(&rig, 20);
+            rig.served().history.clear();
+        }
+        bench.run(20.0);
+        bench.restrain(None);
+        let served = rig.served();
+        assert!(served.history.iter().chain([&served.words]).all(|words| bound_w(words) == Some(2000)));
+    }
+}
+
+#[test]
+fn a_foreign_limit_outlasts_a_disk_that_is_lost_under_a_cap() {
+    for (cap_mw, bound) in [(0.006, 2000), (0.001, 1000)] {
+        let rig = make(true);
+        set_limit(&rig, 20);
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.run(1.0);
+        bench.restrain(export_cap(cap_mw));
+        bench = Bench::starting_at(&rig, DEVICE);
+        bench.restrain(export_cap(cap_mw));
+        assert_eq!(bound_w(&rig.served().words), Some(bound));
+        assert!(bench.status().order.unwrap().is_lasting);
+        bench.restrain(None);
+        assert_eq!(bound_w(&rig.served().words), Some(2000));
+        assert_eq!(rig.word(Model704::W_SET_ENA), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the limit is lost")]
+fn known_issue_a_limit_whose_place_a_cap_has_taken_is_lost_with_the_disk() {
+    let rig = make(true);
+    rig.put(CONTROLS, Model704::W_SET_ENA_RVRT, ABSENT.into());
+    set_limit(&rig, 20);
+    Bench::starting_at(&rig, DEVICE).restrain(export_cap(0.001));
+    Bench::starting_at(&rig, DEVICE).run(60.0);
+    assert_eq!(bound_w(&rig.served().words), Some(2000), "the limit is lost");
 }
