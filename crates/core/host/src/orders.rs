@@ -13,7 +13,7 @@ pub use keeping::saved_orders;
 pub use taking::{KeptOrder, OrderRefusal, OrderedDevice};
 
 use crate::bus::Bus;
-use crate::order_book::{OrderBook, Scope, StandingOrder};
+use crate::order_book::{Demand, OrderBook, Scope, StandingOrder};
 use crate::shard::Guard;
 use crate::{Host, Output, Tap};
 use feederwide_controller::Slot;
@@ -48,13 +48,14 @@ pub(crate) struct Orders {
     of_former: BTreeMap<DeviceId, Restraint>,
 }
 
-/// What the orders ask of each of a bus's devices, and when one of those was last delivered.
-pub(crate) struct ToldOrders(Vec<(Option<Restraint>, Option<Instant>)>);
+/// What the orders ask of each of a bus's devices, which of them hand it back, and when one was last delivered.
+pub(crate) struct ToldOrders(Vec<(Option<Restraint>, Vec<u64>, Option<Instant>)>);
 
 impl ToldOrders {
     pub fn tell(self, supervisor: &mut Supervisor, now: Instant) {
-        for (position, (restraint, delivered_at)) in self.0.into_iter().enumerate() {
+        for (position, (restraint, hand_backs, delivered_at)) in self.0.into_iter().enumerate() {
             supervisor.restrain(position, restraint, now);
+            supervisor.note_hand_backs(position, hand_backs);
             delivered_at.into_iter().for_each(|at| supervisor.note_order_delivered(position, at));
         }
     }
@@ -79,7 +80,10 @@ impl<T: Tap> Host<T> {
         let must_keep_cap = device.kind == DeviceKind::Solar
             && device.fallback_mw.is_some()
             && self.orders.uncopied.contains_key(home)
-            && !self.devices.get(&id).is_some_and(|record| record.is_handed_back);
+            && !self
+                .devices
+                .get(&id)
+                .is_some_and(|record| record.is_handed_back_for(&self.hand_backs_of(id)));
         Some(if wanted == Restraint::HandBack && must_keep_cap {
             Restraint::BEFORE_HAND_BACK
         } else {
@@ -91,6 +95,13 @@ impl<T: Tap> Host<T> {
     fn orders_of(&self, device: DeviceId) -> Vec<u64> {
         let Some((book, bus, device)) = self.orders.of(device) else { return Vec::new() };
         book.in_force(bus, device, self.order_time()).map(|(number, _)| number).collect()
+    }
+
+    /// Of those, the ones that hand it back.
+    fn hand_backs_of(&self, device: DeviceId) -> Vec<u64> {
+        let Some((book, bus, device)) = self.orders.of(device) else { return Vec::new() };
+        let in_force = book.in_force(bus, device, self.order_time());
+        in_force.filter_map(|(number, demand)| (demand == Demand::HandBack).then_some(number)).collect()
     }
 
     /// Tells a bus's supervisor which orders are in force now.
@@ -122,7 +133,8 @@ impl<T: Tap> Host<T> {
                 .filter_map(|number| Some(self.orders.delivered.get(number)?.0))
                 .max()
         };
-        ToldOrders(equipment.map(|device| (self.restraint_of(device), delivered_at(device))).collect())
+        let told = |device| (self.restraint_of(device), self.hand_backs_of(device), delivered_at(device));
+        ToldOrders(equipment.map(told).collect())
     }
 
     pub(crate) fn has_cap(&self, site: &Site) -> bool {

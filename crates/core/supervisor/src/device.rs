@@ -186,6 +186,10 @@ pub(crate) struct DeviceVisits {
     /// Whether its host may have lost orders, and whether that is known not to matter here.
     may_lack_orders: bool,
     is_cap_explained: bool,
+    /// The numbers of the orders that hand it back.
+    hand_backs: Vec<u64>,
+    /// When it last measured its power, or the start.
+    measured_at: Instant,
     attempt: unclaimed::Attempt,
     bridging: Option<bridging::Bridging>,
     /// When it may last have been given one, by any incarnation, unless it has been found without since.
@@ -247,6 +251,8 @@ impl DeviceVisits {
             restrained: Default::default(),
             may_lack_orders: false,
             is_cap_explained: false,
+            hand_backs: Vec::new(),
+            measured_at: now,
             attempt: Default::default(),
             bridging: None,
             bridged_at: device.has_timer().then_some(now),
@@ -466,6 +472,7 @@ impl DeviceVisits {
         if self.device.has_timer() {
             self.reporter.record.timer_faults = self.lapse.faults;
         }
+        self.record_hand_backs(turn);
         self.reporter.save(turn.out);
         self.extend_write(turn);
         // A request can take many round trips. Only a timer of our own tells that from a stall.

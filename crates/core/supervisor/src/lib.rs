@@ -234,6 +234,13 @@ impl Supervisor {
         }
     }
 
+    /// These are the numbers of the orders that hand it back.
+    pub fn note_hand_backs(&mut self, position: usize, numbers: Vec<u64>) {
+        if let Some(device) = self.devices.get_mut(position) {
+            device.note_hand_backs(numbers);
+        }
+    }
+
     /// The operator has last delivered one of those to this process `at` this time, so it had not been lifted then.
     pub fn note_order_delivered(&mut self, position: usize, at: Instant) {
         if let Some(device) = self.devices.get_mut(position) {

@@ -103,7 +103,7 @@ tagged! {
 pub enum Compliance {
     /// This host does not drive it: it stands by, or only advises.
     NotDriven,
-    /// It has yet to read the order back.
+    /// It has yet to read the order back, or has a meter and has yet to measure under the cap.
     Pending,
     /// It does not answer, or refuses the order.
     Unreachable,

@@ -32,6 +32,8 @@ pub struct DeviceRecord {
     pub(crate) steps: Option<StepRecord>,
     /// Whether all of ours has been taken out of it for an operator's order. What it holds from then on is its owner's.
     pub is_handed_back: bool,
+    /// The numbers of the orders that this holds for. A record of release 0.3.0 names none, and holds for any.
+    pub(crate) hand_backs: Vec<u64>,
     /// Whether it has been driven as one without a revert timer, and so may hold a setpoint until it is handed back.
     pub is_untimed: bool,
     /// Whether it was last found with a curve that is not the node's.
@@ -42,6 +44,8 @@ pub struct DeviceRecord {
     pub(crate) kept_cap: Option<i32>,
     /// What it was parked at, if no controller's order is to follow. That would otherwise pass for a setpoint.
     pub(crate) parked_at: Option<Power>,
+    /// Whether it has lately measured its power, so that an operator's cap waits for a measurement.
+    pub(crate) has_meter: bool,
 }
 
 /// What a stepper's next supervisor must know, so that it neither repeats a step nor trusts a doubted position.
@@ -76,7 +80,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter };
 
     struct Conduct { 0 power, 1 ignores_cap };
 
@@ -96,6 +100,12 @@ impl DeviceRecord {
     pub fn is_of(&self, device: &Device, named: Option<&String>) -> bool {
         self.make.is_none_or(|make| make == (device.kind, device.s_max_mva))
             && named.is_none_or(|named| self.serial.as_ref() == Some(named))
+    }
+
+    /// Whether it was handed back for one of these `orders`. If all of its own have ended, it may have been driven since.
+    pub fn is_handed_back_for(&self, orders: &[u64]) -> bool {
+        self.is_handed_back
+            && (self.hand_backs.is_empty() || self.hand_backs.iter().any(|number| orders.contains(number)))
     }
 
     /// The device has not been read for this much longer. Someone may have changed its cap meanwhile.

@@ -142,12 +142,25 @@ fn cap(bench: &mut Bench) -> &mut Bench {
 }
 
 #[test]
-#[should_panic(expected = "it passes for one without a meter")]
-fn known_issue_a_capped_device_counts_as_done_before_it_has_measured() {
+fn a_cap_waits_for_a_measurement_of_a_device_that_has_a_meter() {
+    use feederwide_supervisor::Compliance::*;
     let mut bench = Bench::new(DeviceKind::Solar, obeys);
     bench.run(20).response = |_, _| None;
-    let shown = cap(&mut bench).run(20).status().order.unwrap().compliance;
-    assert_ne!(shown, feederwide_supervisor::Compliance::Unmeasured, "it passes for one without a meter");
+    cap(&mut bench);
+    type Response = fn(Power, f64) -> Option<Power>;
+    let (silent, ignores): (Response, Response) = (|_, _| None, |_, _| Some(Power { p: 1.0, q: 0.0 }));
+    for (response, seconds, shown) in [
+        (silent, 20, Pending),
+        (ignores, 10, Exceeding),
+        (silent, 10, Exceeding),
+        (obeys, 10, Complied),
+        (silent, 10, Unmeasured),
+        (ignores, 10, Exceeding),
+        (silent, 1810, Unmeasured),
+    ] {
+        bench.response = response;
+        assert_eq!(bench.run(seconds).status().order.unwrap().compliance, shown);
+    }
 }
 
 #[test]

@@ -110,7 +110,7 @@ fn print_devices(devices: &[&DeviceCompliance]) -> std::io::Result<()> {
         (Compliance::Unmeasured, "have taken the cap, and cannot measure"),
         (Compliance::Exceeding, "have taken the cap, and are measured beyond it"),
         (Compliance::Unreachable, "do not answer, or refuse it"),
-        (Compliance::Pending, "have yet to take it"),
+        (Compliance::Pending, "have yet to take it, or to measure under it"),
         (Compliance::NotDriven, "are driven under it by no host that has answered"),
     ] {
         let found = with(compliance);

@@ -62,6 +62,7 @@ impl DeviceVisits {
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
             self.reporter.status.set_measured(Some(reading));
+            self.note_measured(turn.now);
             let measured = reading.terminals.and_then(|at| Measured::new(at, reading.lacks_q_meter));
             self.ability.note_reading(&self.device, reading.service, measured, turn.now);
             if let Some(power) = measured.map(Measured::power) {

@@ -17,6 +17,9 @@ use std::time::Duration;
 /// For this long after an order, a device that has not complied is read every second.
 const CLOSE_WATCH: Duration = Duration::from_secs(60);
 
+/// A device that has measured nothing for this long has no meter. A client may post only every quarter of an hour.
+const METERLESS_AFTER: Duration = Duration::from_secs(30 * 60);
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Restrained {
     pub wanted: Option<Restraint>,
@@ -29,6 +32,8 @@ pub(super) struct Restrained {
     pub is_read_back: bool,
     /// Whether that rests on a setpoint which this host does not renew.
     may_run_out: bool,
+    /// Whether the last measurement under the order was within it.
+    was_within: Option<bool>,
 }
 
 impl Restrained {
@@ -56,7 +61,8 @@ impl DeviceVisits {
             return;
         }
         let was_barred = self.restrained.bars_setpoints();
-        self.restrained = Restrained { wanted, since: now, is_read_back: false, ..self.restrained };
+        self.restrained =
+            Restrained { wanted, since: now, is_read_back: false, was_within: None, ..self.restrained };
         (self.needs_reading, self.judge) = (true, Judge::default());
         self.adjusted.is_due = self.found.is_following;
         if self.restrained.bars_setpoints() != was_barred && self.ordered != Goal::Release {
@@ -78,6 +84,35 @@ impl DeviceVisits {
         if self.progress == Progress::Held && matches!(self.ordered, Goal::Hold(..) | Goal::Release) {
             self.progress = Progress::Met;
         }
+    }
+
+    pub fn note_hand_backs(&mut self, numbers: Vec<u64>) {
+        let record = &mut self.reporter.record;
+        if record.is_handed_back && !record.is_handed_back_for(&numbers) {
+            (record.is_handed_back, self.restrained.is_read_back, self.needs_reading) = (false, false, true);
+        }
+        self.hand_backs = numbers;
+    }
+
+    /// A hand-back holds for a further order only with the lease. Until then its own may have been lifted, unknown to this host.
+    pub(super) fn record_hand_backs(&mut self, turn: &Turn) {
+        let record = &mut self.reporter.record;
+        if !record.is_handed_back {
+            record.hand_backs.clear();
+        } else if record.hand_backs.is_empty() || turn.now < turn.terms.change_until {
+            record.hand_backs.clone_from(&self.hand_backs);
+        }
+    }
+
+    /// Takes the real power that a visit has begun by measuring, if any.
+    pub(super) fn note_measured(&mut self, now: Instant) {
+        let Some(kw) = self.reporter.status.p_kw else {
+            self.reporter.record.has_meter &= now < self.measured_at + METERLESS_AFTER;
+            return;
+        };
+        (self.reporter.record.has_meter, self.measured_at) = (true, now);
+        let cap = self.restrained.cap().filter(|_| self.restrained.is_read_back);
+        self.restrained.was_within = cap.map(|cap| cap.is_met_by(&self.device, kw));
     }
 
     pub fn note_order_delivered(&mut self, at: Instant) {
@@ -285,14 +320,19 @@ impl DeviceVisits {
         let cap = self.restrained.wanted.map(|_| self.restrained.cap())?;
         // A host that holds over visits no more once it has missed a renewal, and the cap may have run out since.
         let is_stale = self.read_at + self.timing.revert < now && self.restrained.is_read_back;
+        let is_for_all = self.hand_backs.iter().all(|number| record.hand_backs.contains(number));
         let compliance = match (cap, status.p_kw) {
-            (None, _) if record.is_handed_back => Compliance::Complied,
+            (None, _) if record.is_handed_back && is_for_all => Compliance::Complied,
             _ if self.is_failing || is_stale => Compliance::Unreachable,
-            _ if !self.restrained.is_read_back => Compliance::Pending,
+            _ if !self.restrained.is_read_back || cap.is_none() => Compliance::Pending,
             _ if self.restrained.wanted == Some(Restraint::BEFORE_HAND_BACK) => Compliance::Pending,
             (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
             (_, Some(_)) => Compliance::Exceeding,
-            (_, None) => Compliance::Unmeasured,
+            (_, None) => match self.restrained.was_within.filter(|_| record.has_meter) {
+                None if record.has_meter => Compliance::Pending,
+                Some(false) => Compliance::Exceeding,
+                None | Some(true) => Compliance::Unmeasured,
+            },
         };
         let keeps_cap = match self.device.kind {
             _ if !self.device.has_timer() => self.restrained.is_read_back,

@@ -1,10 +1,10 @@
 //! No host loses an order or a lifting, and none takes a false one. Every check reads the devices' own registers.
 
-use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, give, is_within, order, sunny_chain, watch};
+use super::orders::{FOR_GOOD, LIFTED, cap, cap_at, compliance, give, is_within, order, sunny_chain, watch};
 use super::switching::switched_out;
 use super::*;
 use feederwide_host::{Demand, Scope, StandingOrder};
-use feederwide_supervisor::{Cap, Change, Request};
+use feederwide_supervisor::{Cap, Change, Compliance, Request};
 use rand::{Rng, SeedableRng};
 
 fn five_hosts(has_standbys: bool) -> Fleet {
@@ -262,6 +262,14 @@ fn known_issue_a_host_without_any_neighbour_loses_a_cap_that_its_device_does_not
     assert!(is_within(&mut fleet, 2, 1.0), "the cap is lost");
 }
 
+/// Gives it a setpoint of 1 kW.
+fn set_as_owner(fleet: &mut Fleet, device: DeviceId) {
+    let holder = fleet.rig.ask_device(device, Request::Read).unwrap().unwrap().contents.holder;
+    let change = Change::Park(feederwide_model::Power { p: 0.001, q: 0.0 });
+    let until = fleet.now() + Duration::from_secs(1);
+    fleet.rig.ask_device(device, Request::Write { change, holder, until }).unwrap().unwrap();
+}
+
 #[test]
 fn a_lifting_leaves_the_owners_setpoints_of_other_devices_alone() {
     let mut fleet = Fleet::new(chains(&[8]), &Vec::from_iter(0..8), true);
@@ -273,15 +281,46 @@ fn a_lifting_leaves_the_owners_setpoints_of_other_devices_alone() {
     let drivers = Vec::from_iter((0..8).filter(reaches_last));
     // No host hears of the second order before its lifting.
     for (number, until) in [(2, FOR_GOOD), (2, LIFTED), (3, LIFTED)] {
-        for device in others.iter().copied().map(DeviceId) {
-            let holder = fleet.rig.ask_device(device, Request::Read).unwrap().unwrap().contents.holder;
-            let change = Change::Park(feederwide_model::Power { p: 0.001, q: 0.0 });
-            let until = fleet.now() + Duration::from_secs(1);
-            fleet.rig.ask_device(device, Request::Write { change, holder, until }).unwrap().unwrap();
-        }
+        others.iter().for_each(|&device| set_as_owner(&mut fleet, DeviceId(device)));
         let mut below = order(&[7], Demand::Cap(Cap { export_mw: Some(0.0), import_mw: None }), until);
         below.scope.is_subtree = true;
         drivers.iter().for_each(|&machine| fleet.rig.order(machine, number, &below));
         watch(&mut fleet, 8, &others, 1.0, &format!("after order {number} until {until:?}"));
+    }
+}
+
+#[test]
+fn an_old_disk_s_hand_back_does_not_confirm_a_later_one() {
+    for has_standbys in [false, true] {
+        let (mut fleet, hand_back) = (five_hosts(has_standbys), |until| order(&[2], Demand::HandBack, until));
+        give(&mut fleet, 1, &hand_back(FOR_GOOD));
+        fleet.run_for(5);
+        let disk = fleet.rig.disk(2);
+        give(&mut fleet, 1, &hand_back(LIFTED));
+        fleet.run_for(5);
+        assert!(is_within(&mut fleet, 2, f64::MAX));
+        fleet.kill(2);
+        fleet.rig.replace_disk(2, disk);
+        fleet.start(2);
+        fleet.rig.order(2, 2, &hand_back(FOR_GOOD));
+        for _ in 0..40 * 50 {
+            fleet.step();
+            let has_complied = compliance(&mut fleet, 2) == Some(Compliance::Complied);
+            assert!(!has_complied || !is_within(&mut fleet, 2, f64::MAX), "it still has its setpoint");
+        }
+        assert_eq!(compliance(&mut fleet, 2), Some(Compliance::Complied));
+    }
+}
+
+#[test]
+fn a_hand_back_that_overlaps_another_leaves_the_owner_s_setpoint_alone() {
+    let (mut fleet, hand_back) = (five_hosts(true), |until| order(&[2], Demand::HandBack, until));
+    give(&mut fleet, 1, &hand_back(FOR_GOOD));
+    fleet.run_for(5);
+    set_as_owner(&mut fleet, DeviceId(2));
+    for (number, until) in [(2, FOR_GOOD), (1, LIFTED)] {
+        give(&mut fleet, number, &hand_back(until));
+        watch(&mut fleet, 2, &[2], 1.0, &format!("after order {number}"));
+        assert_eq!(compliance(&mut fleet, 2), Some(Compliance::Complied));
     }
 }

@@ -299,7 +299,7 @@ pub(super) fn cap_at(fleet: &mut Fleet, machine: usize, number: u64, kw: f64) {
     fleet.rig.order(machine, number, &order(&[2], Demand::Cap(cap), FOR_GOOD));
 }
 
-fn compliance(fleet: &mut Fleet, machine: usize) -> Option<Compliance> {
+pub(super) fn compliance(fleet: &mut Fleet, machine: usize) -> Option<Compliance> {
     Some(fleet.rig.ordered_device(machine, DeviceId(2))?.order?.compliance)
 }
 
