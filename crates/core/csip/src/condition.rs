@@ -25,8 +25,10 @@ const FAULTY: u8 = 7;
 const CHARGE_LASTS_S: i64 = 300;
 
 pub(crate) struct Condition {
-    /// A client may send its status only when that changes, so a new server knows nothing.
+    /// A client may send its status only when that changes, so a new server knows only of a fault.
     pub service: Service,
+    /// Whether that has been [`Service::Out`], so that the next server may be told so.
+    pub has_been_out: bool,
     /// Whether it has shown a pair of numbers that makes sense only as SunSpec's.
     is_bridge: bool,
     /// From 0 to 1, and when that was so.
@@ -36,14 +38,20 @@ pub(crate) struct Condition {
 }
 
 impl Condition {
-    pub fn new(now_s: i64) -> Self {
-        Self { service: Service::Unclear, is_bridge: false, charge: None, busy_s: now_s }
+    pub fn new(is_out: bool, now_s: i64) -> Self {
+        let service = if is_out { Service::Out } else { Service::Unclear };
+        Self { service, has_been_out: is_out, is_bridge: false, charge: None, busy_s: now_s }
     }
 
     pub fn take(&mut self, status: Status, kind: DeviceKind, now_s: i64) {
         self.charge = (status.state_of_charge_status)
             .map(|soc| (f64::from(soc.value) / 10_000.0, soc.date_time.unwrap_or(now_s).min(now_s)));
         self.service = self.service_by(status, kind);
+        self.has_been_out |= self.is_out();
+    }
+
+    pub fn is_out(&self) -> bool {
+        self.service == Service::Out
     }
 
     pub fn soc(&self) -> Option<f64> {

@@ -58,6 +58,8 @@ struct Memo {
     revert: Duration,
     #[serde(skip)]
     is_doubted: bool,
+    #[serde(skip)]
+    is_out: bool,
 }
 
 /// How a server knows its client's settings.
@@ -73,14 +75,15 @@ impl Memo {
     /// Release 0.3.0 passes over what follows the fields that it knows.
     fn encode(self) -> Vec<u8> {
         let further = [self.nameplate.rated, self.nameplate.set].map(|it| it.unwrap_or_default().further);
-        postcard::to_allocvec(&(&self, further, self.is_doubted)).expect("it has only numbers")
+        postcard::to_allocvec(&(&self, further, self.is_doubted, self.is_out)).expect("it has only numbers")
     }
 
     fn decode(memo: Option<&[u8]>) -> Self {
         let (mut memo, rest): (Self, _) =
             memo.and_then(|memo| postcard::take_from_bytes(memo).ok()).unwrap_or_default();
-        let further: [Further; 2];
-        (further, memo.is_doubted) = postcard::from_bytes(rest).unwrap_or_default();
+        let ((further, is_doubted), rest): (([Further; 2], _), _) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        (memo.is_doubted, memo.is_out) = (is_doubted, postcard::from_bytes(rest).unwrap_or_default());
         for (ratings, further) in
             [&mut memo.nameplate.rated, &mut memo.nameplate.set].into_iter().zip(further)
         {
@@ -128,6 +131,8 @@ pub struct EndDevice {
     /// The one that the client has been sent, and the one that it was sent before its last poll.
     sent_default_mw: Option<f64>,
     fetched_default_mw: Option<f64>,
+    /// How often new ratings have changed the way in which it is written.
+    pub(crate) rescalings: u64,
     /// Whether the last attempt to send it was a notification that has not been accepted.
     is_default_in_doubt: bool,
     /// What the device is told by all that, and since when.
@@ -137,7 +142,7 @@ pub struct EndDevice {
 impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
-        let Memo { nameplate, revert, is_doubted } = Memo::decode(memo);
+        let Memo { nameplate, revert, is_doubted, is_out } = Memo::decode(memo);
         let former_revert = revert.max(setup.timing.revert);
         Self {
             setup,
@@ -148,7 +153,7 @@ impl EndDevice {
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
             attendance: Attendance::new(setup.timing, now.instant),
             mirrors: Mirrors::default(),
-            condition: Condition::new(seconds(now)),
+            condition: Condition::new(is_out, seconds(now)),
             complaint: None,
             answers_from: None,
             holder: Claim::default(),
@@ -156,6 +161,7 @@ impl EndDevice {
             default_mw: setup.device.s_max_mva,
             sent_default_mw: None,
             fetched_default_mw: None,
+            rescalings: 0,
             is_default_in_doubt: false,
             told: Default::default(),
         }
@@ -177,9 +183,9 @@ impl EndDevice {
         self.nameplate.dialect(&self.setup.device)
     }
 
-    /// A client is taken to follow CSIP-AUS until it says otherwise.
+    /// A client that cannot be driven still gets its default control, both as a share and in watts.
     pub(crate) fn real_scale(&self) -> Scale {
-        self.dialect().map_or(Scale::absolute(&self.setup.device), |dialect| dialect.real)
+        self.dialect().map_or(self.nameplate.likely_base(&self.setup.device), |dialect| dialect.real)
     }
 
     /// Answers the supervisor, under an operator's `restraint`.
@@ -188,7 +194,11 @@ impl EndDevice {
         let fallback_mw = self.fallback_mw(restraint);
         // A lower limit cannot void a proof, so it does not wait until the client is in reach.
         self.default_mw = self.default_mw.min(fallback_mw);
-        // Nor can a control be replaced until then, and the client would get it as it returns.
+        // One that cannot be driven gets no write that would end an order's. No proof counts on that.
+        if self.dialect().is_err() && self.attendance.absence(now.instant).is_none() {
+            self.default_mw = self.default_mw.max(fallback_mw.min(self.fallback_mw(None)));
+        }
+        // A control cannot be replaced until it is in reach, and the client would get it as it returns.
         let cap = restraint.and_then(Restraint::cap).unwrap_or_default();
         let is_beyond = |offer: Offer| {
             offer.purpose != Purpose::Cover && offer.cancelled_s.is_none() && !cap.allows(offer.power.p)
@@ -226,15 +236,17 @@ impl EndDevice {
         }
     }
 
-    /// Whether a later driver would learn all of the client's ratings from this `memo`.
+    /// Whether a later driver would learn all of the client's ratings, and of any fault, from this `memo`.
     pub fn is_known_from(&self, memo: Option<&[u8]>) -> bool {
-        Memo::decode(memo).nameplate == self.nameplate
+        let saved = Memo::decode(memo);
+        saved.nameplate == self.nameplate && saved.is_out == self.condition.is_out()
     }
 
     fn memo(&self, now: Instant) -> Vec<u8> {
         let may_run_longer = self.schedule.time_left(now) > self.setup.timing.longest_hold();
         let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
-        Memo { nameplate: self.nameplate, revert, is_doubted: self.source == Source::OldMemo }.encode()
+        let (is_doubted, is_out) = (self.source == Source::OldMemo, self.condition.is_out());
+        Memo { nameplate: self.nameplate, revert, is_doubted, is_out }.encode()
     }
 
     fn measured(&self, nominal_v: Option<f64>, now: Instant) -> Option<(Terminals, bool)> {
@@ -497,8 +509,9 @@ impl EndDevice {
     /// Takes the client's new ratings. Its controls are cancelled if they would now mean something else.
     pub(crate) fn set_nameplate(&mut self, nameplate: Nameplate, now: Instant) {
         let scales = |this: &Self| this.dialect().ok().map(|dialect| (dialect.real, dialect.reactive));
-        let before = scales(self);
+        let (before, written) = (scales(self), self.real_scale());
         self.nameplate = nameplate;
+        self.rescalings += u64::from(scales(self) != before || self.real_scale() != written);
         if scales(self) != before {
             self.schedule.withdraw(self.time(now));
             (self.handover, self.sent_default_mw, self.fetched_default_mw) = Default::default();

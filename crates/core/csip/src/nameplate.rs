@@ -176,6 +176,12 @@ impl Nameplate {
         self.rated.is_some_and(|rated| rated.australian_modes.is_some())
     }
 
+    /// For a client that cannot be driven: what a share is taken to be of.
+    pub fn likely_base(self, device: &Device) -> Scale {
+        let given = [self.set, self.rated].into_iter().flatten().map(|it| f64::from(it.max_w));
+        Scale::ShareOf(given.into_iter().find(|&max_w| max_w > 0.0).unwrap_or(device.s_max_mva * W_PER_MW))
+    }
+
     /// Or why it cannot be driven.
     pub fn dialect(self, device: &Device) -> Result<Dialect, &'static str> {
         let rated = self

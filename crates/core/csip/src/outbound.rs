@@ -116,6 +116,7 @@ pub(crate) struct Resources {
     /// Of a power in watts.
     pub exponent: i8,
     pub real: Scale,
+    pub is_mode_unknown: bool,
     pub reactive: Option<Scale>,
     pub poll_s: u32,
     pub opened_s: i64,
@@ -354,7 +355,10 @@ impl Resources {
                 modes.op_mod_max_lim_w = Percent::new(steps.max(0).cast_unsigned());
             }
             (_, Scale::Absolute(_)) => modes.op_mod_target_w = Some(watts),
-            (_, Scale::ShareOf(_)) => modes.op_mod_fixed_w = SignedPercent::new(steps),
+            (_, Scale::ShareOf(_)) => {
+                modes.op_mod_target_w = self.is_mode_unknown.then_some(watts);
+                modes.op_mod_fixed_w = SignedPercent::new(steps);
+            }
         }
         modes
     }

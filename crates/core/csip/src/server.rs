@@ -63,12 +63,16 @@ impl Server {
         )))
     }
 
-    /// Whether a request gives ratings. Those are sent only once, so hold a confirmation back until the device
+    /// Whether a request has given ratings, or may have begun or ended a fault. Those are sent only once, so hold a confirmation back until the device
     /// [is known from](EndDevice::is_known_from) what is on the disk.
     pub fn needs_saving<B>(&self, request: &Request<B>) -> bool {
         let place = Place::at(request.uri().path(), self.lfdi);
         request.method() == Method::PUT
-            && matches!(place, Some(Place::Kept(Kept::Capabilities | Kept::Settings)))
+            && match place {
+                Some(Place::Kept(Kept::Capabilities | Kept::Settings)) => true,
+                Some(Place::Kept(Kept::Status)) => self.device.condition.has_been_out,
+                _ => false,
+            }
     }
 
     /// The answer in its place, if they cannot be saved.
@@ -119,6 +123,7 @@ impl Server {
             kind: device.setup.device.kind,
             exponent: exponent_for(&device.setup.device),
             real: device.real_scale(),
+            is_mode_unknown: device.dialect().is_err(),
             reactive: device.dialect().ok().and_then(|dialect| dialect.reactive),
             poll_s: device.setup.poll_rate().as_secs() as u32,
             opened_s: self.opened_s,
@@ -301,7 +306,9 @@ impl Server {
         let device = &self.device;
         match topic {
             Topic::Controls => device.schedule.edition,
-            Topic::DefaultControl => device.cap(device.default_mw).map_or(u64::MAX, f64::to_bits),
+            Topic::DefaultControl => {
+                device.cap(device.default_mw).map_or(u64::MAX, f64::to_bits) ^ (device.rescalings << 40)
+            }
             Topic::EndDevices | Topic::Assignments | Topic::Programs => 0,
         }
     }

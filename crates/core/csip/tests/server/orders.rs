@@ -141,3 +141,44 @@ fn a_client_that_is_entered_as_untimed_is_left_out_with_a_reason_and_keeps_to_a_
         (Some(2000), Compliance::Unmeasured)
     );
 }
+
+fn put_settings(rig: &mut Rig, settings: &str) {
+    let body = format!("<DERSettings>{settings}<updatedTime>2</updatedTime></DERSettings>");
+    assert_eq!(rig.ask("PUT", "/der/1/derg", &body).0, 204);
+}
+
+#[test]
+fn a_battery_that_can_no_longer_be_driven_keeps_its_cap_until_that_is_lifted() {
+    let mut rig = Rig::bare(DeviceKind::Battery);
+    rig.describe("<modesSupported>83</modesSupported>", "");
+    rig.poll();
+    rig.restrain(cap(0.0));
+    put_settings(&mut rig, &(quantity("setMaxChargeRateW", 4000) + &quantity("setMaxW", 8000)));
+    rig.run(3);
+    assert!(rig.problem().contains("opModFixedW"), "{}", rig.problem());
+    assert_eq!(all(&rig.ask("GET", "/derp/1/dderc", "").1, "opModFixedW"), ["0"]);
+    rig.restrain(None);
+    assert!(!rig.ask("GET", "/derp/1/dderc", "").1.contains("opMod"));
+}
+
+#[test]
+fn an_inverter_whose_modes_are_unknown_gets_its_cap_in_both() {
+    let mut rig = Rig::bare(DeviceKind::Solar);
+    rig.restrain(cap(0.002));
+    assert_eq!(all(&rig.ask("GET", "/derp/1/dderc", "").1, "opModMaxLimW"), ["2000"]);
+    assert_eq!(rig.default_w(), Some(2000));
+}
+
+#[test]
+fn a_subscriber_gets_its_cap_anew_as_a_share_of_another_rating() {
+    let mut rig = Rig::bare(DeviceKind::Solar);
+    rig.describe("<modesSupported>100000</modesSupported>", "");
+    rig.subscribe("/edev/0/derp/1/dderc");
+    rig.restrain(cap(0.002));
+    for (max_w, share) in [(5000, "4000"), (10_000, "2000")] {
+        put_settings(&mut rig, &quantity("setMaxW", max_w));
+        let sent = rig.server.next_notification(rig.now.instant).expect("a notification");
+        assert_eq!(all(&sent.body, "opModMaxLimW"), [share]);
+        rig.server.note_notified(&sent, Ok(()), rig.now.instant);
+    }
+}

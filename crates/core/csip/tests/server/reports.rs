@@ -170,3 +170,20 @@ fn known_issue_a_battery_is_not_kept_to_its_least_power_factor() {
         "its least power factor is ignored"
     );
 }
+
+#[test]
+fn a_fault_and_its_end_are_confirmed_only_once_they_are_saved() {
+    let request = http::Request::put("/edev/0/der/1/ders").body("").unwrap();
+    let mut rig = client(Battery, "", "");
+    put_status(&mut rig, 1, &[("storConnect", "01")]);
+    assert!(!rig.server.needs_saving(&request));
+    for (bits, is_out) in [("10", true), ("01", false)] {
+        put_status(&mut rig, 1, &[("storConnect", bits)]);
+        assert!(rig.server.needs_saving(&request) && !rig.server.device.is_known_from(rig.memo.as_deref()));
+        rig.run(3);
+        assert!(rig.server.device.is_known_from(rig.memo.as_deref()));
+        rig = Rig::start(rig.setup, rig.memo, rig.now);
+        rig.poll();
+        assert_eq!(rig.reading().service == Out, is_out);
+    }
+}
