@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | an inverter's real power | `WMaxLimPct` of model 704. If that carries its setpoints, it can only stay lifted | the fallback cap, or 100% |
 //! | reactive power | a curve of model 705 with the fallback's shape and response time | the fallback curve, or 0 |
+//! | a battery's or a load's real power | nothing, but a slow [ramp](crate::ramp) keeps it near | |
 //!
 //! A function that the case does not need is *borrowed*, unless someone else has switched it on. The next discovery finds it
 //! left over, so the next setpoint or fallback switches it off.
@@ -12,6 +13,7 @@ use crate::Fault;
 use crate::connection::Connection;
 use crate::control::Control;
 use crate::controls::Controls;
+use crate::ramp::SpareRamp;
 use crate::volt_var::VoltVar;
 use crate::writer::Writer;
 use feederwide_model::Bridge;
@@ -24,6 +26,7 @@ const ROUNDING_COUNTS: f64 = 1e-6;
 pub(crate) struct Spares {
     pub limit: Option<Control>,
     pub curves: Option<VoltVar>,
+    pub ramp: Option<SpareRamp>,
     /// The case's rating. A limit of this much limits nothing.
     pub rating_mw: f64,
     /// Whether they may be on. Otherwise they are not worth a request.
@@ -87,6 +90,9 @@ impl Controls {
                 limit.prepare(writer, counts).await?
             }
             None => {}
+        }
+        if let Some(ramp) = self.spares.ramp.filter(|ramp| !ramp.is_due) {
+            ramp.borrow(writer).await?;
         }
         let outcome = self.switch_off(writer, limit.map(|(limit, _)| limit.enable)).await?;
         outcome.and(match curves.and(self.volt_var.as_ref()) {

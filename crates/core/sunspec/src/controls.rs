@@ -31,6 +31,8 @@ pub(crate) struct Controls {
     pub displaced: Option<Control>,
     /// How fast real power may rise. It is slowed while the device is released, so that it does not jump to full power.
     pub ramp: Option<Register>,
+    /// The same register, in a battery or a load whose case leaves it to its installer.
+    pub idle_ramp: Option<Register>,
     /// The limit that keeps the fallback cap, unless `real` does that too. It is lifted while a setpoint is in force.
     pub separate_cap: Option<Control>,
     /// An operator's cap.
@@ -140,6 +142,9 @@ impl Controls {
             (is_whole, lacks_cap) = (false, true);
             keeps_other_curve |= self.volt_var.is_none();
         }
+        if let Some(ramp) = self.spares.ramp {
+            lacks_cap |= ramp.is_owed(device).await?;
+        }
         is_in_force |= self.spares.are_in_force(device).await?.contains(&true);
         let bridge = if is_in_force { self.read_bridge(device).await? } else { None };
         let has_rivals = !device.holds(&self.rivals.switches).await?;
@@ -199,6 +204,7 @@ impl Controls {
             rests_idle: rests_at.is_some() && !self.real.is_ceiling,
             is_half: has_reactive && !real.is_in_force,
             bridge,
+            has_spare_ramp: self.spares.ramp.is_some(),
             resolution: Resolution {
                 p,
                 q,
@@ -334,6 +340,9 @@ impl Controls {
 
     async fn undo_leftovers(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         writer.ensure_all(&self.leftovers).await?;
+        if let Some(ramp) = self.spares.ramp {
+            ramp.give_back(writer).await?;
+        }
         // Only a write of its switch ends the timer that the driver has started.
         let Some(switch) = self.restored_switch else { return Ok(()) };
         writer.set(switch, ENABLED).await

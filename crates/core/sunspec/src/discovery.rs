@@ -85,7 +85,9 @@ async fn controls_704(
         VoltVar::new(curves, models.at::<Model705>(), ratings::va_max(ratings)?, *fallback_curve)
             .map(|curves| curves.within_limits_of(device))
     });
-    let has_ramp = device.control == ControlMode::Curve && model.w_rmp.is_some();
+    let ramp = model.w_rmp.map(|_| Register::of("WRmp", at, Model704::W_RMP));
+    let has_own_ramp = device.control == ControlMode::Curve;
+    let may_borrow_ramp = !has_own_ramp && device.has_timer() && device.kind != DeviceKind::Solar;
 
     let limit = || limit_704(model, at, w_max?);
     let solar_limit = limit().filter(|_| device.kind == DeviceKind::Solar);
@@ -115,6 +117,7 @@ async fn controls_704(
             .filter(|curves| i32::from(curves.ena.to_repr()) == DISABLED || !leftovers.is_empty())
             .zip(ratings.as_ref().and_then(ratings::va_max))
             .and_then(|(curves, va_max)| VoltVar::new(curves, models.at(), va_max, Curve::flat(0.0))),
+        ramp: None,
         rating_mw: device.most_p(),
         are_borrowed: false,
     };
@@ -129,7 +132,8 @@ async fn controls_704(
             .filter(|_| volt_var.is_some() || had_free_q(device, model.var_set_rvrt_tms))
             .filter(|vars| vars.suits(device)),
         volt_var,
-        ramp: has_ramp.then(|| Register::of("WRmp", at, Model704::W_RMP)),
+        ramp: ramp.filter(|_| has_own_ramp),
+        idle_ramp: ramp.filter(|_| may_borrow_ramp),
         separate_cap,
         order: Cap::default(),
         ceiling_mw: None,
@@ -183,6 +187,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
         volt_var: None,
         displaced: vars().filter(|_| had_free_q(device, vars_timer_s)),
         ramp: None,
+        idle_ramp: None,
         separate_cap: None,
         order: Cap::default(),
         ceiling_mw: None,

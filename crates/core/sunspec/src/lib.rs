@@ -16,6 +16,7 @@
 //! | `control` | setting, reading and releasing one quantity |
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
+//! | `ramp` | the ramp that a changeover borrows |
 //! | `ratings`, `older` | the limits that a device publishes |
 //! | `memo` | what outlasts the driver: the models that a device had, and the settings that it has displaced |
 //! | `owner` | an owner's limit in an inverter that is handed back |
@@ -47,6 +48,7 @@ mod permission;
 mod probe;
 mod quantity;
 mod quirks;
+mod ramp;
 mod ratings;
 mod rivals;
 mod service;

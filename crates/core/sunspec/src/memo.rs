@@ -6,6 +6,7 @@ use crate::control::ENABLED;
 use crate::controls::Controls;
 use crate::models::Models;
 use crate::owner::OwnersLimit;
+use crate::ramp::RampMemo;
 use crate::ratings::PowerLimit;
 use feederwide_model::{Device, Instant};
 use feederwide_supervisor::{Cap, Restraint};
@@ -35,6 +36,8 @@ pub(crate) struct Memo {
     power_factors: [bool; 3],
     #[serde(skip)]
     pub owners_limit: OwnersLimit,
+    #[serde(skip)]
+    pub ramp: RampMemo,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -54,11 +57,12 @@ enum Limit {
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        Some(Self { owners_limit: postcard::from_bytes(rest).unwrap_or_default(), ..memo })
+        let (owners_limit, ramp) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { owners_limit, ramp, ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
-        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit)).ok()
+        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp)).ok()
     }
 
     /// An operator's cap takes the place of a foreign limit, and so must be no looser than that.

@@ -19,6 +19,8 @@ pub(crate) struct Quirks {
     pub takes_spans: Option<bool>,
     /// Likewise one of a limit together with the value that this reverts to.
     pub takes_pairs: Option<bool>,
+    /// Likewise a slow `WRmp`.
+    pub takes_ramps: Option<bool>,
     pub latch: Latch,
 }
 
@@ -67,6 +69,7 @@ impl Default for Quirks {
             needs_function_6: None,
             takes_spans: None,
             takes_pairs: None,
+            takes_ramps: None,
             latch: Latch::Unseen,
         }
     }

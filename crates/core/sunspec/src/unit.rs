@@ -180,6 +180,14 @@ impl Unit {
         }
         let (memo, hands_back) = (self.memo.get_or_insert_default(), restraint == Some(Restraint::HandBack));
         memo.respect_limit(models, &device, controls);
+        if let Some(register) = controls.idle_ramp {
+            let claim = controls.real.read(connection).await?.timer_s;
+            controls.spares.ramp = memo.ramp.note(connection, register, claim, restraint.is_some()).await?;
+        }
+        // A slow one beside a borrowed curve is then a changeover's, and not that of a former `control`.
+        controls
+            .leftovers
+            .retain(|&(register, _)| Some(register) != controls.idle_ramp || controls.spares.ramp.is_none());
         if hands_back {
             controls.owners_limit = memo.owners_limit.handling(&controls.real);
         } else if let Some(mw) = memo.owners_limit.displaced_mw() {
@@ -235,7 +243,14 @@ impl Unit {
                 writes,
                 quirks: &mut self.quirks,
             };
-            controls.spares.are_borrowed |= matches!(change, Change::Bridge(_));
+            if matches!(change, Change::Bridge(_)) {
+                controls.spares.are_borrowed = true;
+                controls
+                    .spares
+                    .ramp
+                    .iter_mut()
+                    .for_each(|ramp| memo.ramp.note_lent(ramp, self.began.instant));
+            }
             controls.write(writer, change).await.inspect_err(|fault| {
                 if controls.real.is_reversion_refused(fault) {
                     self.refused_to_rest_under = self.restraint;

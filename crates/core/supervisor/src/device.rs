@@ -80,6 +80,7 @@ struct Found {
     /// Whether it holds the goal's setpoint under our claim.
     is_following: bool,
     lacks_cap: bool,
+    has_spare_ramp: bool,
     cap_mw: Option<f64>,
     limit_mw: Option<f64>,
     held_mw: Option<f64>,

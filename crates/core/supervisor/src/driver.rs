@@ -86,6 +86,9 @@ pub struct Reading {
     /// The bridge that they hold, if nothing else is [in force](Contents::is_in_force).
     #[serde(default)]
     pub bridge: Option<Bridge>,
+    /// Whether a [`Change::Bridge`] would slow its real power, even one that asks for nothing.
+    #[serde(default)]
+    pub has_spare_ramp: bool,
     /// What they can express.
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.

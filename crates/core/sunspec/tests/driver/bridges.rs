@@ -1,6 +1,8 @@
 //! From one setpoint to the next over a bridge, judged after every write.
 
+use crate::supervised::Bench;
 use crate::{ABSENT, ACTIVE_CURVE, BATTERY, CONTROLS, CURVED, DEVICE, Rig, VOLT_VAR, Visits, at};
+use feederwide_controller::Ticket;
 use feederwide_model::{Bridge, Device, Power, Session, Setpoint};
 use feederwide_supervisor::Change;
 use sunspec::Group;
@@ -129,6 +131,77 @@ fn giving_a_borrowed_curve_back_leaves_an_installers_ramp_alone() {
     unit.visit(between(BATTERY, power, power));
     assert!(unit.visit(Change::Hold(Session(2), told(power), None)).contents.is_whole);
     assert_eq!(rig.word(Model704::W_RMP), 5);
+}
+
+/// A battery that charges, has this ramp and this rule for writes, and is released for its next setpoint.
+fn changing_over(ramp: i32, takes_ramp: bool) -> Bench {
+    let rig = Rig::new();
+    rig.put(CONTROLS, Model704::W_RMP, ramp);
+    rig.served().rule = Box::new(move |span| takes_ramp || !span.contains(&at(CONTROLS, Model704::W_RMP)));
+    let mut bench = Bench::starting_at(&rig, BATTERY);
+    bench.apply(told([-5000, 0]));
+    rig.served().history.clear();
+    bench.supervisor.change_over(Ticket(1), &[Some(told([-4000, 0]))], &[]);
+    bench.run(0.5);
+    assert_eq!((rig.word(Model704::W_SET_ENA), bench.status().failures), (0, 0));
+    bench
+}
+
+#[test]
+fn a_battery_moves_slowly_for_as_long_as_it_has_no_setpoint() {
+    for ramp in [0, 1, 20] {
+        let mut bench = changing_over(ramp, true);
+        bench.run(45.0);
+        bench.apply(told([-4000, 0]));
+        let is_held = |words: &Vec<u16>| {
+            [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::W_RMP)]
+                .iter()
+                .any(|&at| words[at] == 1)
+        };
+        assert!(bench.rig.served().history.iter().all(is_held), "it is free");
+        assert_eq!(i32::from(bench.rig.word(Model704::W_RMP)), ramp);
+    }
+}
+
+#[test]
+fn a_borrowed_ramp_is_given_back_also_if_no_setpoint_follows() {
+    let endings: [fn(&mut Bench); 4] = [
+        |bench| bench.run(60.0),
+        |bench| bench.restrain(crate::orders::export_cap(0.0)),
+        |bench| bench.restrain(Some(feederwide_supervisor::Restraint::HandBack)),
+        |bench| {
+            let memo = bench.unit.read().unwrap().memo.unwrap();
+            *bench = Bench::starting_at(&bench.rig, BATTERY);
+            bench.unit.unit.recall(&memo);
+            bench.run(1.0);
+        },
+    ];
+    for ending in endings {
+        let mut bench = changing_over(20, true);
+        assert_eq!(bench.rig.word(Model704::W_RMP), 1);
+        ending(&mut bench);
+        assert_eq!(bench.rig.word(Model704::W_RMP), 20);
+    }
+}
+
+#[test]
+fn a_ramp_that_is_refused_or_that_an_installer_slows_is_left_alone() {
+    for takes_ramp in [false, true] {
+        let mut bench = changing_over(20, takes_ramp);
+        bench.apply(told([-4000, 0]));
+        bench.run(10.0);
+        bench.rig.put(CONTROLS, Model704::W_RMP, 1);
+        bench.run(20.0);
+        assert_eq!((bench.rig.word(Model704::W_RMP), bench.status().failures), (1, 0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "its ramp stays slow")]
+fn known_issue_a_disk_that_is_lost_in_a_changeover_leaves_a_battery_s_ramp_slow() {
+    let rig = changing_over(20, true).rig;
+    Bench::starting_at(&rig, BATTERY).apply(told([-4000, 0]));
+    assert_eq!(rig.word(Model704::W_RMP), 20, "its ramp stays slow");
 }
 
 #[test]

@@ -24,7 +24,8 @@ pub(super) struct Bridging {
 impl DeviceVisits {
     /// Releases the device, which is to get the `next` setpoint as soon as the neighbours have released too.
     pub fn release_for(&mut self, next: Setpoint) {
-        let wanted = self.bridge_to(next).filter(|&bridge| bridge != Bridge::default());
+        let can_slow = self.found.has_spare_ramp && !self.has_refused_bridge;
+        let wanted = self.bridge_to(next).filter(|&bridge| bridge != Bridge::default() || can_slow);
         self.assign(Goal::Release, false);
         self.bridging = wanted.map(|wanted| Bridging { wanted, until: None });
     }

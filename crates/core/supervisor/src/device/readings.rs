@@ -125,6 +125,7 @@ impl DeviceVisits {
         self.found = Found {
             resolution: reading.resolution,
             lacks_cap: reading.lacks_cap,
+            has_spare_ramp: reading.has_spare_ramp,
             cap_mw: reading.cap_mw,
             limit_mw: reading.limit_mw,
             held_mw: reading.held_mw,
