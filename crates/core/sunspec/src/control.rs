@@ -227,7 +227,8 @@ impl Control {
             return Ok(None);
         }
         let (counts, most) = (device.read(value).await?, self.counts_within(f64::MAX));
-        let is_cap = if self.is_limit() { (0..most).contains(&counts) } else { counts == 0 };
+        let is_cap =
+            if self.is_limit() || self.is_ceiling { (0..most).contains(&counts) } else { counts == 0 };
         Ok(is_cap.then_some((counts, counts < self.cap.unwrap_or(most))))
     }
 
