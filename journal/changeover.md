@@ -86,3 +86,21 @@ The driver still does not borrow it. `WRmp` has no revert timer and no switch. A
 The found value would have to be saved in the device's record first, and a lost disk would still lose it. A case that gives these devices the `control` `curve` hands that register to the node, and has the slow ramp today.
 
 Reading that code showed another fault. Giving a borrowed curve back set `WRmp` to 100%, and so undid the slow ramp that the manual advised. Only a ramp of 1% is now taken for ours.
+
+## The ramp is borrowed after all
+
+Tests on real processes had a battery that holds a line at its rating, and answers in 40 ms. With the same forecast twice, each changeover took it to 0.
+
+The device's record now has a memo of the driver, which is saved and copied to the standbys. `WRmp` is noted there at every visit, and so long before a changeover slows it.
+
+| | the line's excess | for |
+| --- | --- | --- |
+| released | 47% | 0.8 s |
+| with `WRmp` at 1% a second | 1% | 0.25 s beyond the tolerance of 0.5% |
+
+- The next setpoint or parking gives it back, and so does the first visit after 50 s, under an order, or by a successor.
+- The driver first writes the found value over itself, so that it borrows none that it could not give back. A device that refuses is released as before.
+- A ramp of 1% that appears under an unchanged claim, with no changeover since the last visit, is the installer's.
+
+**It does not close the gap.** The standard has `WRmp` only for a rise, so that a battery which discharges may still drop at once. That of the test heeds it both ways. 1% is the slowest ramp that the register can hold, and the rest of the excess is the time
+that the changeover takes. A disk that is lost within those seconds leaves the ramp slow, which shows as a late or missed setpoint. It costs two writes a changeover.

@@ -55,9 +55,11 @@ fn every_make_takes_a_cap_that_sessions_solve_within_and_that_outlasts_the_node(
     wait_until("the timers have run out", || {
         inverters.look().iter().all(|seen| seen.q.is_none() && seen.reverts > 0)
     });
-    assert!(are_capped(3) && !are_capped(4), "model 704 keeps it: {:?}", inverters.look());
+    assert!(are_capped(4), "each keeps it: {:?}", inverters.look());
     host.start();
-    wait_until("the node has its order from its disk", || are_capped(4));
+    wait_until("the node has its order from its disk", || {
+        inverters.look().iter().all(|seen| seen.q.is_some()) && are_capped(4)
+    });
 
     bench.succeed("order lift bundles --all");
     host.run_session(3);

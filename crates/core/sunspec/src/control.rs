@@ -2,6 +2,7 @@
 
 use crate::Fault;
 use crate::connection::{Connection, Register};
+use crate::pinning::Pinning;
 use crate::writer::Writer;
 use feederwide_model::{Device, Levels, tolerance};
 
@@ -36,6 +37,7 @@ pub(crate) struct Control {
     pub reversion: Option<[Register; 2]>,
     /// Whether the device may give less than its value although it is no limit, as a solar inverter may.
     pub is_ceiling: bool,
+    pub pinning: Option<Pinning>,
 }
 
 /// How one control was found.
@@ -90,6 +92,7 @@ impl Control {
             cap: None,
             reversion: None,
             is_ceiling: false,
+            pinning: None,
         }
     }
 
@@ -114,12 +117,7 @@ impl Control {
 
     /// Whether the device has answered that it does not take what this is to revert to.
     pub fn is_reversion_refused(&self, fault: &Fault) -> bool {
-        let refused = match fault {
-            Fault::ReadBack { point, .. } => point,
-            Fault::Modbus { verb: "write", point, error } if error.is_final() => point,
-            _ => return false,
-        };
-        self.reversion.iter().flatten().any(|register| register.name == *refused)
+        self.reversion.iter().flatten().any(|register| Some(register.name) == fault.refused_point())
     }
 
     /// The register's value for this many MW or Mvar. Nothing is rounded, since the proof is about exactly these.
@@ -136,7 +134,7 @@ impl Control {
 
     /// Sets everything but the switch. The timer goes first, so that no value of ours is ever in force without it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
-        self.set_timer(writer, writer.timer_s).await?;
+        self.time_for(writer, counts).await?;
         for &(register, setting) in &self.settings {
             writer.ensure(register, setting).await?;
         }
@@ -181,7 +179,11 @@ impl Control {
             return writer.set(self.value, cap).await;
         }
         let afterwards = writer.device.snapshot(self.reversion.map(|[_, enable]| enable).as_slice()).await?;
+        let was_pinned = self.pinned_under(writer.device).await?.is_some();
         writer.set(self.enable, DISABLED).await?;
+        if was_pinned {
+            self.set_timer(writer, writer.timer_s).await?;
+        }
         // A timer that still runs would bring a former cap back.
         match afterwards[..] {
             [(enable, ENABLED)] => writer.set(enable, DISABLED).await,
@@ -222,18 +224,25 @@ impl Control {
 
     /// The cap to which it is set to revert, in counts, and whether that is tighter than the one that it is to keep.
     pub async fn kept_cap(&self, device: &mut Connection) -> Result<Option<(i32, bool)>, Fault> {
-        let Some([value, enable]) = self.reversion else { return Ok(None) };
-        if device.read(enable).await? != ENABLED || device.read(self.enable).await? == DISABLED {
+        let value = match self.reversion {
+            Some([value, enable]) if device.holds(&[(enable, ENABLED)]).await? => value,
+            None if self.pinned_under(device).await?.is_some() => self.value,
+            _ => return Ok(None),
+        };
+        if device.read(self.enable).await? == DISABLED {
             return Ok(None);
         }
         let (counts, most) = (device.read(value).await?, self.counts_within(f64::MAX));
         let is_cap =
             if self.is_limit() || self.is_ceiling { (0..most).contains(&counts) } else { counts == 0 };
-        Ok(is_cap.then_some((counts, counts < self.cap.unwrap_or(most))))
+        Ok(is_cap.then_some((counts, counts < self.cap.or(self.pinned_counts()).unwrap_or(most))))
     }
 
     /// Whether it is to keep no cap, and stands at one to which it would revert.
     async fn rests_at_former_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
+        if self.pinned_under(device).await?.is_some() {
+            return Ok(self.pinned_counts().is_none());
+        }
         let Some([value, enable]) = self.reversion.filter(|_| self.cap.is_none()) else { return Ok(false) };
         Ok(device.read(enable).await? == ENABLED
             && device.read(self.enable).await? != DISABLED
@@ -263,11 +272,14 @@ impl Control {
             && device.holds(self.opposite.map(|opposite| (opposite, -counts)).as_slice()).await?;
         // It may rest at a cap that was counted for another `WMax`, or another case.
         let is_at_cap = self.cap.is_some_and(|cap| counts == cap || found == [counts, ENABLED]);
+        let pinned_under = self.pinned_under(device).await?;
+        let is_pinned = pinned_under.is_some();
+        let has_settings = has_settings && (!is_pinned || self.pinned_counts() == Some(counts));
         let has_former_cap = is_enabled && !has_settings && self.rests_at_former_cap(device).await?;
         Ok(Found {
-            timer_s,
+            timer_s: pinned_under.unwrap_or(timer_s),
             value,
-            is_in_force: is_enabled && !is_at_cap && !has_former_cap,
+            is_in_force: is_enabled && !is_at_cap && !is_pinned && !has_former_cap,
             has_former_cap,
             is_on: switch == self.on && has_mode && has_value,
             is_set_up: switch == self.on && has_settings && has_value,

@@ -88,13 +88,27 @@ impl Controls {
         counts.filter(|_| device.has_timer()).and_then(|counts| self.real.revert_to(counts)).is_some()
     }
 
+    /// The same for a control that can only be pinned. An inverter rests where it is parked.
+    pub fn pin_under(&mut self, order: Cap, device: &Device) {
+        let counts = match device.kind {
+            DeviceKind::Solar => order
+                .export_mw
+                .map(|mw| self.real.counts_within(device.fallback_mw.into_iter().fold(mw, f64::min)))
+                .filter(|&counts| counts < self.real.counts_within(device.most_p())),
+            DeviceKind::Battery | DeviceKind::Flex => (order != Cap::default()).then_some(0),
+        };
+        self.real.pinning.iter_mut().for_each(|pinning| pinning.counts = counts);
+    }
+
     pub async fn read(&self, device: &mut Connection, mirroring: &mut Mirroring) -> Result<Reading, Fault> {
         let mut real = self.real.read(device).await?;
         if let Some(handling) = &self.owners_limit {
             (real.is_in_force, real.has_former_cap) = (matches!(handling, Handling::Restore(_)), false);
         }
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_on, real.is_in_force);
-        let mut lacks_cap = (self.real.cap.is_some() && !real.is_set_up) || real.has_former_cap;
+        let is_pinned = self.real.pinned_under(device).await?.is_some() && self.owners_limit.is_none();
+        let mut lacks_cap =
+            ((self.real.cap.is_some() || is_pinned) && !real.is_set_up) || real.has_former_cap;
         let (mut lacks_curve, mut has_reactive) = (false, false);
         let (mut timers_s, mut keeps_other_curve) = (Vec::new(), false);
         if let Some(control) = &self.reactive {
@@ -172,7 +186,8 @@ impl Controls {
             cap_mw = cap_mw.min(f64::from(cap) * levels.step * self.growth);
         }
         let rests_at = self.real.cap.filter(|_| real.is_set_up && !self.real.is_limit());
-        if let Some(counts) = rests_at.filter(|_| self.real.is_ceiling) {
+        let rests_at = rests_at.or(self.real.pinned_counts().filter(|_| is_pinned && real.is_set_up));
+        if let Some(counts) = rests_at.filter(|_| self.is_solar) {
             let rest_mw = f64::from(counts) * self.real.levels.step;
             cap_mw = cap_mw.min(rest_mw * self.growth);
             limit_mw = limit_mw.into_iter().chain([rest_mw.max(real.value)]).reduce(f64::min);
@@ -201,7 +216,7 @@ impl Controls {
             partial_claim,
             is_whole_but_for_cap: has_setpoint && !has_rivals,
             held_mw: held_mw.into_iter().chain(bridge.and_then(|bridge| bridge.cap_mw)).reduce(f64::min),
-            rests_idle: rests_at.is_some() && !self.real.is_ceiling,
+            rests_idle: rests_at.is_some() && !self.is_solar,
             is_half: has_reactive && !real.is_in_force,
             bridge,
             has_spare_ramp: self.spares.ramp.is_some(),
@@ -231,6 +246,11 @@ impl Controls {
                 // The timer of real power guards every write, so it goes last.
                 if let Some(volt_var) = &self.volt_var {
                     writer.ensure(volt_var.timer, timer_s).await?;
+                }
+                if let (Some(pinning), Some(_)) =
+                    (self.real.pinning, self.real.pinned_under(writer.device).await?)
+                {
+                    return writer.ensure(pinning.keeper, timer_s).await;
                 }
                 for control in self.separate_cap.iter().chain(&self.reactive).chain([&self.real]) {
                     control.set_timer(writer, timer_s).await?;
@@ -289,7 +309,8 @@ impl Controls {
         let registers = controls
             .flat_map(|control| [control.timer, Some(control.value), Some(control.enable), control.opposite])
             .flatten();
-        registers.chain(self.volt_var.iter().flat_map(VoltVar::watched)).collect()
+        let keeper = self.real.pinning.filter(|_| self.reactive.is_none()).map(|pinning| pinning.keeper);
+        registers.chain(keeper).chain(self.volt_var.iter().flat_map(VoltVar::watched)).collect()
     }
 
     /// All that a fixed setpoint, its timer or its release may change. No switch comes before a value that it puts in force.
@@ -409,7 +430,10 @@ impl Controls {
             volt_var.hold(writer, setpoint.curve()).await?;
         }
         // A device might carry out only the first part of a write that it refuses. So the first try changes nothing.
-        if writer.quirks.takes_spans.is_none() && !self.real.read(writer.device).await?.is_in_force {
+        if writer.quirks.takes_spans.is_none()
+            && !self.real.read(writer.device).await?.is_in_force
+            && self.real.pinned_under(writer.device).await?.is_none()
+        {
             self.switch_both(writer, DISABLED).await?;
         }
         if writer.quirks.takes_spans != Some(true) || !self.switch_both(writer, ENABLED).await? {

@@ -17,6 +17,7 @@ use crate::functions::{
 };
 use crate::models::Models;
 use crate::older::{OlderLimit, OlderRatings};
+use crate::pinning::Pinning;
 use crate::ratings::{self, PowerLimit};
 use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
@@ -175,6 +176,8 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     let vars = || vars_123(model.as_ref()?, at, settings.as_ref()?, w_max);
     let reactive = || choose(device, [vars()], "VArPct in model 123 or its rating, and so needs a `q_per_p`");
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
+    let keeper = vars_timer_s.map(|_| Register::of("VArPct_RvrtTms", at, Model123::V_AR_PCT_RVRT_TMS));
+    real.pinning = keeper.filter(|_| device.has_timer()).map(|keeper| Pinning { keeper, counts: None });
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
     let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));
     let cap_problem = add_cap(is_solar.then_some(&mut real), device, growth).err();

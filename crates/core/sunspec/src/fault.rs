@@ -41,6 +41,15 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// The point whose write the device has answered that it does not take, or has not kept.
+    pub(crate) fn refused_point(&self) -> Option<&'static str> {
+        match self {
+            Self::ReadBack { point, .. } => Some(point),
+            Self::Modbus { verb: "write", point, error } if error.is_final() => Some(point),
+            _ => None,
+        }
+    }
+
     pub(crate) fn reading(point: &'static str) -> impl Fn(CallError) -> Self {
         move |error| Self::Modbus { verb: "read", point, error }
     }

@@ -14,6 +14,7 @@
 //! | `discovery` | which registers control a device |
 //! | `functions` | where each model keeps a control function |
 //! | `control` | setting, reading and releasing one quantity |
+//! | `pinning` | a cap in a control that has no value to revert to |
 //! | `volt_var` | reactive power that follows a curve |
 //! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `ramp` | the ramp that a changeover borrows |
@@ -45,6 +46,7 @@ mod models;
 mod older;
 mod owner;
 mod permission;
+mod pinning;
 mod probe;
 mod quantity;
 mod quirks;

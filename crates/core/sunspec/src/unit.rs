@@ -155,7 +155,11 @@ impl Unit {
         if may_rest && device.kind != DeviceKind::Solar {
             controls.rest_under(order, device);
         }
-        controls.keep_to(restraint.and_then(Restraint::cap).unwrap_or_default(), device);
+        let tightened = restraint.and_then(Restraint::cap).unwrap_or_default();
+        if may_rest {
+            controls.pin_under(tightened, device);
+        }
+        controls.keep_to(tightened, device);
         Ok(controls)
     }
 
@@ -203,6 +207,7 @@ impl Unit {
             device: &mut opened.connection,
             mark: None,
             timer_s: 0,
+            keeper: None,
             expected: &mut self.expected,
             visited_at: self.began,
             until: Instant::NEVER,
@@ -235,6 +240,7 @@ impl Unit {
                 device: connection,
                 mark: controls.real.timer,
                 timer_s: holder.0.cast_signed(),
+                keeper: controls.real.pinning.map(|pinning| pinning.keeper),
                 expected: &mut self.expected,
                 visited_at: self.began,
                 until,
@@ -256,6 +262,13 @@ impl Unit {
                     self.refused_to_rest_under = self.restraint;
                 }
             })?;
+            if matches!(change, Change::Hold(..) | Change::Park(_) | Change::Adjust(_) | Change::Renew) {
+                controls.real.pin(writer).await.inspect_err(|fault| {
+                    if fault.refused_point().is_some() {
+                        self.refused_to_rest_under = self.restraint;
+                    }
+                })?;
+            }
             if change == Change::Release && controls.owners_limit.is_some() {
                 memo.owners_limit.note_restored();
                 controls.owners_limit = Some(Handling::Leave);

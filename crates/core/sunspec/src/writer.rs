@@ -13,6 +13,8 @@ pub(crate) struct Writer<'a> {
     /// The register of the revert timer, if there is one, and what it must hold.
     pub mark: Option<Register>,
     pub timer_s: i32,
+    /// The one that holds that in its place while the control is [pinned](crate::pinning).
+    pub keeper: Option<Register>,
     /// What the controls held at the last reading, with our own writes since.
     pub expected: &'a mut Snapshot,
     /// The clocks before the visit's first reading. After a pause, only a new visit may write.
@@ -137,8 +139,10 @@ impl Writer<'_> {
     async fn send_call(&mut self, name: &'static str, call: Call) -> Result<Writes, Fault> {
         // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
         // Nothing may be waited for from here to the write.
-        let has_mark =
-            self.mark.map_or(!self.expected.is_empty(), |mark| self.expected.contains(&(mark, self.timer_s)));
+        let has = |register, seconds| self.expected.contains(&(register, seconds));
+        let has_mark = self.mark.map_or(!self.expected.is_empty(), |mark| {
+            has(mark, self.timer_s) || (has(mark, 0) && self.keeper.is_some_and(|it| has(it, self.timer_s)))
+        });
         let is_ours = has_mark && self.device.holds(self.expected).await?;
         let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
         let _fuse = line.light_fuse()?;

@@ -11,6 +11,7 @@ mod memo;
 mod meters;
 mod older;
 mod orders;
+mod pinning;
 mod probe;
 mod rivals;
 mod states;

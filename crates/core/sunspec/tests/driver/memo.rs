@@ -80,14 +80,6 @@ fn known_issue_a_bridge_overwrites_an_installer_s_curve_that_is_switched_off() {
 }
 
 #[test]
-#[should_panic(expected = "its cap ends with its timer")]
-fn known_issue_a_device_without_revert_values_keeps_no_cap_by_itself() {
-    let mut bench = Bench::starting_at(&Rig::of_model_123().0, DEVICE);
-    bench.restrain(export_cap(0.0));
-    assert!(bench.status().order.unwrap().is_lasting, "its cap ends with its timer");
-}
-
-#[test]
 fn a_power_factor_that_its_owner_has_since_switched_off_stays_off() {
     let rig = make(true);
     rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);

@@ -4,7 +4,7 @@ use crate::supervised::Bench;
 use crate::*;
 use feederwide_controller::{Order, Ticket};
 use feederwide_model::Overload;
-use feederwide_supervisor::{Cap, DeviceState, Restraint};
+use feederwide_supervisor::{Cap, DeviceState, Restraint, Terms};
 
 pub fn export_cap(mw: f64) -> Option<Restraint> {
     Some(Restraint::Cap(Cap { export_mw: Some(mw), import_mw: None }))
@@ -312,5 +312,53 @@ fn a_device_that_rests_at_a_lifted_cap_gets_no_real_power_before_its_timer_start
         assert!(rig.unit(device).visit(hold()).contents.is_whole);
         let first = rig.served().history.iter().find(|words| words[value] != 0).cloned().unwrap();
         assert_eq!(first[switch], 0, "{device:?}");
+    }
+}
+
+#[test]
+fn a_restart_keeps_an_inverter_s_setpoint_whose_cap_is_for_other_orders() {
+    let caps = [None, export_cap(0.005), export_cap(0.0005)];
+    for (before, after) in [(0, 1), (1, 0), (0, 2), (1, 2)].map(|(one, other)| (caps[one], caps[other])) {
+        for (has_w_set, fallback_mw) in
+            [(true, None), (true, Some(0.008)), (false, None), (false, Some(0.008))]
+        {
+            let (rig, device) = (make(has_w_set), Device { fallback_mw, ..DEVICE });
+            let mut bench = Bench::starting_at(&rig, device);
+            bench.apply(setpoint());
+            bench.restrain(before);
+            bench = Bench::starting_at(&rig, device);
+            bench.restrain(after);
+            bench.run(60.0);
+            let what = format!("{before:?} to {after:?}, {has_w_set}, {fallback_mw:?}");
+            assert_eq!(bench.status().state, DeviceState::Following, "{what}");
+            assert_eq!(
+                bound_w(&rig.served().words),
+                Some(if after == caps[2] { 500 } else { 1000 }),
+                "{what}"
+            );
+            assert_eq!(rig.word(Model704::VAR_SET), 2000);
+            assert!(!bench.unit.read().unwrap().lacks_cap, "{what}");
+        }
+    }
+}
+
+/// That cap may be of an order which this host has missed.
+#[test]
+fn a_restarted_host_loosens_no_cap_without_the_lease_and_keeps_no_parking() {
+    for (has_setpoint, has_w_set) in [(true, true), (true, false), (false, true), (false, false)] {
+        let rig = make(has_w_set);
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.run(1.0);
+        if has_setpoint {
+            bench.apply(setpoint());
+        }
+        bench.restrain(export_cap(0.005));
+        bench = Bench { lease: (Instant::default(), Terms::RENEW_ONLY), ..Bench::starting_at(&rig, DEVICE) };
+        bench.run(20.0);
+        assert_eq!(bench.status().state == DeviceState::Following, has_setpoint);
+        assert_eq!(
+            [rig.word(Model704::W_MAX_LIM_PCT_ENA_RVRT), rig.word(Model704::W_MAX_LIM_PCT_RVRT)],
+            [1, 50]
+        );
     }
 }

@@ -170,7 +170,7 @@ impl DeviceVisits {
         {
             (self.ordered, self.holder, self.lasts) = (Goal::Keep(values), holder, lasts);
             // What it reverts to may be for other orders than the present ones.
-            self.adjusted.is_due = self.device.kind != DeviceKind::Solar
+            self.adjusted.is_due = !self.may_be_parked_at_its_cap(reading)
                 && self.device.has_timer()
                 && reading.is_whole_but_for_cap
                 && !reading.is_half

@@ -11,7 +11,7 @@ use super::{Adjusted, DeviceVisits, Goal, Progress, Right, Stage};
 use crate::delivery::Judge;
 use crate::permit::mark_after;
 use crate::{Cap, Change, Claim, Compliance, OrderStatus, Reading, Restraint, Terms, Turn, Values};
-use feederwide_model::{DeviceKind, Instant, KW_PER_MW, Power};
+use feederwide_model::{ACCURACY_SHARE, DeviceKind, Instant, KW_PER_MW, Power};
 use std::time::Duration;
 
 /// For this long after an order, a device that has not complied is read every second.
@@ -168,6 +168,16 @@ impl DeviceVisits {
         self.restrained.cap().is_some()
             && self.restrained.parked_at == Some(self.parking())
             && reading.holds(self.parking_values())
+    }
+
+    /// Whether it is an inverter that stands just as an order for the cap which it keeps would have parked it.
+    pub(super) fn may_be_parked_at_its_cap(&self, reading: &Reading) -> bool {
+        let (found, margin_mw) = (reading.contents.values, ACCURACY_SHARE * self.device.s_max_mva);
+        let kept_mw = reading.limit_mw.into_iter().chain(reading.cap_mw).fold(f64::MAX, f64::min);
+        self.device.kind == DeviceKind::Solar
+            && reading.kept_cap.is_some()
+            && found.p + margin_mw >= kept_mw
+            && reading.has_values(Values { p: found.p, ..self.parking_values() })
     }
 
     /// Whether another host has parked or limited an inverter below where this one would. That may be for a newer order.

@@ -34,20 +34,26 @@ impl DeviceVisits {
         }
     }
 
-    /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` it only sheds less.
+    /// For a device that follows its setpoint. Nothing waits for this, so unless a change is permitted it only sheds less.
     /// That goes back towards what was committed, and needs no more than a renewal does. Nor does what an order has made due.
     fn needed_adjustment(
         &self,
         reading: &Reading,
         done: Option<Change>,
-        is_permitted: bool,
+        &Turn { now, terms, .. }: &Turn,
     ) -> Option<Change> {
+        let (is_permitted, has_lease) = (self.permit.allows_change(terms, now), now < terms.change_until);
         let (Wanted::Setpoint(wanted), true) = (self.wanted(), self.found.is_following) else { return None };
         let from_mw = self.goal().values(self.adjusted.read, reading.resolution)?.p;
         let sheds = from_mw != wanted.p && (is_permitted || self.shedding.gives_way(wanted.p, from_mw));
+        // The cap that a former incarnation has left may be that of an order which this one has missed.
+        let must_wait = matches!(self.goal(), Goal::Keep(_))
+            && self.device.kind == DeviceKind::Solar
+            && reading.keeps_tighter_cap
+            && !has_lease;
         let is_needed =
             self.adjusted.is_due || (done.is_none() && (sheds || (reading.lacks_cap && is_permitted)));
-        (is_needed && reading.pending.is_none()).then_some(Change::Adjust(wanted.p))
+        (is_needed && !must_wait && reading.pending.is_none()).then_some(Change::Adjust(wanted.p))
     }
 
     /// The write that the goal needs, if any may be made. `done` is the one that `reading` came from.
@@ -66,7 +72,7 @@ impl DeviceVisits {
         let renew_until = self.renew_own_until(now, terms);
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
         let renewal = Right::Renewal(renew_until);
-        Some(match needed.or_else(|| self.needed_adjustment(reading, done, is_permitted)) {
+        Some(match needed.or_else(|| self.needed_adjustment(reading, done, turn)) {
             // One that has had no effect is not made again, but reported.
             Some(change) if is_permitted || Some(change) == done => (change, Right::Lease),
             Some(change @ Change::Adjust(_)) if may_renew => (change, renewal),

@@ -113,6 +113,8 @@ enum Role {
 #[derive(Clone, Copy)]
 enum Reversion {
     Off,
+    /// The same, in a device that has timers. Left on with a timer of 0, it keeps a cap, as if it had reverted to that.
+    OffUnlessPinned,
     /// It takes its switch and its value from these.
     To {
         enable: usize,
@@ -187,7 +189,7 @@ impl RegisterMap {
         let may_be_limited =
             device.kind == DeviceKind::Solar && device.q_per_p.is_none() && wanted.p.is_none();
         if may_be_limited && make == 2 && !has_curve && device.fallback_mw.is_none() {
-            map.add_older_controls(watts);
+            map.add_older_controls(watts, device.has_timer());
         } else {
             map.add_ratings(watts, volt_amperes);
             map.add_controls(watts, may_be_limited && make == 1);
@@ -283,7 +285,7 @@ impl RegisterMap {
         self.add_function(Role::Reactive, vars, step, Reversion::Off);
     }
 
-    fn add_older_controls(&mut self, (counts, factor, full_mw): (u16, i16, f64)) {
+    fn add_older_controls(&mut self, (counts, factor, full_mw): (u16, i16, f64), has_timer: bool) {
         use Model123 as M;
         let (settings, model) = (self.add_model(121, 30, 0), self.add_model(123, 24, 0));
         self.put(at(settings, Model121::W_MAX), counts);
@@ -296,7 +298,8 @@ impl RegisterMap {
             [at(model, M::W_MAX_LIM_ENA), at(model, M::W_MAX_LIM_PCT_RVRT_TMS), at(model, M::W_MAX_LIM_PCT)];
         let vars =
             [at(model, M::V_AR_PCT_ENA), at(model, M::V_AR_PCT_RVRT_TMS), at(model, M::V_AR_W_MAX_PCT)];
-        self.add_function(Role::Real, limit, full_mw / FULL_COUNTS, Reversion::Off);
+        let reversion = if has_timer { Reversion::OffUnlessPinned } else { Reversion::Off };
+        self.add_function(Role::Real, limit, full_mw / FULL_COUNTS, reversion);
         self.add_function(Role::Reactive, vars, full_mw / FULL_COUNTS, Reversion::Off);
     }
 
@@ -382,6 +385,9 @@ impl RegisterMap {
             if span.contains(&self.functions[nth].value.start) {
                 self.functions[nth].has_reverted = false;
             }
+            if matches!(reversion, Reversion::OffUnlessPinned) && (seconds == 0 || self.words[enable] == 0) {
+                self.functions[nth].has_reverted = self.words[enable] == 1;
+            }
             if restarts {
                 let runs = self.words[enable] == 1 && seconds > 0;
                 self.functions[nth].expiry =
@@ -438,7 +444,10 @@ impl RegisterMap {
                     function.has_reverted = true;
                     self.words[function.value.clone()].fill(0)
                 }
-                Reversion::Off | Reversion::IdleIf(_) | Reversion::RestsAt(_) => self.words[own_enable] = 0,
+                Reversion::Off
+                | Reversion::OffUnlessPinned
+                | Reversion::IdleIf(_)
+                | Reversion::RestsAt(_) => self.words[own_enable] = 0,
                 Reversion::To { enable, value } => {
                     function.has_reverted = true;
                     (self.words[own_enable], self.words[own_value]) = (self.words[enable], self.words[value])
@@ -453,6 +462,7 @@ impl RegisterMap {
     fn in_force(&self, function: &Function) -> Option<f64> {
         let is_at_rest = match function.reversion {
             Reversion::Off => false,
+            Reversion::OffUnlessPinned => function.has_reverted,
             Reversion::IdleIf(enable) => self.words[enable] == 1 && function.has_reverted,
             Reversion::RestsAt(counts) => self.get(&function.value) == counts,
             Reversion::To { enable, value } => {
@@ -474,7 +484,10 @@ impl RegisterMap {
     fn holds_setpoint(&self) -> bool {
         self.functions.iter().any(|function| {
             self.in_force(function).is_some_and(|value| match function.reversion {
-                Reversion::Off | Reversion::IdleIf(_) | Reversion::RestsAt(_) => true,
+                Reversion::Off
+                | Reversion::OffUnlessPinned
+                | Reversion::IdleIf(_)
+                | Reversion::RestsAt(_) => true,
                 Reversion::To { .. } => {
                     function.role == Role::Real && value <= self.rating_mw - function.step
                 }
