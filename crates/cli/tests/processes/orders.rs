@@ -374,9 +374,13 @@ fn orders_reach_a_section_that_is_switched_out(buses: &[&str], has_standbys: boo
     assert!(is_within(2, 140.0), "{:?}", inverters.look());
 
     hosts.iter().for_each(Host::kill);
-    watch_until("model 123 has lost it", &|| !is_within(2, 140.0));
+    let is_renewed = || {
+        assert!(is_within(2, 140.0), "{:?}", inverters.look());
+        inverters.look()[2].q.is_some()
+    };
+    watch_until("the timer of model 123 has run out", &|| !is_renewed());
     last.start();
-    watch_until("its host has the order from its disk", &|| is_within(2, 140.0));
+    watch_until("its host has the order from its disk", &is_renewed);
     hosts[..hosts.len() - 1].iter().for_each(Host::start);
     let restarted = Instant::now();
     watch_until("they have released it again", &|| restarted.elapsed() > Duration::from_secs(20));

@@ -60,6 +60,9 @@ struct Memo {
     is_doubted: bool,
     #[serde(skip)]
     is_out: bool,
+    /// How many servers have been sent the settings. So a memo changes even if they come back to what it had.
+    #[serde(skip)]
+    hearings: u32,
 }
 
 /// How a server knows its client's settings.
@@ -75,7 +78,8 @@ impl Memo {
     /// Release 0.3.0 passes over what follows the fields that it knows.
     fn encode(self) -> Vec<u8> {
         let further = [self.nameplate.rated, self.nameplate.set].map(|it| it.unwrap_or_default().further);
-        postcard::to_allocvec(&(&self, further, self.is_doubted, self.is_out)).expect("it has only numbers")
+        postcard::to_allocvec(&(&self, further, self.is_doubted, self.is_out, self.hearings))
+            .expect("it has only numbers")
     }
 
     fn decode(memo: Option<&[u8]>) -> Self {
@@ -83,7 +87,8 @@ impl Memo {
             memo.and_then(|memo| postcard::take_from_bytes(memo).ok()).unwrap_or_default();
         let ((further, is_doubted), rest): (([Further; 2], _), _) =
             postcard::take_from_bytes(rest).unwrap_or_default();
-        (memo.is_doubted, memo.is_out) = (is_doubted, postcard::from_bytes(rest).unwrap_or_default());
+        memo.is_doubted = is_doubted;
+        (memo.is_out, memo.hearings) = postcard::from_bytes(rest).unwrap_or_default();
         for (ratings, further) in
             [&mut memo.nameplate.rated, &mut memo.nameplate.set].into_iter().zip(further)
         {
@@ -117,6 +122,7 @@ pub struct EndDevice {
     former_revert: Duration,
     pub(crate) nameplate: Nameplate,
     pub(crate) source: Source,
+    former_hearings: u32,
     pub(crate) schedule: Schedule,
     pub(crate) attendance: Attendance,
     pub(crate) mirrors: Mirrors,
@@ -142,7 +148,7 @@ pub struct EndDevice {
 impl EndDevice {
     /// The `memo` is that of a former driver's last [`Reading`].
     pub fn new(setup: Setup, memo: Option<&[u8]>, now: Now) -> Self {
-        let Memo { nameplate, revert, is_doubted, is_out } = Memo::decode(memo);
+        let Memo { nameplate, revert, is_doubted, is_out, hearings } = Memo::decode(memo);
         let former_revert = revert.max(setup.timing.revert);
         Self {
             setup,
@@ -150,6 +156,7 @@ impl EndDevice {
             former_revert,
             nameplate,
             source: if is_doubted { Source::OldMemo } else { Source::Memo },
+            former_hearings: hearings,
             schedule: Schedule::new(DeviceTiming { revert: former_revert, ..setup.timing }, now),
             attendance: Attendance::new(setup.timing, now.instant),
             mirrors: Mirrors::default(),
@@ -246,7 +253,8 @@ impl EndDevice {
         let may_run_longer = self.schedule.time_left(now) > self.setup.timing.longest_hold();
         let revert = if may_run_longer { self.former_revert } else { self.setup.timing.revert };
         let (is_doubted, is_out) = (self.source == Source::OldMemo, self.condition.is_out());
-        Memo { nameplate: self.nameplate, revert, is_doubted, is_out }.encode()
+        let hearings = self.former_hearings.wrapping_add((self.source == Source::Client).into());
+        Memo { nameplate: self.nameplate, revert, is_doubted, is_out, hearings }.encode()
     }
 
     fn measured(&self, nominal_v: Option<f64>, now: Instant) -> Option<(Terminals, bool)> {

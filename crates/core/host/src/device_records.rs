@@ -180,7 +180,8 @@ impl<T: Tap> Host<T> {
             return;
         }
         let copied = SavedDevices::open(config.site.bus, Some(record)).records;
-        for (device, record) in share_of(&config.site, &copied) {
+        for (device, mut record) in share_of(&config.site, &copied) {
+            self.devices.get(&device).into_iter().for_each(|own| record.keep_newer_memo_of(own));
             self.put_device(device, record);
         }
         self.save_devices(place, now, out);

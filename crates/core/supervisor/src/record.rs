@@ -8,6 +8,9 @@ use feederwide_controller::tagged;
 use feederwide_model::{Capability, Device, DeviceKind, InjectionRange, Position, Power, Session, UnixTime};
 use std::time::Duration;
 
+/// A host that has missed more changes of a memo than this is not known to have an old one.
+const LINEAGE_MAX: usize = 8;
+
 /// What is known of one device or stepper. An empty one is safe: it claims nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct DeviceRecord {
@@ -25,6 +28,8 @@ pub struct DeviceRecord {
     pub limits: Option<Capability>,
     /// The [`memo`](crate::Reading::memo) of its driver.
     pub memo: Option<Vec<u8>>,
+    /// A digest for each of its last changes, each of which covers those before. The newest is last.
+    pub(crate) memo_lineage: Vec<u32>,
     pub(crate) learnt: Learnt,
     pub(crate) conduct: Conduct,
     pub(crate) timer_faults: TimerFaults,
@@ -80,7 +85,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage };
 
     struct Conduct { 0 power, 1 ignores_cap };
 
@@ -108,6 +113,27 @@ impl DeviceRecord {
             && (self.hand_backs.is_empty() || self.hand_backs.iter().any(|number| orders.contains(number)))
     }
 
+    /// Takes a driver's memo.
+    pub fn set_memo(&mut self, memo: Option<Vec<u8>>) {
+        if memo != self.memo || (memo.is_some() && self.memo_lineage.is_empty()) {
+            // FNV-1a.
+            let last = self.memo_lineage.last().map_or(0x811c_9dc5, |last| last.rotate_left(1));
+            let digest = |digest: u32, &byte: &u8| (digest ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+            self.memo_lineage.push(memo.iter().flatten().fold(last, digest));
+            self.memo_lineage.drain(..self.memo_lineage.len().saturating_sub(LINEAGE_MAX));
+            self.memo = memo;
+        }
+    }
+
+    /// Takes the memo of `own` if that has grown from this one's, as when this is from a host that was away.
+    pub fn keep_newer_memo_of(&mut self, own: &Self) {
+        let former = own.memo_lineage.split_last().map_or(&[][..], |(_, former)| former);
+        let is_same_device = (self.make, &self.serial) == (own.make, &own.serial);
+        if is_same_device && self.memo_lineage.last().is_some_and(|last| former.contains(last)) {
+            (self.memo, self.memo_lineage) = (own.memo.clone(), own.memo_lineage.clone());
+        }
+    }
+
     /// The device has not been read for this much longer. Someone may have changed its cap meanwhile.
     pub fn age_by(&mut self, time: Duration) {
         let seconds = time.as_secs_f64().ceil() as u32;
@@ -128,5 +154,26 @@ impl DeviceRecord {
             (self.cap_mw, self.cap_age_s) = (None, 0);
         }
         is_old
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(memos: &[u8]) -> DeviceRecord {
+        let mut record = DeviceRecord::default();
+        memos.iter().for_each(|&memo| record.set_memo(Some(vec![memo])));
+        record
+    }
+
+    #[test]
+    fn a_copy_replaces_a_memo_unless_that_has_grown_from_it() {
+        let own = after(&[1, 2, 2, 3]);
+        for (copied, kept) in [(&[1][..], 3), (&[1, 2], 3), (&[1, 2, 3, 1], 1), (&[1, 4], 4), (&[2], 2)] {
+            let mut copy = after(copied);
+            copy.keep_newer_memo_of(&own);
+            assert_eq!(copy.memo, Some(vec![kept]), "{copied:?}");
+        }
     }
 }

@@ -187,3 +187,14 @@ fn a_fault_and_its_end_are_confirmed_only_once_they_are_saved() {
         assert_eq!(rig.reading().service == Out, is_out);
     }
 }
+
+/// Otherwise a host with other settings would take this memo for an old one.
+#[test]
+fn the_memo_changes_when_a_new_server_is_sent_the_settings_that_it_had() {
+    let rig = client(Battery, "", "");
+    let mut rig = Rig::start(rig.setup, rig.memo, rig.now);
+    rig.poll();
+    let before = rig.reading().memo;
+    rig.describe(MODES, "");
+    assert_ne!(rig.reading().memo, before);
+}

@@ -14,8 +14,8 @@ impl DeviceVisits {
         if let Cause::Unready { memo, serial, .. } = &failure.cause {
             self.found.is_polled = true;
             let record = &mut self.reporter.record;
-            (record.make, record.memo) =
-                (Some((self.device.kind, self.device.s_max_mva)), Some(memo.clone()));
+            record.make = Some((self.device.kind, self.device.s_max_mva));
+            record.set_memo(Some(memo.clone()));
             record.serial = serial.clone().or(record.serial.take());
         }
         self.has_refused_bridge |= matches!(

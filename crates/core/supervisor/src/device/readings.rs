@@ -81,7 +81,7 @@ impl DeviceVisits {
         (record.cap_mw, record.cap_age_s) = (cap_mw, 0);
         record.has_foreign_curve = reading.resolution.has_foreign_curve;
         record.rests_idle = reading.rests_idle;
-        record.memo = reading.memo.clone();
+        record.set_memo(reading.memo.clone());
         record.is_untimed = !self.device.has_timer();
         record.serial = reading.serial.clone().or(record.serial.take());
         (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
