@@ -57,9 +57,7 @@ fn every_make_takes_a_cap_that_sessions_solve_within_and_that_outlasts_the_node(
     });
     assert!(are_capped(4), "each keeps it: {:?}", inverters.look());
     host.start();
-    wait_until("the node has its order from its disk", || {
-        inverters.look().iter().all(|seen| seen.q.is_some()) && are_capped(4)
-    });
+    wait_until("the node has its order from its disk", || inverters.look()[3].q.is_some() && are_capped(4));
 
     bench.succeed("order lift bundles --all");
     host.run_session(3);

@@ -267,7 +267,8 @@ impl Controls {
                 let real_counts = self.clear_way(writer, setpoint, shed_mw).await?;
                 writer.confirm_lease().await?;
                 self.switch_on(writer, setpoint, real_counts, None).await?;
-                self.outlast_limit(writer).await
+                let Some(real) = self.outlasting() else { return Ok(()) };
+                real.enable(writer).await
             }
             Change::Park(power) => {
                 self.lower_limit(writer, power.p).await?;
@@ -341,22 +342,17 @@ impl Controls {
 
     /// Never in one write, which would carry a value.
     async fn renew(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        if let Some(volt_var) = &self.volt_var {
-            volt_var.enable(writer).await?;
-        }
-        for control in self.reactive.iter().chain([&self.real]).chain(&self.separate_cap) {
-            control.enable(writer).await?;
-        }
-        self.outlast_limit(writer).await
+        let controls =
+            self.reactive.iter().chain([&self.real]).chain(&self.separate_cap).chain(self.outlasting());
+        let curves = self.volt_var.iter().map(|curves| (curves.enable_switch(), ENABLED));
+        let switches = Vec::from_iter(curves.chain(controls.map(|control| (control.enable, control.on))));
+        writer.set_together(&switches).await
     }
 
     /// Beside a session's setpoint the separate limit stands at 100%, or release 0.3.0 would not renew that. So under an
     /// order the timer of real power is started once more, and the limit is back at the cap before it runs out.
-    async fn outlast_limit(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        if self.ceiling_mw.is_some() && self.separate_cap.is_some() {
-            self.real.enable(writer).await?;
-        }
-        Ok(())
+    fn outlasting(&self) -> Option<&Control> {
+        (self.ceiling_mw.is_some() && self.separate_cap.is_some()).then_some(&self.real)
     }
 
     async fn undo_leftovers(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {

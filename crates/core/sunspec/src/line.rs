@@ -20,6 +20,17 @@ pub trait Line: Send + Sync {
     /// Makes one request, and gives it up after the answer time. A read returns its registers, or its bits as 0 and 1.
     fn call(&self, call: Call) -> Pending<'_, Result<Vec<u16>, CallError>>;
 
+    /// Whether [`call_together`](Self::call_together) may be used. The other end must take several requests at once, and
+    /// must close an idle connection, or a machine that wakes from a pause could make more than one late write.
+    fn takes_bursts(&self) -> bool {
+        false
+    }
+
+    /// Sends these in one piece, so that this machine cannot stop between them. Returns their answers, as far as they have come.
+    fn call_together(&self, calls: Vec<Call>) -> Pending<'_, Vec<Result<(), CallError>>> {
+        Box::pin(async move { vec![Err(CallError::Exception(1)); calls.len()] })
+    }
+
     /// Called before the last look at the clocks that comes before a write. If the result is still held after the answer
     /// time, the machine has been paused, and the line must send nothing more.
     fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault>;

@@ -224,7 +224,7 @@ impl VoltVar {
         Ok(())
     }
 
-    fn enable_switch(&self) -> Register {
+    pub fn enable_switch(&self) -> Register {
         Register::of("Ena", self.at, Model705::ENA)
     }
 

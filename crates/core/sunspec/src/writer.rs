@@ -2,7 +2,7 @@
 
 use crate::connection::{Connection, Register, Snapshot};
 use crate::quirks::Quirks;
-use crate::{Call, Fault, Line, Permission};
+use crate::{Call, CallError, Fault, Line, Permission};
 use feederwide_host::Now;
 use feederwide_model::{DeviceTiming, Instant};
 use feederwide_supervisor::Writes;
@@ -64,6 +64,10 @@ impl Writer<'_> {
     /// The same in one write, for registers that follow each other.
     pub async fn set_adjacent(&mut self, values: &[(Register, i32)]) -> Result<(), Fault> {
         let before = self.send(values).await?;
+        self.read_back(values, before).await
+    }
+
+    async fn read_back(&mut self, values: &[(Register, i32)], before: Writes) -> Result<(), Fault> {
         let registers: Vec<_> = values.iter().map(|&(register, _)| register).collect();
         for (&(register, written), (_, read)) in values.iter().zip(self.device.snapshot(&registers).await?) {
             if read != written {
@@ -136,21 +140,61 @@ impl Writer<'_> {
         sent
     }
 
-    async fn send_call(&mut self, name: &'static str, call: Call) -> Result<Writes, Fault> {
-        // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
-        // Nothing may be waited for from here to the write.
+    /// Writes each of these switches in turn, and in one burst if the line takes that.
+    pub async fn set_together(&mut self, switches: &[(Register, i32)]) -> Result<(), Fault> {
+        let may_burst = switches.len() > 1 && self.device.line.takes_bursts();
+        let Some(needs_function_6) = self.quirks.needs_function_6.filter(|_| may_burst) else {
+            for &(switch, value) in switches {
+                self.set(switch, value).await?;
+            }
+            return Ok(());
+        };
+        let call = |&(Register { address, .. }, value): &(Register, i32)| match needs_function_6 {
+            true => Call::WriteOne { address, word: value as u16 },
+            false => Call::WriteMany { address, words: vec![value as u16] },
+        };
+        let is_ours = self.is_ours().await?;
+        let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
+        let fuse = line.light_fuse()?;
+        self.check(is_ours, asked)?;
+        let settled = Writes::Settled.max(std::mem::replace(self.writes, Writes::InDoubt));
+        let answers = line.call_together(switches.iter().map(call).collect()).await;
+        drop(fuse);
+        if let Some((error, (switch, _))) =
+            answers.iter().zip(switches).find_map(|(it, of)| Some((it.clone().err()?, of)))
+        {
+            if answers.iter().all(|answer| answer.as_ref().err().is_none_or(CallError::is_final)) {
+                *self.writes = settled;
+            }
+            return Err(Fault::Modbus { verb: "write", point: switch.name, error });
+        }
+        self.read_back(switches, settled).await
+    }
+
+    /// Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
+    async fn is_ours(&mut self) -> Result<bool, Fault> {
         let has = |register, seconds| self.expected.contains(&(register, seconds));
         let has_mark = self.mark.map_or(!self.expected.is_empty(), |mark| {
             has(mark, self.timer_s) || (has(mark, 0) && self.keeper.is_some_and(|it| has(it, self.timer_s)))
         });
-        let is_ours = has_mark && self.device.holds(self.expected).await?;
-        let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
-        let _fuse = line.light_fuse()?;
+        Ok(has_mark && self.device.holds(self.expected).await?)
+    }
+
+    /// Whether a write may rest on a reading that was `asked` for then. Nothing may be waited for from that to the write.
+    fn check(&self, is_ours: bool, asked: Instant) -> Result<(), Fault> {
         let (now, until) =
-            (line.now(), self.permission.or(self.until).min(asked + DeviceTiming::ANSWER_TIME));
+            (self.device.line.now(), self.permission.or(self.until).min(asked + DeviceTiming::ANSWER_TIME));
         if !is_ours || now.instant >= until || now.shows_pause_since(self.visited_at) {
             return Err(Fault::Outdated);
         }
+        Ok(())
+    }
+
+    async fn send_call(&mut self, name: &'static str, call: Call) -> Result<Writes, Fault> {
+        let is_ours = self.is_ours().await?;
+        let (asked, line) = (self.device.forget().unwrap_or_default(), &*self.device.line);
+        let _fuse = line.light_fuse()?;
+        self.check(is_ours, asked)?;
         write(line, name, call, self.writes).await
     }
 

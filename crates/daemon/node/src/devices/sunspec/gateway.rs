@@ -6,6 +6,7 @@
 //!
 //! A machine whose clocks stand still between a check and a write can be stopped only by the other end, if that closes a
 //! connection which has been idle for less than the write delay. So each gateway is tested for that, once.
+//! One that does is then tested, with reads, for whether it takes a [burst](super::burst).
 
 use super::greeting::Greeting;
 use super::modbus::{Connection, Witness};
@@ -48,6 +49,8 @@ const SHORT_LINGER: Duration = Duration::from_millis(5);
 const LONGEST_IDLE_TEST: Duration = Duration::from_secs(6);
 const IDLE_TEST_INTERVAL: Duration = Duration::from_secs(60);
 
+const BURST_TEST_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// All that a node's shards use.
 pub(super) struct Gateways {
     by_address: HashMap<SocketAddr, Arc<Gateway>>,
@@ -82,6 +85,9 @@ struct State {
     witness: Option<Witness>,
     drops_idle: Option<bool>,
     idle_test_due: Instant,
+    /// Whether its last burst was answered in full, and when one that was not may be tried again.
+    takes_bursts: bool,
+    burst_test_due: Instant,
 }
 
 /// How many connections a gateway takes, and until when that is believed.
@@ -308,11 +314,17 @@ impl Route {
     }
 
     /// The last connection that is open makes the idle test, and gives that up for any other unit.
-    async fn linger(&self, connection: &Connection) {
+    pub async fn linger(&self, connection: &Connection) {
         sleep(if self.is_narrowed() { SHORT_LINGER } else { LINGER }).await;
         let Gateway { address, state, .. } = &*self.gateway;
-        let is_due = |state: &State| state.drops_idle.is_none() && state.idle_test_due <= clock::now();
+        let may_take_bursts = |state: &State| {
+            state.drops_idle == Some(true) && !state.takes_bursts && state.burst_test_due <= clock::now()
+        };
         let is_alone = |state: &State| state.open == 1 && !state.is_awaited;
+        if may_take_bursts(&state.borrow()) && is_alone(&state.borrow()) {
+            return connection.try_burst().await;
+        }
+        let is_due = |state: &State| state.drops_idle.is_none() && state.idle_test_due <= clock::now();
         if !is_due(&state.borrow()) || !is_alone(&state.borrow()) {
             return;
         }
@@ -397,6 +409,16 @@ impl Route {
 }
 
 impl Place {
+    pub fn takes_bursts(&self) -> bool {
+        self.gateway.state.borrow().takes_bursts
+    }
+
+    pub fn note_burst(&self, is_answered: bool) {
+        self.gateway.state.send_modify(|state| {
+            (state.takes_bursts, state.burst_test_due) = (is_answered, clock::now() + BURST_TEST_INTERVAL)
+        });
+    }
+
     pub fn note_answer(&self, witness: Option<Witness>) {
         self.gateway.state.send_modify(|state| {
             (state.answered_at, state.witness) = (clock::now(), witness.or(state.witness.take()));

@@ -5,10 +5,12 @@
 //! | `gateway` | the connections to one address |
 //! | `greeting` | whether a unit needs a moment after it is connected to |
 //! | `modbus` | one connection |
+//! | `burst` | several requests in one segment |
 //! | `fuse` | stopping a write that a pause has made late |
 //! | `probe` | the connections of `feederwided probe` |
 //! | `meter`, `stepper` | the tasks of meters, and of regulators and capacitors |
 
+mod burst;
 mod fuse;
 mod gateway;
 mod greeting;

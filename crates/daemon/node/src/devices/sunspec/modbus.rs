@@ -1,5 +1,6 @@
 //! One Modbus TCP connection to one unit: the [`Line`] that the daemon gives the driver.
 
+use super::burst;
 use super::fuse::Fuse;
 use super::gateway::Place;
 use crate::clock;
@@ -25,6 +26,7 @@ const ANSWER_TIME: Duration = DeviceTiming::ANSWER_TIME;
 #[derive(Clone)]
 pub(super) struct Connection {
     socket: RawFd,
+    takes_bursts: bool,
     state: Arc<Mutex<State>>,
 }
 
@@ -57,6 +59,7 @@ impl Connection {
         set_tcp_user_timeout(&stream, ANSWER_TIME.as_millis() as u32).map_err(io::Error::from)?;
         stream.set_nodelay(true)?;
         let (socket, context) = (stream.as_raw_fd(), tcp::attach_slave(stream, Slave(unit)));
+        let takes_bursts = place.takes_bursts();
         let state = State {
             context,
             unit,
@@ -66,7 +69,7 @@ impl Connection {
             has_answered: false,
             last_read: None,
         };
-        Ok(Self { socket, state: Arc::new(Mutex::new(state)) })
+        Ok(Self { socket, takes_bursts, state: Arc::new(Mutex::new(state)) })
     }
 
     /// Whether the connection has ended, which says nothing of the unit.
@@ -95,6 +98,14 @@ impl Connection {
             drop(self.call(read).await);
         }
         self.is_cut().await
+    }
+
+    /// Sees whether its gateway answers as many reads at once as a renewal has writes.
+    pub async fn try_burst(&self) {
+        let last_read = self.state.lock().await.last_read.clone();
+        if let Some(read) = last_read {
+            self.call_together(vec![read; 4]).await;
+        }
     }
 
     pub async fn busy(&self) -> Duration {
@@ -142,6 +153,23 @@ impl Line for Connection {
 
     fn call(&self, call: Call) -> Pending<'_, Result<Vec<u16>, CallError>> {
         Box::pin(self.exchange(call))
+    }
+
+    fn takes_bursts(&self) -> bool {
+        self.takes_bursts
+    }
+
+    fn call_together(&self, calls: Vec<Call>) -> Pending<'_, Vec<Result<(), CallError>>> {
+        Box::pin(async move {
+            let state = &mut *self.state.lock().await;
+            // If this is given up halfway, answers are left over.
+            let was_cut = std::mem::replace(&mut state.is_cut, true);
+            let answers = burst::exchange(self.socket, state.unit, &calls).await;
+            let is_whole = answers.iter().all(Result::is_ok);
+            state.is_cut = was_cut || !is_whole;
+            state.place.note_burst(is_whole);
+            answers
+        })
     }
 
     fn light_fuse(&self) -> Result<Box<dyn Send + '_>, Fault> {

@@ -6,6 +6,7 @@ use feederwide_model::{
 };
 use feederwide_sunspec::Permission;
 use feederwide_supervisor::{Cause, Change, Claim};
+use futures_util::FutureExt;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -49,6 +50,10 @@ struct Served {
     free_connections: usize,
     /// Whether a connection beyond those is kept open and never read, and not closed.
     ignores_surplus: bool,
+    /// Whether it drops a request that has come before the last was answered.
+    drops_queued: bool,
+    /// How many writes have come so.
+    queued_writes: usize,
     requests: usize,
 
     /// The registers after each write that was taken.
@@ -128,6 +133,14 @@ async fn converse(stream: &mut TcpStream, served: &Mutex<Served>) -> std::io::Re
         if !answer_time.is_zero() {
             tokio::time::sleep(answer_time).await;
         }
+        let mut queued = [0; 256];
+        if stream.peek(&mut queued).now_or_never().is_some() {
+            let served = &mut *served.lock().unwrap();
+            served.queued_writes += usize::from(queued[7] == 16);
+            if served.drops_queued {
+                stream.try_read(&mut queued)?;
+            }
+        }
         let Some(response) = served.lock().unwrap().respond(header[6], &request) else { continue };
         header[5] = response.len() as u8 + 1;
         stream.write_all(&[&header[..], &response].concat()).await?;
@@ -146,6 +159,8 @@ impl Rig {
             drops_idle: false,
             free_connections: 1000,
             ignores_surplus: false,
+            drops_queued: false,
+            queued_writes: 0,
             requests: 0,
 
             history: Vec::new(),
@@ -349,6 +364,31 @@ async fn a_pause_during_a_write_ends_the_connection_before_the_driver_runs_again
     unit.read().await.unwrap();
     assert!(unit.write(hold()).await.is_err());
     assert_eq!(rig.served().history.len(), 1);
+}
+
+#[tokio::test]
+async fn a_renewal_is_one_burst_only_where_that_is_answered_and_cannot_come_late() {
+    for (drops_idle, drops_queued) in [(true, false), (false, false), (true, true)] {
+        let mut rig = Rig::new().await;
+        let mut unit = rig.unit(DEVICE, 1);
+        unit.read().await.unwrap();
+        unit.write(hold()).await.unwrap();
+        rig.served().drops_queued = drops_queued;
+        // The first rest tests for idle connections, and the second for bursts.
+        for drops_idle in [drops_idle, false] {
+            rig.served().drops_idle = drops_idle;
+            unit.route.linger(&unit.open.as_ref().unwrap().connection).await;
+            rig.served().drops_idle = false;
+            unit.read().await.unwrap();
+        }
+        rig.served().history.clear();
+        assert!(unit.write(Change::Renew).await.unwrap().contents.is_whole);
+        let served = rig.served();
+        assert_eq!(
+            (served.history.len(), served.queued_writes),
+            (2, usize::from(drops_idle && !drops_queued))
+        );
+    }
 }
 
 #[tokio::test]
