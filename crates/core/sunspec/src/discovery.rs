@@ -223,6 +223,22 @@ fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
     switches.into_iter().filter(|_| is_ours).map(|switch| (switch, DISABLED)).collect()
 }
 
+/// What undoes the limit that keeps the case's cap beside `WSet`, in a device without timers. Nothing but its value shows
+/// whose it is: that is the cap, or the 100% to which a setpoint lifts it.
+pub(crate) async fn untimed_cap(
+    unit: &mut Connection,
+    models: &Models,
+    target: &Target,
+) -> Result<Snapshot, Fault> {
+    if target.device.has_timer() || target.device.fallback_mw.is_none() {
+        return Ok(Vec::new());
+    }
+    let Some(limit) = discover(unit, models, target).await?.separate_cap else { return Ok(Vec::new()) };
+    let counts = unit.read(limit.value).await?;
+    let is_ours = limit.cap == Some(counts) || counts == limit.counts_within(f64::MAX);
+    Ok(is_ours.then_some((limit.enable, DISABLED)).into_iter().collect())
+}
+
 /// Likewise a fallback curve, and the slow ramp that goes with it. A device without a curve does not depend on model 705.
 async fn former_curve(unit: &mut Connection, models: &Models, model: &Model704) -> Result<Snapshot, Fault> {
     let Some(switch) = VoltVar::left_on(unit, models.at()).await? else { return Ok(Vec::new()) };

@@ -152,6 +152,9 @@ impl Unit {
         }
         let restraint = self.restraint.map(|it| memo.map_or(it, |memo| memo.tighten(it)));
         let mut controls = discovery::discover(connection, models, &self.target.under(restraint)).await?;
+        if restraint == Some(Restraint::HandBack) {
+            controls.leftovers.extend(discovery::untimed_cap(connection, models, &self.target).await?);
+        }
         if may_rest && device.kind != DeviceKind::Solar {
             controls.rest_under(order, device);
         }

@@ -362,3 +362,22 @@ fn a_restarted_host_loosens_no_cap_without_the_lease_and_keeps_no_parking() {
         );
     }
 }
+
+#[test]
+fn a_hand_back_ends_the_fallback_cap_of_an_untimed_inverter_and_no_other_limit() {
+    let device = Device { control: ControlMode::Untimed, fallback_mw: Some(0.003), ..DEVICE };
+    for (has_setpoint, other_pct) in [(false, None), (true, None), (false, Some(55))] {
+        let rig = make(true);
+        let mut bench = Bench::starting_at(&rig, device);
+        bench.run(2.0);
+        assert_eq!(bound_w(&rig.served().words), Some(3000));
+        if has_setpoint {
+            bench.apply(setpoint());
+        }
+        other_pct.into_iter().for_each(|pct| rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, pct));
+        bench.restrain(Some(Restraint::HandBack));
+        assert_eq!(bound_w(&rig.served().words), other_pct.and(Some(5500)));
+        bench.restrain(None);
+        assert_eq!(bound_w(&rig.served().words), Some(if has_setpoint { 1000 } else { 3000 }));
+    }
+}
