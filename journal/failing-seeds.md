@@ -128,3 +128,21 @@ Each feature had its own switch, and few were ever combined. `--mixed` draws the
 | 2100002369 | Not traced. | A lying meter showed a load with a fixed power factor at no reactive power. The range was the least of its shape that holds this, and the check had left that reading's reactive power out. |
 | 2100001052 | Not traced. | The only witness had been away. For one write delay after the lease returns, a silent `untimed` device may hold the last setpoint, and a session began then. The check counts only faults of the device's own host. |
 | 1300600126 | `change` refuses that move. | It does not. The case moves a silent `untimed` device that holds a setpoint, and its former bus waits only for a timer. The simulated device stays where it was, so the case is then wrong. Its new bus does wait for it. |
+
+## Several orders
+Sweeps drew one cap. `--further-orders` adds up to three, with hand-backs and expiry, from a stream of its own. It ran on about 1,100 seeds from 2310000000, in five sets of drivers, half of them with lying meters and dark sites.
+
+| found | verdict |
+| --- | --- |
+| A hand-back [left the cap](bugs/a-hand-back-left-the-cap-of-an-untimed-inverter.md) of an `untimed` inverter. | Mended. |
+| A device that seems to latch its value is switched off and on for a tighter order, and so is free of the looser one for a write. | Open. A device that really latches takes the tighter cap in no other way. |
+| An `untimed` device that is handed back gets no cap without the lease. A device that was parked under a lifted order is free for 0.7 s before a host without the lease parks it under the next. | The manual says both, and the check now does. Such a host cannot tell whether the tighter value is another's, for an order that it has not heard of. |
+
+### Excuses that were taken back
+| was | is | what then failed |
+| --- | --- | --- |
+| Any fault of a host or link excused a lapsed cap. | A fault of links excuses 10 s, unless the order needs the lease. A device that keeps a cap by itself is excused by no fault but a loss of what its host had saved. | Nothing with one order. |
+| After any fault of its host, or any restart, any range passed. | Only a fault that can cost the host what it has saved does that. | 2 of 300 seeds with `--untimed --sites --caps`. They are listed. |
+
+Two allowances stay. A setpoint may count for a minute after it was last held, since its timer and a late write take up to 44 s. A silent battery with a curve may count at its full export while it may hold a setpoint.
+Its own host knows how far it had shed, so a better design could narrow that. A successor does not.

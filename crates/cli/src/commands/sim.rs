@@ -59,6 +59,10 @@ pub struct Args {
     // For its gain and when to give it, see `Options::orders` and journal/orders.md.
     #[arg(long)]
     orders: bool,
+    /// Have up to three more orders overlap with that one. Those may hand devices back, and may expire.
+    // For its gain and when to give it, see `Options::further_orders`.
+    #[arg(long, requires = "orders")]
+    further_orders: bool,
     /// Run as many trees together as have this many buses, and the others afterwards, to bound the memory. Each such part
     /// has failover groups of its own.
     #[arg(long, value_name = "N", default_value_t = Options::default().buses_at_once)]
@@ -84,6 +88,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         ..shared
     };
     (options.upgrades, options.orders) = (args.upgrades, args.orders);
+    options.further_orders = args.further_orders;
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }

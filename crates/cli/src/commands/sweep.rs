@@ -84,6 +84,10 @@ pub struct Args {
     // For its gain and when to give it, see `Options::orders` and journal/orders.md.
     #[arg(long)]
     orders: bool,
+    /// Have up to three more orders overlap with that one. Those may hand devices back, and may expire.
+    // For its gain and when to give it, see `Options::further_orders`.
+    #[arg(long, requires = "orders")]
+    further_orders: bool,
     /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
     // Covers the supervisor: see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
@@ -152,6 +156,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             options.devices.set_poll(Duration::from_secs(poll_s));
         }
         (options.upgrades, options.orders, options.layout) = (args.upgrades, args.orders, args.layout);
+        options.further_orders = args.further_orders;
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
             let lines: String =
@@ -241,6 +246,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
             + layout_flag(options.layout)
             + if options.upgrades { " --upgrades" } else { "" }
             + if options.orders { " --orders" } else { "" }
+            + if options.further_orders { " --further-orders" } else { "" }
     );
     Ok(())
 }
@@ -253,7 +259,8 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned()
         + if args.upgrades { " --upgrades" } else { "" }
-        + if args.orders { " --orders" } else { "" };
+        + if args.orders { " --orders" } else { "" }
+        + if args.further_orders { " --further-orders" } else { "" };
     let loads = if args.zip { " --zip" } else { "" };
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));

@@ -95,6 +95,7 @@ impl Circumstances {
             clock_leaps: recorded.clock_leaps,
             false_readings: recorded.false_readings,
             order: recorded.order,
+            further_orders: recorded.further_orders,
         })
     }
 }

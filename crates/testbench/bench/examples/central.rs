@@ -131,7 +131,8 @@ mod tests {
         let rows = counter.count(case.sessions(), &allowances);
 
         // Only the central solver has this outage, so the second commit should be the cheaper.
-        let outage = Outage { hit: Hit::Device, device: None, from_s: 1.0, until_s: None };
+        let outage =
+            Outage { hit: Hit::Device, harm: Default::default(), device: None, from_s: 1.0, until_s: None };
         let by_bus = case.sites().iter().map(|site| (site.bus, vec![outage])).collect();
         allowances.fault_times = Some(FaultTimes { by_bus, ..FaultTimes::default() });
         let run = Run { case, record, allowances };

@@ -68,6 +68,9 @@ pub struct Allowances {
     /// The cap that an operator ordered, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order: Option<crate::OrderedCap>,
+    /// Any others.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub further_orders: Vec<crate::OrderedCap>,
 }
 
 /// A real power that a device's meter has shown, whatever the device gave.
@@ -169,6 +172,9 @@ pub struct Outage {
     /// The one device of the bus that it hid, unless it hid all or none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub device: Option<DeviceId>,
+    /// What it can do to a host.
+    #[serde(default)]
+    pub harm: Harm,
     /// When it began.
     pub from_s: f64,
     /// When it ended, if it did.
@@ -180,6 +186,19 @@ impl Outage {
     pub fn bears_on(&self, span_s: &Range<f64>) -> bool {
         self.from_s <= span_s.end && self.until_s.is_none_or(|ended_s| span_s.start < ended_s + AFTERMATH_S)
     }
+}
+
+/// The most that a fault can do to a host, from the least on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    /// It runs on, and may lose its lease.
+    Traffic,
+    /// It stops, or hears nothing from outside, and keeps what it has saved.
+    Absence,
+    /// It may lose that too, or its devices. That is assumed of a fault whose kind is not known.
+    #[default]
+    Memory,
 }
 
 /// What a fault hit.
@@ -242,11 +261,17 @@ impl Default for Allowances {
             clock_leaps: Vec::new(),
             false_readings: Vec::new(),
             order: None,
+            further_orders: Vec::new(),
         }
     }
 }
 
 impl Allowances {
+    /// All of the operator's orders.
+    pub(crate) fn orders(&self) -> impl Iterator<Item = &crate::OrderedCap> + Clone {
+        self.order.iter().chain(&self.further_orders)
+    }
+
     /// What holds in the tree of this `source`.
     pub(crate) fn in_tree(&self, source: BusId) -> TreeAllowances {
         let mut own = self.by_tree.get(&source).cloned().unwrap_or_default();

@@ -22,7 +22,7 @@ mod verify;
 mod votes;
 
 pub use allowances::{
-    AFTERMATH_S, Allowances, ClockLeap, FalseReading, FaultTimes, Hit, Outage, Shard, StoppedClock,
+    AFTERMATH_S, Allowances, ClockLeap, FalseReading, FaultTimes, Harm, Hit, Outage, Shard, StoppedClock,
     TreeAllowances,
 };
 pub use buffers::is_buffer;

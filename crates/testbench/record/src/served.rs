@@ -287,8 +287,13 @@ mod tests {
         for (nth, from_s, until_s) in
             [(2, 100.0, 269.0), (3, 100.0, 271.0), (4, 359.0, 400.0), (5, 361.0, 400.0)]
         {
-            let outage =
-                Outage { hit: Hit::Device, device: Some(place(nth).1), from_s, until_s: Some(until_s) };
+            let outage = Outage {
+                hit: Hit::Device,
+                harm: Default::default(),
+                device: Some(place(nth).1),
+                from_s,
+                until_s: Some(until_s),
+            };
             times.by_bus.entry(place(nth).0).or_default().push(outage);
         }
         let allowances =

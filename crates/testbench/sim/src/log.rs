@@ -37,8 +37,8 @@ pub(crate) enum HostEvent {
     Silence(DeviceId, bool),
     /// Under an order: its registers hold its real power at or under this, or leave it free.
     Bound(usize, Option<f64>),
-    /// A host that has confirmed an operator's cap wrote this to a device.
-    WroteUnderOrder(DeviceId, Box<feederwide_supervisor::Change>),
+    /// A host that has confirmed the order with this place wrote this to a device.
+    WroteUnderOrder(usize, DeviceId, Box<feederwide_supervisor::Change>),
     /// A stepper took a step for this session, and now stands here.
     Moved(DeviceId, Session, Position),
     /// A battery gave its state of charge for a forecast.

@@ -56,7 +56,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             recorder: Recorder::new(case.network(), (ServedCounter::new(case.network()), sink)),
             options: options.clone(),
             tally: OutcomeCounter::new(case, options),
-            watch: Watch::new(case, crate::orders::drawn(case, options), options.devices.timing.revert),
+            watch: Watch::new(case, crate::orders::drawn(case, options)?, options.devices.timing.revert),
             sections: SectionWatch::new(&faults, options.period),
             takeovers: TakeoverLog::new(groups.len()),
             deliveries: Deliveries::new(
@@ -157,7 +157,12 @@ impl<'a, S: Sink> Observer<'a, S> {
             stopped_clocks: self.stopped_clocks,
             clock_leaps: self.clock_leaps,
             false_readings: run.erratic.iter().flat_map(|erratic| erratic.extremes.concat()).collect(),
-            order: self.watch.order.map(|order| order.finish(run.now().as_secs_f64())),
+            orders: self
+                .watch
+                .orders
+                .into_iter()
+                .map(|order| order.finish(run.now().as_secs_f64()))
+                .collect(),
             ..Summary::default()
         };
         let (counter, sink) = self.recorder.finish()?;

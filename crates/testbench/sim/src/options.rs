@@ -42,6 +42,10 @@ pub struct Options {
     // Gains a test of orders under every fault, and of the sessions that are solved within them. Off so that seeds draw
     // what they always have. Turn it on after a change to the supervisor or the host. See journal/orders.md.
     pub orders: bool,
+    /// Whether up to three more orders overlap with that one. Those may hand devices back, and may expire.
+    // Gains a test of orders that meet. Off so that seeds draw what they always have. Turn it on with `orders`. See
+    // journal/failing-seeds.md, "Several orders".
+    pub further_orders: bool,
     /// What goes wrong.
     // Gains a test of the promises under faults: 16 of the first 100 random seeds failed. Off so that a run shows the
     // times of a healthy fleet. Turn it on to test recovery. See journal/faults.md.
@@ -159,6 +163,7 @@ impl Default for Options {
             meters: Meters::default(),
             upgrades: false,
             orders: false,
+            further_orders: false,
             faults: Faults::None,
             machines: None,
             hosts: Vec::new(),

@@ -148,12 +148,12 @@ impl Part<'_> {
         all.stopped_clocks.extend(own.stopped_clocks);
         all.clock_leaps.extend(own.clock_leaps);
         all.false_readings.extend(own.false_readings);
-        if let Some(mut order) = own.order {
-            if let Some(earlier) = all.order.take() {
-                order.devices.extend(earlier.devices);
-                order.lapses.extend(earlier.lapses);
-            }
-            all.order = Some(order);
+        let of_earlier_parts = std::mem::replace(&mut all.orders, own.orders);
+        for (order, earlier) in all.orders.iter_mut().zip(of_earlier_parts) {
+            order.devices.extend(earlier.devices);
+            order.kept_by.extend(earlier.kept_by);
+            order.needs_lease_for.extend(earlier.needs_lease_for);
+            order.lapses.extend(earlier.lapses);
         }
         all.spells.extend(own.spells);
         all.fault_times.extend(own.fault_times);

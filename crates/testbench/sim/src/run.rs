@@ -4,7 +4,7 @@ use crate::changes::{Changes, DueRelease};
 use crate::costs::Usage;
 use crate::engine::{Engine, Input};
 use crate::log::{Entry, HostEvent};
-use crate::machine::Link;
+use crate::machine::{Link, unix_time};
 use crate::meters::Erratic;
 use crate::view::{self, Viewer};
 use crate::{Error, HostCost, Options, Traffic, Work, orders, placement};
@@ -86,12 +86,17 @@ impl<'a> Run<'a> {
                 queue.schedule(*at, Input::Install(Box::new(bundle.clone())));
             }
         });
-        for (after, order) in orders::drawn(case, options).iter().flat_map(orders::messages) {
-            engine.visit(|machine, queue| {
-                if !machine.is_spare {
-                    queue.schedule(queue.now + after, Input::Operator(Some(Box::new(order.clone()))));
-                }
-            });
+        for (place, order) in orders::drawn(case, options)?.iter().enumerate() {
+            for (after, order) in orders::messages(order, unix_time(engine.now(), 0.0)) {
+                engine.visit(|machine, queue| {
+                    if !machine.is_spare {
+                        queue.schedule(
+                            queue.now + after,
+                            Input::Operator(Some(Box::new((place, order.clone())))),
+                        );
+                    }
+                });
+            }
         }
         Ok(Self {
             posed: Cow::Borrowed(case),

@@ -5,7 +5,7 @@ use feederwide_faults::{DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session, Site};
-use feederwide_record::{FaultTimes, Hit, Outage, Shard};
+use feederwide_record::{FaultTimes, Harm, Hit, Outage, Shard};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -66,6 +66,7 @@ impl Spell {
     fn outage(&self, hit: Hit) -> Outage {
         Outage {
             hit,
+            harm: self.harm(),
             device: None,
             from_s: self.span_s.start,
             until_s: Some(self.span_s.end).filter(|end| end.is_finite()),
@@ -77,6 +78,7 @@ impl Spell {
     fn rivalries(&self, all: &[Self], machine_of: &[usize]) -> Vec<(usize, Outage)> {
         let outage = |from_s, until_s: Option<f64>| Outage {
             hit: Hit::Host,
+            harm: self.harm(),
             device: None,
             from_s,
             until_s: until_s.filter(|end| end.is_finite()),
@@ -96,6 +98,19 @@ impl Spell {
                 on_host.map(|bus| (bus, outage(self.span_s.start, Some(self.span_s.end)))).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    fn harm(&self) -> Harm {
+        use Effect::*;
+        match self.effect {
+            _ if self.may_cost_a_vote() => Harm::Memory,
+            SecondCopy { .. } => Harm::Memory,
+            Cut { .. } | CutPath { .. } | Loss { .. } | Delay { .. } | Duplicate {} | Replay {} => {
+                Harm::Traffic
+            }
+            ClockSkew { .. } | WallClock { .. } | DiskSlow { .. } | DiskFull {} => Harm::Traffic,
+            _ => Harm::Absence,
         }
     }
 

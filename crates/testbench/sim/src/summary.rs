@@ -46,9 +46,9 @@ pub struct Summary {
     /// The extremes that erratic meters showed for the devices.
     #[serde(skip)]
     pub false_readings: Vec<FalseReading>,
-    /// The operator's cap, if there was one.
+    /// The operator's orders.
     #[serde(skip)]
-    pub order: Option<feederwide_record::OrderedCap>,
+    pub orders: Vec<feederwide_record::OrderedCap>,
     /// Each fault that came about.
     #[serde(skip)]
     pub spells: Vec<crate::Spell>,
@@ -89,7 +89,8 @@ impl Summary {
             stopped_clocks: self.stopped_clocks.clone(),
             clock_leaps: self.clock_leaps.clone(),
             false_readings: self.false_readings.clone(),
-            order: self.order.clone(),
+            order: self.orders.first().cloned(),
+            further_orders: self.orders.iter().skip(1).cloned().collect(),
         }
     }
 

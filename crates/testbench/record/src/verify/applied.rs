@@ -57,12 +57,12 @@ fn is_with_all_obeying(
 ) -> bool {
     let span_s = row.start_s..row.start_s + row.duration_s;
     let fallbacks_s = history.fallbacks.iter().map(|&(time_s, _)| time_s);
-    let upsets_s = fallbacks_s.chain(allowances.order.iter().map(|order| order.given_s));
+    let upsets_s = fallbacks_s.chain(allowances.orders().map(|order| order.given_s));
     let mut ends_s =
         upsets_s.filter(|&time_s| span_s.start < time_s && time_s < span_s.end).chain([span_s.end]);
     ends_s.any(|end_s| {
         let lately_s = span_s.start.max(end_s - SETTLING_S)..end_s;
-        !allowances.order.iter().any(|order| super::orders::overrides(history, own, order, &lately_s))
+        !allowances.orders().any(|order| super::orders::overrides(history, own, order, &lately_s))
             && devices_obey(history, own, lately_s)
             && steppers_obey(history, own, end_s)
     })

@@ -42,12 +42,21 @@ impl<'a> Completion<'a> {
     }
 
     /// Whether some bus was late, although no fault can have delayed it. A lost device delays only its bus and the adjacent ones.
+    /// One that is handed back meanwhile is never told.
     pub fn is_late_without_cause(&self, faults: &Faults) -> bool {
         let span_s = faults.since_issue(self.session, DEADLINE.as_secs_f64());
         let is_near_a_fault = |bus| {
             self.history.neighbours(bus).chain([bus]).any(|near| faults.hit_devices(near, span_s.clone()))
         };
+        let hands_back = |bus: usize| {
+            let (tree, network) = (self.history.tree, self.history.case.network());
+            network.devices_at(tree.buses.start + bus).any(|device| {
+                super::orders::hand_back(self.history, faults, device - tree.devices.start, span_s.clone())
+            })
+        };
         let mut late = (0..self.done_s.len()).filter(|&bus| self.done_s[bus] > Some(self.due_s)).peekable();
-        late.peek().is_some() && !faults.may_delay_tree(&span_s) && !late.all(is_near_a_fault)
+        late.peek().is_some()
+            && !faults.may_delay_tree(&span_s)
+            && !late.all(|bus| is_near_a_fault(bus) || hands_back(bus))
     }
 }

@@ -1,7 +1,7 @@
 //! Which faults can excuse something in one tree. `docs/study/simulation.md` lists what they excuse.
 
 use super::{Allowances, Change, History, NEVER};
-use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage, Shard};
+use crate::{AFTERMATH_S, FaultTimes, Harm, Hit, Kind, Outage, Shard};
 use feederwide_model::timings::LONGEST_HOLDOVER;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{DeviceId, HostId, Session};
@@ -138,27 +138,43 @@ impl<'a> Faults<'a> {
     /// Whether a fault that can keep `bus` from its devices does. With standbys, that of another bus or machine
     /// can only while the bus changes hands.
     pub fn hit_devices(&self, bus: usize, span_s: Range<f64>) -> bool {
-        self.hit_devices_by(bus, span_s, |_| true)
-    }
-
-    /// Whether one can keep an order from this `device` of `bus`. Once that answers again, the order takes only `reach_s`.
-    pub fn may_keep_order_from(&self, bus: usize, device: DeviceId, at_s: f64, reach_s: f64) -> bool {
-        self.hit_devices_by(bus, at_s..at_s, |outage| {
-            let is_recent =
-                outage.until_s.is_none_or(|until_s| at_s < self.first_issue_s + until_s + reach_s);
-            outage.hit != Hit::Device || (is_recent && outage.device.is_none_or(|only| only == device))
-        })
-    }
-
-    fn hit_devices_by(&self, bus: usize, span_s: Range<f64>, counts: impl Fn(&Outage) -> bool) -> bool {
         self.any(|times| {
             let mut own = times.by_bus.get(&self.history.bus_id(bus)).into_iter().flatten();
             let tree = 0..self.history.tree.buses.len();
-            own.any(|outage| outage.hit != Hit::Forecast && counts(outage) && self.bears(outage, &span_s))
+            own.any(|outage| outage.hit != Hit::Forecast && self.bears(outage, &span_s))
                 || (self.shards[bus].is_some()
                     && self.is_changing_hands(bus, &span_s)
                     && self.hit(tree, span_s.clone(), |hit| hit == Hit::Host))
         })
+    }
+
+    /// Whether this `device` of `bus` was hidden at some moment of this time.
+    pub fn hide(&self, bus: usize, device: DeviceId, span_s: Range<f64>) -> bool {
+        let since_first_s = span_s.start - self.first_issue_s..span_s.end - self.first_issue_s;
+        self.any(|times| times.hide(self.history.bus_id(bus), device, since_first_s))
+    }
+
+    /// Whether a fault of at least this `harm` bears on the hosts that can drive the devices of `bus`.
+    pub fn harm_drivers(&self, bus: usize, harm: Harm, at_s: f64) -> bool {
+        let counts = |outage: &Outage| matches!(outage.hit, Hit::Host | Hit::Machine) && outage.harm >= harm;
+        self.hit_devices(bus, at_s..at_s)
+            && self.any(|_| {
+                self.in_group_of(bus).any(|outage| counts(outage) && self.bears(outage, &(at_s..at_s)))
+            })
+    }
+
+    /// Whether one bears on this time that can cost `bus` what it has saved.
+    pub fn may_have_forgotten(&self, bus: usize, span_s: Range<f64>) -> bool {
+        let erases = |outage: &Outage| outage.harm == Harm::Memory && self.bears(outage, &span_s);
+        self.hit_host(bus, span_s.clone()) && self.any(|_| self.in_group_of(bus).any(erases))
+    }
+
+    /// Whether a fault of a host that may grant the lease of `bus` bears on this time. Without standbys, those are not known.
+    pub fn may_keep_lease_from(&self, bus: usize, at_s: f64) -> bool {
+        match self.shards[bus] {
+            Some(_) => self.hit_machine(bus, &(at_s..at_s)),
+            None => self.hit(0..self.shards.len(), at_s..at_s, |hit| hit == Hit::Host),
+        }
     }
 
     /// That lasts from when a controller of `bus` stops or starts until the aftermath of the bus's next apply.

@@ -26,6 +26,7 @@ pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec
     });
     let is_explained = |&&(time_s, device): &&(f64, usize)| {
         faults.hit_devices(history.device(device).1, time_s..time_s)
+            || super::orders::hand_back(history, faults, device, time_s..time_s)
             || super::orders::parks_found_setpoint(history, faults, device, time_s)
             || released_for(history, faults, device, time_s)
                 .any(|session| may_leave_out(history, faults, session, device))

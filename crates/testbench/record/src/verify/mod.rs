@@ -177,7 +177,7 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
         verdict.breaches.extend(steps::check(history, allowances, faults));
         verdict
             .breaches
-            .extend(allowances.order.iter().filter_map(|order| orders::check(history, order, faults)));
+            .extend(allowances.orders().filter_map(|order| orders::check(history, order, faults)));
         verdict.breaches.extend(applied::check(history, allowances));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }

@@ -40,7 +40,7 @@ pub fn judge(
     let whole = Problem::new(history.case.network(), history.tree, &real);
     let buses = own.provisional.iter().map(|bus| history.tree.buses.start + bus);
     let mut assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
-    if let Some(order) = &allowances.order {
+    for order in allowances.orders() {
         super::orders::pose(history, session, order, faults, &mut assumed);
     }
     if let Some(steps) = allowances.step_mw.map(Resolution::uniform) {

@@ -1,7 +1,7 @@
 //! No range is wider than the record can explain. The optimum keeps room for the ranges, so a wider one would excuse any cost.
 //!
-//! A controller that has had no fault since it last gave a device a setpoint knows that device's cap, curve and orders. One that
-//! has had a fault may have lost all that, or have found the device defective. Only the rating and the sun then bound the range.
+//! A bus knows a device's cap, curve and orders, unless a fault since its last setpoint can have cost it what it had saved.
+//! Only the rating and the sun then bound the range. After a mere restart it cannot tell when the last setpoint ran out.
 
 use super::applied::has_setpoint;
 use super::timeline::SessionHistory;
@@ -71,15 +71,18 @@ fn too_wide(
         );
         let (bus, past) = (history.device(at).1, &pasts[at]);
         let since_s = past.told_s.unwrap_or(faults.since_issue(Session(1), 0.0).start);
-        let may_be_unsure =
-            faults.hit_host(bus, since_s..span_s.end) || changed_s.get(&bus) >= Some(&since_s);
+        let may_be_unsure = faults.may_have_forgotten(bus, since_s..span_s.end);
+        let has_started = changed_s.get(&bus) >= Some(&since_s);
         let mut possible = if may_be_unsure {
             anything(device, forecast)
         } else {
             // A setpoint may linger for long only behind buffers, and `left_out` sees that those are needed.
             let has_buffers = !history.neighbours(bus).chain([bus]).any(|bus| commanded.contains(&bus));
             let lately_s = span_s.start - AFTERMATH_S;
-            let may_hold = has_buffers || since_s > lately_s || has_setpoint(history, at, lately_s);
+            let may_hold =
+                has_buffers || has_started || since_s > lately_s || has_setpoint(history, at, lately_s);
+            let is_uncapped = super::orders::hand_back(history, faults, at, since_s..span_s.end);
+            let device = &Device { fallback_mw: device.fallback_mw.filter(|_| !is_uncapped), ..*device };
             let mut known = past.known(device, forecast, span_s.end, may_hold);
             known.extend(answers_to_excesses(own, history.bus_id(bus), device));
             known

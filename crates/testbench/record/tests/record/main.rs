@@ -14,7 +14,11 @@ fn with_faults() -> Allowances {
 
 /// One fault, which lasts a second.
 fn with_fault(hit: Hit, bus: BusId, from_s: f64) -> Allowances {
-    let by_bus = [(bus, vec![Outage { hit, device: None, from_s, until_s: Some(from_s + 1.0) }])].into();
+    let by_bus = [(
+        bus,
+        vec![Outage { hit, harm: Default::default(), device: None, from_s, until_s: Some(from_s + 1.0) }],
+    )]
+    .into();
     Allowances { fault_times: Some(FaultTimes { by_bus, ..FaultTimes::default() }), ..with_faults() }
 }
 
@@ -26,7 +30,13 @@ fn with_standbys(hit: &[u32], span_s: std::ops::Range<f64>) -> Allowances {
         let own = tree.into_iter().filter(|_| home == 0).chain([BusId(1000 + u64::from(home))]);
         Shard { home: HostId(home), buses: own.collect(), group: (home..home + 5).map(HostId).collect() }
     };
-    let outage = Outage { hit: Hit::Machine, device: None, from_s: span_s.start, until_s: Some(span_s.end) };
+    let outage = Outage {
+        hit: Hit::Machine,
+        harm: Default::default(),
+        device: None,
+        from_s: span_s.start,
+        until_s: Some(span_s.end),
+    };
     let by_bus = hit.iter().map(|&home| (BusId(1000 + u64::from(home)), vec![outage])).collect();
     let times = FaultTimes { by_bus, shards: (0..9).map(shard).collect(), ..FaultTimes::default() };
     Allowances { fault_times: Some(times), ..with_faults() }

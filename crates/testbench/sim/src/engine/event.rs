@@ -25,7 +25,7 @@ pub(crate) enum Input {
     /// A reading of that bus's meter.
     Measurement(BusId, Box<Measurement>),
     /// The operator gives or lifts an order, or may offer the last one again.
-    Operator(Option<Box<StandingOrder>>),
+    Operator(Option<Box<(usize, StandingOrder)>>),
     /// A timer of the host may be due.
     Wake,
     /// The revert timer of a device may have run out, at the bus with this place.

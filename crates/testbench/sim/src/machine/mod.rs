@@ -27,6 +27,7 @@ pub(crate) use driver::{Question, Reply};
 pub(crate) use faults::hits_other_buses;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use polling::Exchange;
+pub(crate) use register_map::has_revert_values;
 pub(crate) use wire::Link;
 
 use crate::costs::Usage;

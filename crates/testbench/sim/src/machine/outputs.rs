@@ -7,6 +7,7 @@ use crate::log::HostEvent;
 use feederwide_controller::{EventKind, Order};
 use feederwide_faults::Trigger;
 use feederwide_host::Output;
+use feederwide_model::timings::CLOCK_ERROR;
 use std::collections::BTreeSet;
 use std::mem::take;
 
@@ -62,11 +63,12 @@ impl Machine {
                 open.push((asker, request));
                 // A bus that is switched out releases its devices, whatever their orders.
                 if let feederwide_supervisor::Request::Write { change, .. } = request
-                    && self.operator.binds()
                     && self.process.iter().any(|process| process.buses.contains(&asker.bus))
                 {
                     let bus = self.buses[self.place_of(asker.bus)].index;
-                    queue.log(bus, HostEvent::WroteUnderOrder(device, Box::new(change)));
+                    for place in self.operator.binding(super::unix_time(queue.now + CLOCK_ERROR, 0.0)) {
+                        queue.log(bus, HostEvent::WroteUnderOrder(place, device, Box::new(change)));
+                    }
                 }
                 if !self.intercepts(asker, device, request, queue)
                     && !self.ask_server(asker, device, request, queue)

@@ -147,6 +147,16 @@ fn rating(watts: f64, fits: impl Fn(f64) -> bool) -> (u16, i16, f64) {
     (counts, factor as i16, megawatts(counts))
 }
 
+fn may_be_limited(device: &Device, wanted: Resolution) -> bool {
+    device.kind == DeviceKind::Solar && device.q_per_p.is_none() && wanted.p.is_none()
+}
+
+/// Whether it is given model 704, and not model 123.
+pub(crate) fn has_revert_values(device: &Device, wanted: Resolution) -> bool {
+    let has_curve = device.has_curve() && !wanted.lacks_curves;
+    !may_be_limited(device, wanted) || device.id.0 % 3 != 2 || has_curve || device.fallback_mw.is_some()
+}
+
 impl RegisterMap {
     /// With its fallback cap and curve, as an earlier run of the driver has left them.
     pub fn commissioned(target: Target, wanted: Resolution) -> Self {
@@ -186,13 +196,11 @@ impl RegisterMap {
             changes: Vec::new(),
         };
         let (has_curve, make) = (device.has_curve() && !wanted.lacks_curves, device.id.0 % 3);
-        let may_be_limited =
-            device.kind == DeviceKind::Solar && device.q_per_p.is_none() && wanted.p.is_none();
-        if may_be_limited && make == 2 && !has_curve && device.fallback_mw.is_none() {
-            map.add_older_controls(watts, device.has_timer());
-        } else {
+        if has_revert_values(device, wanted) {
             map.add_ratings(watts, volt_amperes);
-            map.add_controls(watts, may_be_limited && make == 1);
+            map.add_controls(watts, may_be_limited(device, wanted) && make == 1);
+        } else {
+            map.add_older_controls(watts, device.has_timer());
         }
         if has_curve || (make == 0 && !wanted.lacks_curves) {
             map.add_curves(volt_amperes.2);

@@ -34,19 +34,20 @@ pub(crate) struct Watch<'a> {
     bridges: Bridges<'a>,
     iterates: Iterates<'a>,
     ranges: Ranges<'a>,
-    pub order: Option<OrderWatch<'a>>,
+    pub orders: Vec<OrderWatch<'a>>,
     /// The time of the last entry.
     now: Instant,
     breaches: Vec<Breach>,
 }
 
 impl<'a> Watch<'a> {
-    pub fn new(case: &'a Case, order: Option<OrderedCap>, revert: Duration) -> Self {
+    pub fn new(case: &'a Case, orders: Vec<OrderedCap>, revert: Duration) -> Self {
         let network = case.network();
-        let order = order.map(|order| OrderWatch::new(network, order));
+        let orders =
+            orders.into_iter().enumerate().map(|(place, order)| OrderWatch::new(network, place, order));
         Self {
             case,
-            order,
+            orders: orders.collect(),
             devices: Devices::new(network),
             iterates: Iterates::new(network),
             ranges: Ranges::new(network),
@@ -57,7 +58,7 @@ impl<'a> Watch<'a> {
     }
 
     pub fn see(&mut self, entry: &mut Entry, standing: Standing, is_switched_out: bool) {
-        let obeyed = self.order.as_mut().map_or(Ok(()), |order| order.see(entry));
+        let obeyed = self.orders.iter_mut().try_for_each(|order| order.see(entry));
         let is_succeeded = standing != Standing::Holder;
         let checked = match &entry.what {
             &HostEvent::Observation(Observation::Said(port, said)) if is_succeeded => {
@@ -75,7 +76,7 @@ impl<'a> Watch<'a> {
                 Ok(())
             }
             &HostEvent::Shed(device, Some(mw))
-                if self.order.iter().any(|order| order.explains(device, mw)) =>
+                if self.orders.iter().any(|order| order.explains(device, mw)) =>
             {
                 Ok(())
             }

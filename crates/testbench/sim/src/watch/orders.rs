@@ -1,4 +1,4 @@
-//! Follows an operator's cap in the hosts' writes, and in the devices' registers.
+//! Follows one of an operator's orders in the hosts' writes, and in the devices' registers.
 
 use super::Violation;
 use crate::log::{Entry, HostEvent};
@@ -10,6 +10,8 @@ use feederwide_supervisor::Change;
 
 pub(crate) struct OrderWatch<'a> {
     network: &'a Network,
+    /// Among the run's orders.
+    place: usize,
     order: OrderedCap,
     /// By device index.
     devices: Vec<Device>,
@@ -18,23 +20,33 @@ pub(crate) struct OrderWatch<'a> {
 #[derive(Clone, Copy, Default)]
 struct Device {
     bound_mw: Option<f64>,
+    has_setpoint: bool,
     since_s: f64,
 }
 
 impl<'a> OrderWatch<'a> {
-    pub fn new(network: &'a Network, order: OrderedCap) -> Self {
-        Self { network, order, devices: vec![Device::default(); network.devices().len()] }
+    pub fn new(network: &'a Network, place: usize, order: OrderedCap) -> Self {
+        Self { network, place, order, devices: vec![Device::default(); network.devices().len()] }
     }
 
     /// Parking belongs to no session, so this also turns it into a release.
     pub fn see(&mut self, entry: &mut Entry) -> Result<(), Violation> {
         match &mut entry.what {
-            HostEvent::Device(_, mode @ Mode::Setpoint(Session(0), _)) => *mode = Mode::Local,
+            HostEvent::Device(index, mode) => {
+                if matches!(mode, Mode::Setpoint(Session(0), _)) {
+                    *mode = Mode::Local;
+                }
+                self.advance(*index, entry.at.as_secs_f64()).has_setpoint =
+                    matches!(mode, Mode::Setpoint(..));
+            }
             &mut HostEvent::Bound(index, mw) => self.advance(index, entry.at.as_secs_f64()).bound_mw = mw,
-            HostEvent::WroteUnderOrder(id, change) if self.order.devices.contains(id) => {
+            HostEvent::WroteUnderOrder(place, id, change)
+                if *place == self.place && self.order.devices.contains(id) =>
+            {
                 let device =
                     &self.network.devices()[self.network.device_index(*id).expect("it is of the case")].1;
-                let keeps_cap = match **change {
+                let keeps_order = match **change {
+                    change if self.order.hands_back => !matches!(change, Change::Hold(..)),
                     Change::Hold(_, setpoint, shed_mw) => {
                         self.order.allows(device, shed_mw.unwrap_or(setpoint.told_p()))
                     }
@@ -42,12 +54,9 @@ impl<'a> OrderWatch<'a> {
                     Change::Release | Change::Bridge(_) => false,
                     _ => true,
                 };
-                if !keeps_cap {
-                    return Err((
-                        Promise::Order,
-                        Session(0),
-                        format!("freed device {id} of a cap that its host had confirmed"),
-                    ));
+                if !keeps_order {
+                    let what = format!("wrote to device {id} against an order that its host had confirmed");
+                    return Err((Promise::Order, Session(0), what));
                 }
             }
             _ => {}
@@ -58,7 +67,7 @@ impl<'a> OrderWatch<'a> {
     /// Whether the order may hold the device with this `index` to this, whichever way it would shed.
     pub fn explains(&self, index: usize, mw: f64) -> bool {
         let device = &self.network.devices()[index].1;
-        self.order.devices.contains(&device.id) && self.order.allows(device, mw)
+        !self.order.hands_back && self.order.devices.contains(&device.id) && self.order.allows(device, mw)
     }
 
     /// The order with its lapses.
@@ -71,12 +80,17 @@ impl<'a> OrderWatch<'a> {
     fn advance(&mut self, index: usize, now_s: f64) -> &mut Device {
         let (state, device, order) =
             (&mut self.devices[index], &self.network.devices()[index].1, &mut self.order);
-        let span_s = std::mem::replace(&mut state.since_s, now_s).max(order.due_s)..now_s.min(order.end_s());
-        if order.devices.contains(&device.id)
-            && !span_s.is_empty()
-            && !state.bound_mw.is_some_and(|mw| order.allows(device, mw))
-        {
-            order.lapses.push((device.id, span_s));
+        let span_s =
+            std::mem::replace(&mut state.since_s, now_s).max(order.due_s)..now_s.min(order.kept_until_s());
+        let obeys = match order.hands_back {
+            true => !state.has_setpoint,
+            false => state.bound_mw.is_some_and(|mw| order.allows(device, mw)),
+        };
+        if order.devices.contains(&device.id) && !span_s.is_empty() && !obeys {
+            match order.lapses.iter_mut().rfind(|(id, last)| *id == device.id && last.end == span_s.start) {
+                Some((_, last)) => last.end = span_s.end,
+                None => order.lapses.push((device.id, span_s)),
+            }
         }
         state
     }

@@ -3,7 +3,10 @@
 use crate::seeds::mixed_scenario;
 use crate::{at_bus, clean_sweep, passed, script, sunny, with_plant, with_script};
 use feederwide_record::{Allowances, OrderedCap, Promise, verify, verify_folder};
-use feederwide_sim::{Options, as_shipped};
+use feederwide_sim::{Options, as_shipped, small_scenario};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
 
 #[test]
 fn drawn_caps_hold_through_drawn_faults_and_sessions_are_solved_within_them() {
@@ -34,11 +37,10 @@ fn a_lapse_is_found_and_so_is_a_session_that_ignores_the_cap() {
     let order = OrderedCap {
         devices: case.network().devices().iter().map(|(_, device)| device.id).collect(),
         export_mw: 0.001,
-        import_mw: None,
         given_s: 100.0,
         due_s: 110.0,
-        lifted_s: None,
         lapses: vec![(device, 120.0..120.5)],
+        ..OrderedCap::default()
     };
     let allowances = Allowances { order: Some(order), ..run.summary.allowances(&options) };
     let breaches = verify(&case, &run.record, &allowances).unwrap().breaches;
@@ -58,9 +60,54 @@ fn a_host_whose_buses_are_all_switched_out_keeps_an_order_for_their_return() {
             seed: 440_252,
             ..with_script(&faults)
         };
-        let order = passed(&sunny(8, 7, 5), &options).summary.order.unwrap();
+        let order = passed(&sunny(8, 7, 5), &options).summary.orders.remove(0);
         assert!(
             (30.0..900.0).contains(&order.given_s) && order.lifted_s.is_none() && order.lapses.is_empty()
         );
     }
+}
+
+#[test]
+fn orders_that_overlap_hand_back_and_expire_are_kept_by_every_driver() {
+    let totals = clean_sweep(0..18, |seed| {
+        let (case, options) = small_scenario(seed);
+        let mut options = Options { orders: true, further_orders: true, ..as_shipped(&case, options) };
+        match seed % 3 {
+            0 => options.devices.request_time = Duration::from_millis(20),
+            1 => options.devices.set_poll(Duration::from_secs(5)),
+            _ => {}
+        }
+        (case.with_solar_fallback(0.002), options)
+    });
+    assert!(totals.applied > 40, "{totals:?}");
+}
+
+#[test]
+fn a_fault_excuses_only_the_lapses_that_it_can_have_caused() {
+    let case = sunny(30, 6, 2);
+    let (bus, device) = case.network().devices()[0];
+    let is_excused = |effect: &str, lapse_s: Range<f64>, is_kept: bool| {
+        let options =
+            with_script(&at_bus(case.sites()[bus].bus.0, "session = 1; after_s = 150; for_s = 50", effect));
+        let (run, devices) = (passed(&case, &options), BTreeSet::from([device.id]));
+        let order = OrderedCap {
+            kept_by: if is_kept { devices.clone() } else { BTreeSet::new() },
+            devices,
+            export_mw: 1.0,
+            given_s: 100.0,
+            due_s: 110.0,
+            lapses: vec![(device.id, lapse_s)],
+            ..OrderedCap::default()
+        };
+        let allowances = Allowances { order: Some(order), ..run.summary.allowances(&options) };
+        verify(&case, &run.record, &allowances).unwrap().breaches.is_empty()
+    };
+    let excused = |effect| {
+        [(180.0..185.0, false), (180.0..200.0, false), (180.0..185.0, true)]
+            .map(|(lapse_s, is_kept)| is_excused(effect, lapse_s, is_kept))
+    };
+    assert_eq!(excused("'cut'"), [true, false, false]);
+    assert_eq!(excused("'kill'"), [true, true, false]);
+    assert_eq!(excused("'unreachable'"), [true, true, false]);
+    assert_eq!(excused("'kill', disk = 'empty'"), [true; 3]);
 }

@@ -76,3 +76,36 @@ fn a_device_that_is_lost_on_a_bridge_has_a_narrow_range() {
     let case = case.with_curves().with_solar_fallback(0.001);
     checked(&case, &with_registers(as_shipped(&case, options)));
 }
+
+fn with_further_orders(case: &Case, options: Options) -> Options {
+    with_registers(Options { orders: true, further_orders: true, ..as_shipped(case, options) })
+}
+
+#[test]
+fn a_hand_back_leaves_no_limit_on_in_an_untimed_inverter() {
+    let seed = 2_310_050_021;
+    let (case, options) = small_scenario(seed);
+    let case = case.with_untimed_devices(seed).with_solar_fallback(0.001);
+    checked(&case, &Options { faults: Faults::None, ..with_further_orders(&case, options) });
+}
+
+/// Its meter makes it seem to take a new value only as it is switched on.
+#[test]
+#[should_panic(expected = "was not held to its cap")]
+fn known_issue_a_latching_device_is_free_for_one_write_as_a_tighter_order_arrives() {
+    let (case, options) = small_scenario(2_310_020_087);
+    let case = case.with_curves().with_solar_fallback(0.002);
+    checked(
+        &case,
+        &Options { faults: Faults::None, meters: Meters::Erratic, ..with_further_orders(&case, options) },
+    );
+}
+
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_silent_untimed_device_has_its_whole_rating_as_its_range_after_a_restart() {
+    let seed = 2_325_000_205;
+    let (case, options) = small_scenario(seed);
+    let case = case.with_untimed_devices(seed).with_solar_fallback(0.0);
+    checked(&case, &Options { faults: Faults::RandomWithSites, ..as_shipped(&case, options) });
+}
