@@ -6,7 +6,8 @@
 //! proved there. No bus can tell just where that begins, so a session first [insists](Spread::is_insistent), and lets the proof decide.
 //!
 //! A limit that stays short of its room is *exposed*: its vote says how far the ranges could take it beyond itself. It then keeps
-//! room only for the likeliest other case, in which the silent devices hold the setpoints that they have.
+//! room only for the likeliest other case, in which the silent devices hold the setpoints that they have. A swing that
+//! is only a little too wide for the band of its voltage first tries for as much as fits.
 //!
 //! The optimum keeps the same room, but not the [allowance](Swing::allowance) that the proof needs beyond it. A tree keeps as much
 //! of that as its cost tolerance [pays for](crate::scale::Scales::affordable_allowance), and declares the rest likewise.
@@ -60,6 +61,8 @@ const SHORTFALL_TOLERANCES: f64 = 12.0;
 enum Aim {
     #[default]
     Ranges,
+    /// As much of that as fits between the two limits of a voltage.
+    Fitting,
     HeldSetpoints,
     /// The same, as far as that is cheap.
     Part,
@@ -74,6 +77,8 @@ pub struct Room {
     short_s: f64,
     /// The [linear swing](Swing::linear) that it last tried to make room for.
     tried: f32,
+    /// The part of that which fitted, when it gave up the whole.
+    fitting: f32,
 }
 
 /// How far this `premium` on a bus's prices goes towards making losses free. Above 1 it goes too far.
@@ -91,6 +96,7 @@ impl Room {
     pub fn wanted(&self, swing: Swing, share: f64, tolerance: f64) -> f64 {
         match self.aim {
             Aim::Ranges => f64::from(swing.linear) + share * Self::allowance(swing, tolerance),
+            Aim::Fitting => self.fitting.max(swing.when_held).min(swing.linear).into(),
             Aim::HeldSetpoints | Aim::Part => swing.when_held.min(swing.linear).into(),
         }
     }
@@ -115,7 +121,7 @@ impl Room {
     pub fn corner(&self, at: f64, shape: Shape, typical: f64, spread: &Spread) -> Corner {
         let price = match self.aim {
             Aim::Ranges if spread.is_insistent => INSISTENT_PRICE,
-            Aim::Ranges | Aim::HeldSetpoints => PRICE,
+            Aim::Ranges | Aim::Fitting | Aim::HeldSetpoints => PRICE,
             Aim::Part if spread.is_hurried => HURRIED_PRICE,
             Aim::Part => LAST_PRICE,
         };
@@ -127,8 +133,8 @@ impl Room {
         corner.update(&mut self.state, x, allowance, elapsed_s)
     }
 
-    /// After a step. Returns whether it needs another.
-    pub fn review(&mut self, swing: Swing, is_short: bool, elapsed_s: f64) -> bool {
+    /// After a step. If the whole `swing` is too wide for its band, so much of it is `fitting`. Returns whether it needs another.
+    pub fn review(&mut self, swing: Swing, fitting: f64, is_short: bool, elapsed_s: f64) -> bool {
         let is_short = is_short && self.aim != Aim::Part;
         self.short_s = (self.short_s + elapsed_s * if is_short { 1.0 } else { -FADING }).max(0.0);
         if self.is_for_ranges() {
@@ -138,8 +144,12 @@ impl Room {
             return true;
         }
         if self.short_s > PATIENCE_S {
-            (self.aim, self.short_s) =
-                (if self.is_for_ranges() { Aim::HeldSetpoints } else { Aim::Part }, 0.0);
+            (self.fitting, self.short_s) = (fitting as f32, 0.0);
+            self.aim = match self.aim {
+                Aim::Ranges if self.fitting > swing.when_held.max(0.0) => Aim::Fitting,
+                Aim::Ranges | Aim::Fitting => Aim::HeldSetpoints,
+                Aim::HeldSetpoints | Aim::Part => Aim::Part,
+            };
         }
         is_short
     }
@@ -171,6 +181,7 @@ impl Room {
         let lacks_room = match self.aim {
             Aim::Ranges if short < 1.0 => (lacks_allowance || short > 0.0) && has(swing.linear.into()),
             Aim::Ranges | Aim::HeldSetpoints => has(swing.when_held.min(swing.linear).into()),
+            Aim::Fitting => has(self.wanted(swing, 0.0, 0.0)),
             Aim::Part => true,
         };
         match lacks_room && swing.allowance > 0.0 && beyond_with(1.0) > HARMLESS {

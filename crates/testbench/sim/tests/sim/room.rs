@@ -259,10 +259,12 @@ fn a_very_wide_range_on_an_unbalanced_feeder_gets_a_proved_bound() {
 }
 
 /// A case in the folder `cases`, whose device 0 falls silent after the first session.
-fn commit_with_a_silent_device(name: &str) {
+fn commit_with_a_silent_device(name: &str) -> (Case, Record) {
     let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sim/cases").join(name);
     let lost = script("who = { devices = [0] }; session = 1; after_s = 200", "'unreachable'");
-    committed(&Case::read(&folder).unwrap(), &with_script(&lost));
+    let case = Case::read(&folder).unwrap();
+    let record = committed(&case, &with_script(&lost));
+    (case, record)
 }
 
 #[test]
@@ -283,6 +285,19 @@ fn a_bound_on_export_is_not_credited_with_what_the_lines_would_lose() {
 #[test]
 fn an_unbalanced_bound_is_proved_for_a_wide_range() {
     commit_with_a_silent_device("wide-range");
+}
+
+/// The plant can lower its voltage by about the whole band. With no room, that would go 0.035 pu beyond the limit.
+#[test]
+fn a_swing_that_only_just_outgrows_the_band_gets_most_of_its_room() {
+    let (case, record) = commit_with_a_silent_device("wide-range");
+    let mut injections = [Power::default(); 5];
+    for row in record.setpoints.iter().filter(|row| row.session.0 == 3) {
+        let place = case.network().devices().iter().position(|(_, device)| device.id == row.device);
+        injections[place.unwrap()] = row.setpoint.power();
+    }
+    let found = problem_of(&case, 3).assess(&injections);
+    assert!(found.voltage_low.amount < 0.025, "room is lacking: {found}");
 }
 
 /// The plant can move its voltage by 0.27 pu.
