@@ -7,14 +7,14 @@
 //! | a battery's or a load's real power | nothing, but a slow [ramp](crate::ramp) keeps it near | |
 //!
 //! A function that the case does not need is *borrowed*, unless someone else has switched it on. The next discovery finds it
-//! left over, so the next setpoint or fallback switches it off.
+//! left over, so the next setpoint or fallback switches it off, and gives an installer's curve back.
 
 use crate::Fault;
 use crate::connection::Connection;
 use crate::control::Control;
 use crate::controls::Controls;
 use crate::ramp::SpareRamp;
-use crate::volt_var::VoltVar;
+use crate::volt_var::{InstalledCurve, VoltVar};
 use crate::writer::Writer;
 use feederwide_model::Bridge;
 
@@ -26,6 +26,8 @@ const ROUNDING_COUNTS: f64 = 1e-6;
 pub(crate) struct Spares {
     pub limit: Option<Control>,
     pub curves: Option<VoltVar>,
+    /// What those are to get back.
+    pub installed: Option<InstalledCurve>,
     pub ramp: Option<SpareRamp>,
     /// The case's rating. A limit of this much limits nothing.
     pub rating_mw: f64,

@@ -360,6 +360,9 @@ impl Controls {
         if let Some(ramp) = self.spares.ramp {
             ramp.give_back(writer).await?;
         }
+        if let (Some(curves), Some(installed)) = (&self.spares.curves, &self.spares.installed) {
+            curves.give_back(writer, installed).await?;
+        }
         // Only a write of its switch ends the timer that the driver has started.
         let Some(switch) = self.restored_switch else { return Ok(()) };
         writer.set(switch, ENABLED).await

@@ -118,6 +118,7 @@ async fn controls_704(
             .filter(|curves| i32::from(curves.ena.to_repr()) == DISABLED || !leftovers.is_empty())
             .zip(ratings.as_ref().and_then(ratings::va_max))
             .and_then(|(curves, va_max)| VoltVar::new(curves, models.at(), va_max, Curve::flat(0.0))),
+        installed: None,
         ramp: None,
         rating_mw: device.most_p(),
         are_borrowed: false,

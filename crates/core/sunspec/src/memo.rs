@@ -8,6 +8,7 @@ use crate::models::Models;
 use crate::owner::OwnersLimit;
 use crate::ramp::RampMemo;
 use crate::ratings::PowerLimit;
+use crate::volt_var::InstalledCurve;
 use feederwide_model::{Device, Instant};
 use feederwide_supervisor::{Cap, Restraint};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub(crate) struct Memo {
     pub owners_limit: OwnersLimit,
     #[serde(skip)]
     pub ramp: RampMemo,
+    #[serde(skip)]
+    pub curve: Option<InstalledCurve>,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -57,12 +60,12 @@ enum Limit {
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        let (owners_limit, ramp) = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { owners_limit, ramp, ..memo })
+        let (owners_limit, ramp, curve) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { owners_limit, ramp, curve, ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
-        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp)).ok()
+        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp, &self.curve)).ok()
     }
 
     /// An operator's cap takes the place of a foreign limit, and so must be no looser than that.

@@ -187,8 +187,12 @@ impl Unit {
         }
         let (memo, hands_back) = (self.memo.get_or_insert_default(), restraint == Some(Restraint::HandBack));
         memo.respect_limit(models, &device, controls);
+        let claim = controls.real.read(connection).await?.timer_s;
+        if let Some(curves) = &controls.spares.curves {
+            curves.note_installed(connection, claim, &mut memo.curve).await?;
+            controls.spares.installed.clone_from(&memo.curve);
+        }
         if let Some(register) = controls.idle_ramp {
-            let claim = controls.real.read(connection).await?.timer_s;
             controls.spares.ramp = memo.ramp.note(connection, register, claim, restraint.is_some()).await?;
         }
         // A slow one beside a borrowed curve is then a changeover's, and not that of a former `control`.

@@ -11,6 +11,7 @@ use crate::writer::Writer;
 use feederwide_model::{
     Bridge, CURVE_RESPONSE_S, Corner, Curve, Device, DeviceTiming, FALLBACK_RESPONSE_S, Levels, Resolution,
 };
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use sunspec::models::model705::{Crv, CrvDeptRef, CrvPri, Model705, Pt};
 use sunspec::{EnumValue, Group, ModelAddr};
@@ -35,7 +36,83 @@ pub(crate) struct VoltVar {
     fallback: Curve,
 }
 
+/// What an installer has left in a function that is switched off, and that a bridge may borrow.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct InstalledCurve {
+    /// The active curve's settings, and then its points.
+    values: Vec<i32>,
+    timer_s: i32,
+    reverts_to: i32,
+}
+
 impl VoltVar {
+    /// Notes what is `installed`, unless a bridge under about this claim has been at it. A blank curve is not worth the writes.
+    pub async fn note_installed(
+        &self,
+        device: &mut Connection,
+        claim_s: i32,
+        installed: &mut Option<InstalledCurve>,
+    ) -> Result<(), Fault> {
+        let (timer_s, reverts_to) = (device.read(self.timer).await?, device.read(self.reversion().0).await?);
+        let is_lent = timer_s > 0 && (reverts_to == i32::from(FALLBACK) || timer_s == claim_s);
+        if !is_lent && device.read(self.enable_switch()).await? == DISABLED {
+            let found = device.snapshot(&self.all_of(ACTIVE).concat()).await?;
+            let mut values = Vec::from_iter(found.into_iter().map(|(_, value)| value));
+            // Points that are not in use may be marked as not implemented, and could not be written so.
+            let count = usize::try_from(values[0]).unwrap_or(0);
+            values.truncate(self.all_of(ACTIVE)[0].len() + 2 * count);
+            *installed = (count > 0).then_some(InstalledCurve { values, timer_s, reverts_to });
+        }
+        Ok(())
+    }
+
+    /// Whether it is switched off, and has yet to be [given back](Self::give_back).
+    pub async fn is_owed(&self, device: &mut Connection, installed: &InstalledCurve) -> Result<bool, Fault> {
+        Ok(device.read(self.enable_switch()).await? == DISABLED
+            && !device
+                .holds(&[(self.timer, installed.timer_s), (self.reversion().0, installed.reverts_to)])
+                .await?)
+    }
+
+    /// The timer goes last, so that a request which stops leaves it owed. A curve that the device refuses is given up.
+    pub async fn give_back(&self, writer: &mut Writer<'_>, installed: &InstalledCurve) -> Result<(), Fault> {
+        if !self.is_owed(writer.device, installed).await? {
+            return Ok(());
+        }
+        match self.adopt_installed(writer, installed).await {
+            Err(fault) if fault.refused_point().is_none() && !matches!(fault, Fault::NotAdopted(_)) => {
+                return Err(fault);
+            }
+            _ => {}
+        }
+        writer
+            .ensure_all(&[(self.timer, installed.timer_s), (self.reversion().0, installed.reverts_to)])
+            .await
+    }
+
+    async fn adopt_installed(
+        &self,
+        writer: &mut Writer<'_>,
+        installed: &InstalledCurve,
+    ) -> Result<(), Fault> {
+        let image = |slot| {
+            Vec::from_iter(self.all_of(slot).concat().into_iter().zip(installed.values.iter().copied()))
+        };
+        let stored = image(SESSION);
+        let (settings, points) = stored.split_at(self.all_of(SESSION)[0].len().min(stored.len()));
+        writer.ensure_all(settings).await?;
+        if !writer.device.holds(points).await? {
+            writer.set_adjacent(points).await?;
+        }
+        self.adopt(writer, SESSION, &image(ACTIVE)).await
+    }
+
+    /// The settings of a curve that the driver writes, and all its points.
+    fn all_of(&self, slot: u16) -> [Vec<Register>; 2] {
+        let settings = self.settings(slot, FALLBACK_RESPONSE_S).into_iter().map(|(register, _)| register);
+        [settings.collect(), self.points(slot, self.model.n_pt)]
+    }
+
     /// Nothing unless the device has room for three curves, a revert timer, a response time and fine enough voltages.
     pub fn new(model: Model705, at: ModelAddr<Model705>, va_max: f64, fallback: Curve) -> Option<Self> {
         model.rvrt_tms.and(model.rvrt_crv).and(model.crv.get(usize::from(FALLBACK) - 1)?.rsp_tms)?;
@@ -278,7 +355,11 @@ impl VoltVar {
 
     /// The voltage and the reactive power of each corner in turn.
     fn corners(&self, slot: u16) -> Vec<Register> {
-        let starts = (0..4).map(|corner| self.start_of(slot) + Crv::LEN + corner * Pt::LEN);
+        self.points(slot, 4)
+    }
+
+    fn points(&self, slot: u16, count: u16) -> Vec<Register> {
+        let starts = (0..count).map(|corner| self.start_of(slot) + Crv::LEN + corner * Pt::LEN);
         let pair = |start| {
             [Register::within("V", self.at, start, Pt::V), Register::within("Var", self.at, start, Pt::VAR)]
         };

@@ -68,15 +68,44 @@ fn a_hand_back_gives_the_owner_s_power_factor_back() {
 }
 
 #[test]
-#[should_panic(expected = "its curve is lost")]
-fn known_issue_a_bridge_overwrites_an_installer_s_curve_that_is_switched_off() {
-    let rig = Rig::new();
-    let (mut unit, curve) = (rig.unit(DEVICE), || rig.served().words[ACTIVE_CURVE..][..CURVE_WORDS].to_vec());
-    let found = curve();
-    for change in [hold(), Change::Bridge(feederwide_model::Bridge { cap_mw: None, q: 0.002 }), hold()] {
-        unit.visit(change);
+fn a_bridge_gives_an_installer_s_curve_back_and_leaves_it_on_once_that_is_switched_on() {
+    for (is_restarted, endings) in [(false, &[hold()][..]), (true, &[Change::Release, Change::Fallback])] {
+        let (rig, mut unit) = on_a_borrowed_curve();
+        if is_restarted {
+            unit = restarted(&mut unit);
+        }
+        endings.iter().for_each(|&change| drop(unit.visit(change)));
+        assert_eq!(rig.served().words[ACTIVE_CURVE..][..CURVE_WORDS], INSTALLED_CURVE, "its curve is lost");
+        rig.put(VOLT_VAR, Model705::ENA, 1);
+        assert!(unit.visit(Change::Fallback).resolution.has_foreign_curve);
     }
-    assert_eq!(curve(), found, "its curve is lost");
+}
+
+const INSTALLED_CURVE: [u16; CURVE_WORDS] =
+    [4, 1, 0, 1000, 0, 0, 0, 0, 5, 0, 920, 44, 980, 0, 1020, 0, 1080, 0xffd4];
+
+fn on_a_borrowed_curve() -> (Rig, Visits) {
+    let rig = Rig::new();
+    rig.served().words[ACTIVE_CURVE..][..CURVE_WORDS].copy_from_slice(&INSTALLED_CURVE);
+    let mut unit = rig.unit(DEVICE);
+    unit.visit(hold());
+    assert!(unit.visit(Change::Bridge(feederwide_model::Bridge { cap_mw: None, q: 0.002 })).bridge.is_some());
+    (rig, unit)
+}
+
+#[test]
+fn a_device_that_refuses_its_own_curve_still_takes_its_setpoint() {
+    let (rig, mut unit) = on_a_borrowed_curve();
+    rig.served().rule = Box::new(|span| span.start < ACTIVE_CURVE);
+    assert!(unit.visit(hold()).contents.is_whole && unit.read().unwrap().contents.is_whole);
+}
+
+#[test]
+#[should_panic(expected = "its curve is lost")]
+fn known_issue_a_disk_that_is_lost_in_a_changeover_loses_an_installer_s_curve() {
+    let (rig, _) = on_a_borrowed_curve();
+    rig.unit(DEVICE).visit(hold());
+    assert_eq!(rig.served().words[ACTIVE_CURVE..][..CURVE_WORDS], INSTALLED_CURVE, "its curve is lost");
 }
 
 #[test]
