@@ -145,17 +145,21 @@ fn a_bus_that_does_not_know_its_committed_position_voids_the_proof_until_the_nex
 
 /// As in any changeover, while it saves the commit.
 #[test]
-#[should_panic(expected = "nothing has moved")]
-fn known_issue_a_bus_that_is_about_to_release_voids_the_proof() {
+fn a_bus_that_is_about_to_release_voids_the_proof_only_if_its_stepper_is_to_move() {
     use feederwide_controller::{Phase, Status};
     let bench = Bench::new(1);
     FILES.iter().for_each(|(name, text)| bench.write(&format!("case/{name}.csv"), text));
     let case = feederwide_grid::Case::read_without_sessions(&bench.path("case")).unwrap();
     let site = &case.sites()[1];
-    let blank = Status::without_controller(site, Default::default());
-    let status = Status { phase: Phase::Released, lacks_setpoints: true, ..blank };
-    let devices = json!([{"device": 8, "state": "following", "age_s": 0, "position": 0, "failures": 0}]);
-    let devices = serde_json::from_value(devices).unwrap();
-    let shown = feederwide_node::BusStatus::new(site, status, devices);
-    assert_eq!(shown.proof_void, None, "nothing has moved");
+    for (position, why) in [(0, None), (1, Some("device 8 has not been found in position 1"))] {
+        let part = json!({
+            "session": 2, "age_s": 0, "is_provisional": false, "is_unproved": false, "left_out": [], "positions": {"8": position}
+        });
+        let (blank, awaiting) =
+            (Status::without_controller(site, Default::default()), serde_json::from_value(part).unwrap());
+        let status = Status { phase: Phase::Released, lacks_setpoints: true, awaiting, ..blank };
+        let devices = json!([{"device": 8, "state": "following", "age_s": 0, "position": 0, "failures": 0}]);
+        let shown = feederwide_node::BusStatus::new(site, status, serde_json::from_value(devices).unwrap());
+        assert_eq!(shown.proof_void.as_deref(), why);
+    }
 }
