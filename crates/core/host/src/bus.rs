@@ -1,5 +1,6 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
+use crate::cap_ages::RecalledCap;
 use crate::device_records::{DeviceRecords, SavedDevices, Visited, recall};
 use crate::doubt::Doubts;
 use crate::holdover::Unreported;
@@ -26,6 +27,9 @@ pub(crate) struct Bus {
     pub inbox: Inbox,
     pub followed: Followed,
     pub saved_devices: SavedDevices,
+    /// Whether those may have a stamp that is ahead of the tree's time.
+    pub has_unchecked_stamp: bool,
+    pub recalled_caps: Vec<RecalledCap>,
     pub unreported: Unreported,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
@@ -75,6 +79,8 @@ impl Bus {
         Self {
             config,
             saved_devices,
+            has_unchecked_stamp: true,
+            recalled_caps: Vec::new(),
             followed: followed.unwrap_or_default(),
             records: Records::new(records),
             inbox,
@@ -143,7 +149,9 @@ impl Bus {
             let (applied, revision) = last_applied(site.bus, commit);
             let polled_at = Some(self.found.1).filter(|&at| at != Instant::default());
             let visited = Visited { polled_at, applied };
-            recall(&mut supervisor, &self.config, devices, visited, Now { instant: now, wall });
+            let recalled =
+                recall(&mut supervisor, &self.config, devices, visited, Now { instant: now, wall });
+            self.recalled_caps = recalled.into_iter().map(|cap| cap.after(&self.recalled_caps)).collect();
             for (position, device) in site.devices.iter().enumerate() {
                 let moved_in = self.config.moved_in.get(&device.id);
                 if moved_in.is_some_and(|&it| it > revision || applied == SessionId(0)) {

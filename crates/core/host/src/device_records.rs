@@ -3,6 +3,7 @@
 //! A record belongs to the device, and moves with it among the host's buses. On the disk, each bus has those of its own.
 
 use crate::bus::Bus;
+use crate::cap_ages::RecalledCap;
 use crate::{BusConfig, FormerSite, Host, Now, Output, Record, Tap};
 use feederwide_controller::{Records, Slot};
 use feederwide_model::{BusId, DeviceId, Instant, SessionId, Site, UnixTime};
@@ -47,15 +48,16 @@ pub(crate) struct Visited {
 }
 
 impl Visited {
-    /// For how long `record` may have been out of date. A disk from before the bus's last change, which is its `revision`,
+    /// When `record` was last known to be kept up. A disk from before the bus's last change, which is its `revision`,
     /// cannot tell which caps the devices have been given meanwhile.
-    fn age_of(self, record: &DeviceRecord, revision: u64, now: Now) -> Duration {
+    fn stamp_of(self, record: &DeviceRecord, revision: u64) -> Option<UnixTime> {
         let time_of = |unix_ms: u64| UnixTime::from_micros((unix_ms as i64).saturating_mul(1000));
-        let on_disk = record.saved_at.max(Some(time_of(self.applied.issued_ms())));
-        let ages = [
-            on_disk.filter(|&at| at >= time_of(revision)).map(|at| now.wall - at),
-            self.polled_at.map(|at| now.instant - at),
-        ];
+        record.saved_at.max(Some(time_of(self.applied.issued_ms()))).filter(|&at| at >= time_of(revision))
+    }
+
+    /// For how long a record with this `stamp` may have been out of date.
+    pub fn age_of(self, stamp: Option<UnixTime>, now: Now) -> Duration {
+        let ages = [stamp.map(|at| now.wall - at), self.polled_at.map(|at| now.instant - at)];
         ages.into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 }
@@ -67,18 +69,26 @@ pub(crate) fn recall(
     all: &DeviceRecords,
     visited: Visited,
     now: Now,
-) {
+) -> Vec<RecalledCap> {
+    let mut caps = Vec::new();
     for (position, id) in config.site.equipment().enumerate() {
         let named = config.serials.get(&id);
         let is_of_it = |record: &&DeviceRecord| {
             config.site.devices.get(position).is_none_or(|it| record.is_of(it, named))
         };
-        let Some(mut record) = all.get(&id).filter(is_of_it).cloned() else { continue };
-        let age = visited.age_of(&record, config.revision, now);
-        // The settings cannot show that one without a serial has been replaced by another.
-        record.age_by(if named.is_some_and(String::is_empty) { Duration::MAX } else { age });
+        let Some(record) = all.get(&id).filter(is_of_it).cloned() else { continue };
+        let stamp = visited.stamp_of(&record, config.revision);
+        let age = visited.age_of(stamp, now);
+        let aged = (age, now.instant);
+        caps.extend(record.cap_mw.map(|_| RecalledCap { device: id, position, visited, stamp, aged }));
         supervisor.recall(position, record, now.instant);
+        // The settings cannot show that one without a serial has been replaced by another.
+        supervisor.age_recalled_cap(
+            position,
+            if named.is_some_and(String::is_empty) { Duration::MAX } else { age },
+        );
     }
+    caps
 }
 
 impl<T: Tap> Host<T> {
@@ -184,6 +194,7 @@ impl<T: Tap> Host<T> {
             self.devices.get(&device).into_iter().for_each(|own| record.keep_newer_memo_of(own));
             self.put_device(device, record);
         }
+        self.buses[place].recalled_caps.clear();
         self.save_devices(place, now, out);
     }
 }

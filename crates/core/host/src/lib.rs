@@ -22,6 +22,7 @@
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
 //! | `device_records` | likewise all that is known of each device |
+//! | `cap_ages` | how old a cap in such a record is, whatever the host's clock says |
 //! | `bus` | one bus's records, controller and supervisor |
 //! | `inbox` | which forecasts a bus takes, and keeps for its controllers |
 //! | `drain` | emptying it for maintenance |
@@ -35,6 +36,7 @@
 mod authority;
 mod block;
 mod bus;
+mod cap_ages;
 mod capping;
 mod clocks;
 mod component;

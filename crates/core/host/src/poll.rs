@@ -22,7 +22,7 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         self.note_shown(place, now.instant);
         let bus = &mut self.buses[place];
-        let shard = &mut self.shards[bus.shard];
+        let shard = &self.shards[bus.shard];
         let controller = &mut bus.running.as_mut().filter(|_| shard.may_act(now.instant))?.controller;
         controller.set_block(bus.block.map(|index| self.blocks[index].pace));
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
@@ -31,6 +31,9 @@ impl<T: Tap> Host<T> {
             self.failover.second_opinion(),
             self.failover.other_clock_behind(),
         );
+        self.review_cap_ages(place, now.instant, out);
+        let bus = &mut self.buses[place];
+        let shard = &mut self.shards[bus.shard];
         bus.give_early(&self.settings, now, &mut self.tap, &mut self.disk, out);
         let Running { controller, is_caught_up, doubts, .. } = bus.running.as_mut()?;
         if let Some((session, since)) = controller.misled_since() {
@@ -193,6 +196,7 @@ impl<T: Tap> Host<T> {
         let mut outputs = Vec::new();
         let was_held_over = supervisor.may_be_held_over();
         let timer = supervisor.poll(now, terms, &mut outputs);
+        bus.recalled_caps.retain(|cap| supervisor.has_recalled_cap(cap.position));
         bus.found = (supervisor.found_revert(), now);
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
@@ -237,8 +241,9 @@ impl<T: Tap> Host<T> {
                 // A successor may know better.
                 Supervised::Record(..) if terms.is_holdover => {}
                 Supervised::Record(position, mut record) => {
-                    record.saved_at = Some(self.last_step.wall);
-                    self.put_device(id(position), record);
+                    let device = id(position);
+                    record.saved_at = Some(self.stamp(place, now));
+                    self.put_device(device, record);
                     must_save = true;
                 }
             }

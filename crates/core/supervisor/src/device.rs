@@ -27,8 +27,8 @@ use crate::{
 };
 use feederwide_controller::{DeviceCondition, Lingering};
 use feederwide_model::{
-    Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, KW_PER_MW, Levels, Power,
-    Resolution, tolerance,
+    Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, InjectionRange, Instant, KW_PER_MW,
+    Levels, Power, Resolution, tolerance,
 };
 use std::time::Duration;
 use wanted::Wanted;
@@ -204,6 +204,9 @@ pub(crate) struct DeviceVisits {
     /// When its cap was last read back, or else the start and how old that reading was then.
     read_at: Instant,
     recalled_age: Duration,
+    /// Whether it has yet to be read, and whether its cap has been found too old since the last poll.
+    is_unread: bool,
+    has_lost_cap: bool,
     /// Whether a probe has come since the last poll.
     is_probed: bool,
     polled_at: Instant,
@@ -263,6 +266,8 @@ impl DeviceVisits {
             reporter: Reporter::new(position, device.id, now),
             read_at: now,
             recalled_age: Duration::ZERO,
+            is_unread: true,
+            has_lost_cap: false,
             is_probed: false,
             polled_at: now,
         }
@@ -287,6 +292,16 @@ impl DeviceVisits {
             (Ability::recalled(record.learnt, now), Duration::from_secs(record.cap_age_s.into()));
         self.lapse.faults = record.timer_faults;
         self.reporter.recall(record);
+    }
+
+    pub fn has_recalled_cap(&self) -> bool {
+        self.is_unread && self.reporter.record.cap_mw.is_some()
+    }
+
+    pub fn age_recalled_cap(&mut self, time: Duration) {
+        self.recalled_age = self.recalled_age.saturating_add(time).min(InjectionRange::CAP_LIFETIME);
+        self.reporter.record.age_by(time);
+        self.has_lost_cap = self.reporter.record.cap_mw.is_none();
     }
 
     pub fn set_moved(&mut self, former: DeviceTiming) {
@@ -460,6 +475,9 @@ impl DeviceVisits {
                 Ok(reading) => self.take_reading(&reading, since, change, turn),
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
+        }
+        if std::mem::take(&mut self.has_lost_cap) {
+            self.reporter.tell_again(turn.out);
         }
         // A cap lapses only as a session begins, which does not wait for a device that has been silent so long.
         if std::mem::take(&mut self.is_probed) && self.reporter.record.drop_old_cap() {

@@ -162,6 +162,17 @@ impl Supervisor {
         }
     }
 
+    /// Whether it goes by the cap in that record, and has yet to read the device.
+    pub fn has_recalled_cap(&self, position: usize) -> bool {
+        self.devices.get(position).is_some_and(DeviceVisits::has_recalled_cap)
+    }
+
+    /// Such a cap is older by this `time` than its record says. That is saved, or the next supervisor would not know.
+    pub fn age_recalled_cap(&mut self, position: usize, time: Duration) {
+        let recalled = self.devices.get_mut(position).filter(|device| device.has_recalled_cap());
+        recalled.into_iter().for_each(|device| device.age_recalled_cap(time));
+    }
+
     /// Every [`Output::Record`] so far is durable.
     pub fn on_saved(&mut self) {
         self.steppers.iter_mut().for_each(StepperVisits::on_saved);

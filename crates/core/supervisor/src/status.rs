@@ -168,6 +168,14 @@ impl Reporter {
         }
     }
 
+    /// Tells what is known of it, without answering a probe.
+    pub fn tell_again(&mut self, out: &mut Vec<Output>) {
+        match self.told {
+            Some(told) => self.tell(told.condition, out),
+            None => out.push(Output::Facts(self.position, self.facts(DeviceCondition::Unknown))),
+        }
+    }
+
     /// Sets those [facts](DeviceFacts) that can change while the device is silent.
     pub fn set_prospects(
         &mut self,

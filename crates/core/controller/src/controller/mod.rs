@@ -320,7 +320,12 @@ impl Controller {
         self.voting.agreement.session()
     }
 
-    /// The tree's time, if enough clocks went into it to outvote a wrong one.
+    /// The tree's time, once the clocks have been compared.
+    pub fn agreed_time(&self, now: Instant) -> Option<feederwide_model::UnixTime> {
+        self.tree_wide.clock().read(now).agreed
+    }
+
+    /// The same, if enough clocks went into it to outvote a wrong one.
     pub fn time_of_majority(&self, now: Instant) -> Option<feederwide_model::UnixTime> {
         let clocks = self.tree_wide.clock().read(now);
         clocks.agreed.filter(|_| clocks.has_majority)

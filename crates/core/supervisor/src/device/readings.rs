@@ -84,7 +84,7 @@ impl DeviceVisits {
         record.set_memo(reading.memo.clone());
         record.is_untimed = !self.device.has_timer();
         record.serial = reading.serial.clone().or(record.serial.take());
-        (self.read_at, self.recalled_age) = (turn.now, Duration::ZERO);
+        (self.read_at, self.recalled_age, self.is_unread) = (turn.now, Duration::ZERO, false);
         if let Some(setpoint) = self.goal().to_shed(&self.device) {
             // Only the first reading of a visit moves the cap, so that every visit ends.
             if change.is_none() {

@@ -45,7 +45,11 @@ fn an_inverter_of_another_rating_is_not_proved_at_the_cap_of_the_one_that_it_rep
 
 /// A chain of two with inverters that have 40 kW of sun, this cap and this upper limit of the voltage.
 fn with_inverters(cap_mw: Option<f64>, v_max_pu: f64, control: ControlMode) -> Case {
-    let case = chains(&[2]).with_each_bus(|spec| {
+    with_inverters_in(chains(&[2]), cap_mw, v_max_pu, control)
+}
+
+fn with_inverters_in(case: Case, cap_mw: Option<f64>, v_max_pu: f64, control: ControlMode) -> Case {
+    let case = case.with_each_bus(|spec| {
         spec.v_max_pu = if spec.feed.is_some() { v_max_pu } else { spec.v_max_pu };
         for device in &mut spec.devices {
             (device.kind, device.fallback_mw, device.control) = (DeviceKind::Solar, cap_mw, control);
@@ -80,4 +84,44 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
         fleet.machines[1].config.buses[0].serials = [(DeviceId(1), serial.into())].into();
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }
+}
+
+/// The middle of three hosts is off for so long, and its inverter is then silent. Its clock lags by so much before and after.
+fn unsure_caps_after_an_outage(off_s: u64, [before_s, after_s]: [f64; 2]) -> Option<Vec<DeviceId>> {
+    let case = with_inverters_in(chains_without(&[3], Some(2)), Some(0.01), 1.05, ControlMode::Fixed);
+    let mut fleet = Fleet::new(case, &[0, 1, 2], false);
+    fleet.machines[1].wall_lag_s = before_s;
+    fleet.wipe(1);
+    fleet.start(1);
+    fleet.run_for(30);
+    fleet.run_session(1);
+    fleet.kill(1);
+    fleet.run_for(off_s);
+    fleet.machines[1].wall_lag_s = after_s;
+    unsure_caps_after_a_restart(&mut fleet)
+}
+
+#[test]
+fn one_wrong_clock_does_not_prolong_the_belief_in_a_cap() {
+    for lags_s in [[0.0, 0.0], [0.0, 960.0], [0.0, 1e6], [-3600.0, 0.0], [-600.0, 0.0]] {
+        assert_eq!(unsure_caps_after_an_outage(960, lags_s), Some(vec![DeviceId(1)]), "{lags_s:?}");
+        assert_eq!(unsure_caps_after_an_outage(60, lags_s), Some(vec![]), "{lags_s:?}");
+    }
+}
+
+#[test]
+fn a_cap_that_was_too_old_at_the_start_does_not_come_back_with_a_reload() {
+    let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.kill(1);
+    fleet.run_for(960);
+    fleet.machines[1].out_of_reach.insert(1);
+    fleet.start(1);
+    fleet.run_for(30);
+    let mut config = fleet.config(1, false);
+    config.settings.link_rate_bit_s = Some(3_000_000);
+    fleet.reload(1, config);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    assert_eq!(proved_uncapped(&fleet), [DeviceId(1)]);
 }
