@@ -142,7 +142,7 @@ Sweeps drew one cap. `--further-orders` adds up to three, with hand-backs and ex
 | was | is | what then failed |
 | --- | --- | --- |
 | Any fault of a host or link excused a lapsed cap. | A fault of links excuses 10 s, unless the order needs the lease. A device that keeps a cap by itself is excused by no fault but a loss of what its host had saved. | Nothing with one order. |
-| After any fault of its host, or any restart, any range passed. | Only a fault that can cost the host what it has saved does that. | 2 of 300 seeds with `--untimed --sites --caps`. They are listed. |
+| After any fault of its host, or any restart, any range passed. | Only a fault that can cost the host what it has saved does that, once a commit has served the device. Before that, a start looks like one after a loss of all disks. | 2 of 300 seeds with `--untimed --sites --caps`. They are listed. |
 
 Two allowances stay. A setpoint may count for a minute after it was last held, since its timer and a late write take up to 44 s. A silent battery with a curve may count at its full export while it may hold a setpoint.
 Its own host knows how far it had shed, so a better design could narrow that. A successor does not.

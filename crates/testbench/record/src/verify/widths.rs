@@ -71,8 +71,10 @@ fn too_wide(
         );
         let (bus, past) = (history.device(at).1, &pasts[at]);
         let since_s = past.told_s.unwrap_or(faults.since_issue(Session(1), 0.0).start);
-        let may_be_unsure = faults.may_have_forgotten(bus, since_s..span_s.end);
         let has_started = changed_s.get(&bus) >= Some(&since_s);
+        // Without a commit that has served the device, any start looks like one after a loss of all disks.
+        let is_new = past.setpoints.is_empty() && (has_started || faults.hit_host(bus, since_s..span_s.end));
+        let may_be_unsure = is_new || faults.may_have_forgotten(bus, since_s..span_s.end);
         let mut possible = if may_be_unsure {
             anything(device, forecast)
         } else {
