@@ -9,7 +9,7 @@ use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Policy;
 use feederwide_sim::{
     Error, Faults, Meters, Options, as_shipped, record, seed_of_this_thread, shrink, small_failover_scenario,
-    small_scenario, spread_scenario, strained, sweep, trial,
+    small_scenario, spread_scenario, strained, sweep, trial, with_drawn_bounds,
 };
 use indicatif::ProgressBar;
 use rand::seq::IndexedRandom;
@@ -72,6 +72,11 @@ pub struct Args {
     // Covers `ControlMode::Untimed`. Off so that seeds draw what they always have. See journal/devices-without-timers.md.
     #[arg(long, conflicts_with_all = ["case", "poll_s"])]
     untimed: bool,
+    /// Give its forecasts limits on some flows, and ranges that are not what the devices prefer, anew in each session.
+    // Covers flow limits, barred loads and a `p_max` that is not the sun. Off so that seeds draw what they always have.
+    // See journal/failing-seeds.md, "Drawn bounds".
+    #[arg(long, conflicts_with = "case")]
+    bounds: bool,
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
@@ -222,6 +227,7 @@ impl Args {
         let case = if self.curves { case.with_curves() } else { case };
         let case = if self.untimed { case.with_untimed_devices(seed) } else { case };
         let case = if self.caps { case.with_solar_fallback(0.001 * (seed % 5) as f64) } else { case };
+        let case = if self.bounds { with_drawn_bounds(case, seed) } else { case };
         let case = if self.unbalanced { case.unbalanced(seed) } else { case };
         let case = if self.zip { case.with_voltage_dependent_loads(seed) } else { case };
         let case = if self.steppers { case.with_steppers(seed) } else { case };
@@ -255,7 +261,9 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let case = args.case.as_ref().map(|case| format!(" {} --links {}", case.display(), args.links));
     let curves = if args.curves { " --curves" } else { "" };
     let caps = if args.caps { " --caps" } else { "" };
-    let caps = caps.to_owned() + if args.untimed { " --untimed" } else { "" };
+    let caps = caps.to_owned()
+        + if args.untimed { " --untimed" } else { "" }
+        + if args.bounds { " --bounds" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let meters = meters.to_owned()
         + if args.upgrades { " --upgrades" } else { "" }

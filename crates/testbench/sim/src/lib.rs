@@ -11,6 +11,7 @@
 //! [`trial()`] puts a run with faults through every check, and [`sweep()`] makes many trials.
 //! `docs/study/simulation.md` says what is modelled and how to use it.
 
+mod bounds;
 mod bundles;
 mod changes;
 mod costs;
@@ -40,6 +41,7 @@ mod trial;
 mod view;
 mod watch;
 
+pub use bounds::with_drawn_bounds;
 pub use costs::{HostCost, Traffic, Work};
 pub use digest::Digests;
 pub use machine::{BusStatus, DiskContents};
