@@ -45,7 +45,7 @@ fn flow_limit(network: &Network, conditions: &Conditions, bus: usize, random: &m
     let mw = preferred_mw + [0.0, 0.1, 0.4].choose(random).expect("there are some") * (end_mw - preferred_mw);
     let limit = FlowLimit { tolerance_mw: Some(TOLERANCE_MW), ..FlowLimit::default() };
     match preferred_mw < 0.0 {
-        true => FlowLimit { export_max_mw: Some((-mw).max(0.0)), ..limit },
-        false => FlowLimit { import_max_mw: Some(mw.max(0.0)), ..limit },
+        true => FlowLimit { export_max_mw: Some((-mw).max(0.0) + TOLERANCE_MW), ..limit },
+        false => FlowLimit { import_max_mw: Some(mw.max(0.0) + TOLERANCE_MW), ..limit },
     }
 }

@@ -3,7 +3,7 @@
 use super::Violation;
 use crate::log::{Entry, HostEvent};
 use feederwide_grid::Network;
-use feederwide_model::{Power, Session};
+use feederwide_model::{DeviceKind, Power, Session};
 use feederwide_plant::Mode;
 use feederwide_record::{OrderedCap, Promise};
 use feederwide_supervisor::Change;
@@ -84,7 +84,9 @@ impl<'a> OrderWatch<'a> {
             std::mem::replace(&mut state.since_s, now_s).max(order.due_s)..now_s.min(order.kept_until_s());
         let obeys = match order.hands_back {
             true => !state.has_setpoint,
-            false => state.bound_mw.is_some_and(|mw| order.allows(device, mw)),
+            false => state
+                .bound_mw
+                .map_or_else(|| is_too_small_to_pass(order, device), |mw| order.allows(device, mw)),
         };
         if order.devices.contains(&device.id) && !span_s.is_empty() && !obeys {
             match order.lapses.iter_mut().rfind(|(id, last)| *id == device.id && last.end == span_s.start) {
@@ -94,4 +96,9 @@ impl<'a> OrderWatch<'a> {
         }
         state
     }
+}
+
+fn is_too_small_to_pass(order: &OrderedCap, device: &feederwide_model::Device) -> bool {
+    let least_mw = if device.kind == DeviceKind::Solar { 0.0 } else { -device.most_p() };
+    order.allows(device, least_mw) && order.allows(device, device.most_p())
 }

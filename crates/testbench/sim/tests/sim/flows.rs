@@ -5,8 +5,8 @@ use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{DeviceKind, FlowLimit, Power};
 use feederwide_record::{Kind, Promise};
-use feederwide_sim::Options;
 use feederwide_sim::Verdict::{Applied, Failed};
+use feederwide_sim::{Options, as_shipped, small_scenario, with_drawn_bounds};
 
 /// Three sessions that are all like the first, balanced and not.
 fn cases() -> [Case; 2] {
@@ -179,4 +179,14 @@ fn losses_that_cost_little_more_than_curtailment_need_no_late_tactics() {
 fn known_issue_an_unbalanced_bound_on_export_fails_if_losses_are_cheaper_than_curtailment() {
     let session = passed(&curtailed_at(10.0), &Options::default()).summary.sessions.remove(0);
     assert_eq!(session.outcome, Applied, "{:?}", session.reason);
+}
+
+#[test]
+fn drawn_bounds_hold_through_drawn_faults() {
+    let totals = crate::clean_sweep(0..24, |seed| {
+        let (case, options) = small_scenario(seed);
+        let options = as_shipped(&case, options);
+        (with_drawn_bounds(case, seed), options)
+    });
+    assert!(totals.applied > 50, "{totals:?}");
 }
