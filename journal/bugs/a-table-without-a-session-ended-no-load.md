@@ -8,6 +8,8 @@
 
 **Dropped.** Reading all earlier tables in order is quadratic for a forecaster that posts a day ahead. Refusing a post that adds a load which a later table lacks would stop a forecaster that replaces its tables in order, so that post gets a warning.
 
+**A regression, found by trying to break the fix.** A `latest.csv` that was good only thanks to the kept copy of its predecessor replaced that copy, and every session was refused from then on. A copy is now kept only of a table that is good by itself, and the question is asked again after each session.
+
 **Cost.** None for a table that lacks no load. The ledger's newest session has one more optional field.
 
 **Test.** `service::a_load_that_is_ended_by_a_table_without_a_session_stays_ended`.

@@ -46,7 +46,9 @@ fn each_tree_that_loses_a_device_gets_a_session_of_its_own_before_the_next_perio
 fn a_session_that_is_published_by_hand_stands_for_the_rest_of_the_period() {
     let bench = Bench::new(3);
     let (host, inverters, service) = served(&bench);
-    bench.succeed(&format!("{} --outcome", publish(&bench, 2)));
+    // A minute later, the hosts take the service's number again.
+    std::thread::sleep(Duration::from_secs(65));
+    bench.succeed(&format!("{} --outcome", publish(&bench, 1)));
     inverters.set_mood(0, "gone");
     wait_until("the proof is void", || host.status()["proof_void_buses"] != 0);
     std::thread::sleep(Duration::from_secs(45));

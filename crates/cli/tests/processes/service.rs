@@ -306,3 +306,23 @@ fn a_load_that_is_ended_by_a_table_without_a_session_stays_ended() {
     assert_eq!(post(soon_s + 600, "").0, 200);
     assert_says(&post(soon_s + 300, "2,,50,,,0\n").1, &format!("{}.csv will be refused", soon_s + 600));
 }
+
+#[test]
+fn a_latest_table_that_ends_a_load_may_be_overwritten_before_its_session() {
+    let bench = Bench::new(3);
+    write_case(&bench, ["solar", "solar"].into_iter());
+    let host = bench.fleet(1, "--links lan").remove(0);
+    let with = |load: &str| {
+        format!("bus,device,p_kw,p_min_kw,p_max_kw,q_kvar\n1,0,9,0,9,\n2,1,9,0,9,\n1,,50,,,0\n{load}")
+    };
+    put_latest(&bench, &with("2,,50,,,0\n"));
+    let service = Service::start(&bench, &host, "--period-s 12");
+    service.wait_for_applied(2);
+    put_latest(&bench, &with("2,,0,,,0\n"));
+    let copy = || bench.read("bundles/.published/former-latest.csv");
+    wait_until("it is kept", || copy() == with("2,,0,,,0\n"));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    put_latest(&bench, &with(""));
+    service.wait_for_applied(4);
+    wait_until("the last is kept", || copy() == with(""));
+}

@@ -15,6 +15,8 @@ pub use feederwide_controller::{Cause, FlowStatus};
 pub struct Briefing {
     /// The newest session that any of its buses has heard of.
     pub session: Session,
+    /// When that was issued, in Unix milliseconds.
+    pub issued_unix_ms: u64,
     /// The time by which it judges forecasts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unix_s: Option<f64>,
@@ -223,6 +225,7 @@ impl Briefing {
         Self {
             unix_s: Some(now.as_micros() as f64 / 1e6),
             session: buses.iter().max_by_key(|bus| newest_at(bus)).map(|bus| bus.session).unwrap_or_default(),
+            issued_unix_ms: buses.iter().map(|bus| bus.issued_unix_ms).max().unwrap_or_default(),
             charges: buses
                 .iter()
                 .flat_map(|bus| &bus.devices)

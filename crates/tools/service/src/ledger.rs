@@ -9,7 +9,7 @@ use crate::claim::CLAIM_LASTS;
 use anyhow::{Context, Result, ensure};
 use feederwide_grid::planning::SunMemory;
 use feederwide_lookahead::Experience;
-use feederwide_model::{BusId, Fingerprint};
+use feederwide_model::{BusId, Fingerprint, Session, SessionId, UnixTime};
 use feederwide_node::{Submission, packing};
 use feederwide_publish::{Loads, Verdict};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
@@ -112,6 +112,12 @@ pub(crate) struct Entry {
     pub outcome: Option<String>,
     #[serde(flatten)]
     pub verdict: Option<Verdict>,
+}
+
+impl Entry {
+    pub fn id(&self) -> SessionId {
+        SessionId::new(UnixTime::from_secs_f64(self.issued_unix_s), Session(self.session))
+    }
 }
 
 /// Opens or starts the `file` in `dir`.

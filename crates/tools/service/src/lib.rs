@@ -176,16 +176,20 @@ impl Service {
     }
 }
 
-/// Copies the user's newest table if it is good and not the one last `seen`, since a bad one may replace it before any session.
-fn keep_latest(service: &Service, seen: &mut Option<Stored>) -> Result<()> {
+/// Copies the user's newest table if it is good, since a bad one may replace it before any session. It is looked at again once
+/// it or the newest session differs from what was last `seen`.
+fn keep_latest(service: &Service, seen: &mut Option<(Stored, Option<i64>)>) -> Result<()> {
     let tables = Tables::of(&service.settings);
     let latest = tables.due_at(now_unix_s() as i64).tables.into_iter().find(|table| tables.is_users(table));
-    let Some(latest) = latest.filter(|latest| Some(latest) != seen.as_ref()) else { return Ok(()) };
+    let newest_s = service.ledger.entries(1)?.pop().map(|entry| entry.period_unix_s);
+    let now = latest.map(|latest| (latest, newest_s));
+    let Some((latest, _)) = now.as_ref().filter(|_| now != *seen) else { return Ok(()) };
     let csv = latest.read()?;
-    if service.with_preparer(|preparer| preparer.read_stored(&csv, &latest).is_ok())? {
-        tables.keep_latest(&latest, &csv)?;
+    // It must be good without the tables before it, since the copy may be the only one that has ended a load.
+    if service.with_preparer(|preparer| preparer.read(&csv, &latest.path, preparer.since_s).is_ok())? {
+        tables.keep_latest(latest, &csv)?;
     }
-    *seen = Some(latest);
+    *seen = now;
     Ok(())
 }
 

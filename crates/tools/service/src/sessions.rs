@@ -1,7 +1,7 @@
 //! The loop: one session in each period, from its table to its outcome.
 
 use crate::claim::CLAIM_LASTS;
-use crate::ledger::{Issue, Ledger, Spared};
+use crate::ledger::{Entry, Issue, Ledger, Spared};
 use crate::prepare::Preparer;
 use crate::tables::{Listing, Stored, Tables};
 use crate::vigil::Vigil;
@@ -145,7 +145,7 @@ impl Sessions {
 
     /// Nothing unless some tree needs a session before its time. The others are spared the changeover.
     fn spared(&mut self, ledger: &Ledger, fleet: &Fleet, route: &Route) -> Result<Option<Spared>> {
-        let own = ledger.entries(SESSIONS_RECALLED)?.iter().map(|entry| Session(entry.session)).collect();
+        let own = ledger.entries(SESSIONS_RECALLED)?.iter().map(Entry::id).collect();
         let unsettled = self.vigil.round(fleet, route, &own)?;
         if unsettled.is_empty() {
             return Ok(None);

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use feederwide_client::ask_all;
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, SessionId};
 use feederwide_node::briefing::SessionOutcome;
 use feederwide_publish::{Fleet, Route, Verdict};
 use std::collections::BTreeSet;
@@ -47,13 +47,15 @@ impl Vigil {
         &mut self,
         fleet: &Fleet,
         route: &Route,
-        own: &BTreeSet<Session>,
+        own: &BTreeSet<SessionId>,
     ) -> Result<BTreeSet<Fingerprint>> {
         let briefings =
             ask_all(route.clients.iter().cloned(), |client| client.briefing(None, Duration::ZERO))?;
         let unsettled =
             BTreeSet::from_iter(zip(fleet.trees_by_host(), briefings).flat_map(|(trees, briefing)| {
-                let briefing = briefing.ok().filter(|briefing| own.contains(&briefing.session));
+                let briefing = briefing
+                    .ok()
+                    .filter(|briefing| own.contains(&(briefing.issued_unix_ms, briefing.session).into()));
                 &briefing.unwrap_or_default().unsettled_trees & &trees
             }));
         self.repaired.retain(|tree| unsettled.contains(tree));

@@ -204,6 +204,7 @@ paths:
                 type: object
                 properties:
                   session: { type: integer, description: The newest that any of them has heard of. }
+                  issued_unix_ms: { type: integer, description: When that was issued. }
                   unix_s: { type: number, description: The time by which they judge forecasts. }
                   charges: { type: object, additionalProperties: { type: number }, description: "By device, from 0 to 1." }
                   loaded: { type: array, items: { type: array }, description: "Each bus and connection with a load in the last forecast, unless a session was asked about." }

@@ -19,12 +19,14 @@ const SETTLING_S: i64 = 120;
 const HOSTS_KEEP_S: i64 = 7 * DAY_S;
 
 /// `closed` has the hours that each host gave after they had ended for it, and `filled` those in which any host has a row.
+/// `met` has a time by which each host had a file.
 const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS hours (host TEXT NOT NULL, unix_s INTEGER NOT NULL, account BLOB NOT NULL, UNIQUE (host, unix_s));
     CREATE INDEX IF NOT EXISTS by_time ON hours (unix_s);
     CREATE TABLE IF NOT EXISTS places (device INTEGER, host TEXT, PRIMARY KEY (device, host)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS losses (device INTEGER, rule TEXT, available_kwh REAL, curtailed_kwh REAL, PRIMARY KEY (device, rule)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS closed (host TEXT PRIMARY KEY, since_s INTEGER NOT NULL, until_s INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS met (host TEXT PRIMARY KEY, unix_s INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS own_limits (device INTEGER PRIMARY KEY, kw REAL NOT NULL);
     -- An empty account packs to 20 bytes.
     CREATE TABLE IF NOT EXISTS filled AS SELECT DISTINCT unix_s FROM hours WHERE length(account) > 20;
@@ -78,7 +80,11 @@ impl Archive {
                         self.reopen(name, end_s.max(settled_by(now_s)))?
                     }
                     Ok(Account { mut rows, now_s, dropped_until_s, begun_s }) => {
-                        rows.extend(self.lost_rows(name, begun_s, &span, STEP_S)?);
+                        self.0.execute(
+                            "INSERT OR IGNORE INTO met VALUES (?, ?)",
+                            params![name, now_s.max(begun_s)],
+                        )?;
+                        rows.extend(self.lost_rows(hosts, place, name, begun_s, &span, STEP_S)?);
                         let until_s = end_s.min(settled_by(now_s));
                         self.store(
                             name,
@@ -102,27 +108,35 @@ impl Archive {
         bail!("{} hosts have yet to give their last hours, such as {first}", silent.len())
     }
 
-    /// Rows for the steps of a `span` that went with a host's former file. They are for the devices of its last stored hour.
-    pub fn lost_rows(&self, host: &str, begun_s: i64, span: &Range<i64>, step_s: i64) -> Result<Vec<Row>> {
-        if begun_s <= span.start {
+    /// Rows for the steps of a `span` that went with the former file of the `host` at this `place`, if it had one.
+    pub fn lost_rows(
+        &self,
+        hosts: &impl Hosts,
+        place: usize,
+        host: &str,
+        begun_s: i64,
+        span: &Range<i64>,
+        step_s: i64,
+    ) -> Result<Vec<Row>> {
+        if begun_s <= span.start || !self.0.table_exists(None, "met")? {
             return Ok(Vec::new());
         }
-        let last = "SELECT max(unix_s) FROM hours WHERE host = ? AND unix_s <= ?";
-        let Some(last_s) = self.0.query_row(last, params![host, begun_s - HOUR_S], |row| row.get(0))? else {
-            return Ok(Vec::new());
-        };
-        let devices = BTreeMap::from_iter(self.hour(host, last_s)?.into_iter().map(|row| (row.device, row)));
-        let mark = |unix_s, Row { device, bus, kind, .. }| Row {
+        let last = "SELECT max(hours.unix_s) FROM hours JOIN met USING (host) WHERE host = ?1 AND met.unix_s < ?2 AND hours.unix_s <= ?3";
+        let last_s: Option<i64> =
+            self.0.query_row(last, params![host, begun_s, begun_s - HOUR_S], |row| row.get(0))?;
+        let Some(last_s) = last_s else { return Ok(Vec::new()) };
+        let devices = hosts.devices_at(place);
+        let mark = |unix_s, &(device, bus, kind): &(DeviceId, u64, &str)| Row {
             unix_s,
             device,
             bus,
-            kind,
+            kind: kind.to_owned(),
             why: UNRECORDED.to_owned(),
             seconds: Some(0),
             ..Row::default()
         };
         let steps = (span.start.max(last_s + HOUR_S)..span.end.min(begun_s)).step_by(step_s as usize);
-        Ok(steps.flat_map(|unix_s| devices.values().map(move |row| mark(unix_s, row.clone()))).collect())
+        Ok(steps.flat_map(|unix_s| devices.iter().map(move |device| mark(unix_s, device))).collect())
     }
 
     /// Hours that are stored and not closed may be incomplete, so those that the host still has are fetched again.

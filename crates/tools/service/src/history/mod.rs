@@ -67,6 +67,9 @@ trait Hosts {
     /// Each one's name, and the devices that it can drive.
     fn list(&self) -> Vec<(&str, BTreeSet<DeviceId>)>;
 
+    /// Those of the one at this `place`, each with its bus and kind.
+    fn devices_at(&self, place: usize) -> Vec<(DeviceId, u64, &'static str)>;
+
     /// The accounts of those at these `places`, for one `device` or all.
     fn fetch(
         &self,
@@ -89,6 +92,12 @@ trait Hosts {
 impl Hosts for (&Fleet, &Route) {
     fn list(&self) -> Vec<(&str, BTreeSet<DeviceId>)> {
         self.0.names().zip(self.0.devices()).collect()
+    }
+
+    fn devices_at(&self, place: usize) -> Vec<(DeviceId, u64, &'static str)> {
+        let buses = self.0.buses_by_host().nth(place);
+        let own = self.0.placed_devices().filter(|(bus, _)| buses.is_some_and(|buses| buses.contains(bus)));
+        own.map(|(bus, device)| (device, bus.0, self.0.kind_of(device).into())).collect()
     }
 
     fn fetch(

@@ -159,6 +159,14 @@ impl<H: Hosts> Inquiry<'_, H> {
                         asked.filter_map(|row| row.seconds.map(u64::from)).sum::<u64>()
                     };
                     let is_short = seconds(&own) < seconds(&kept);
+                    let step_s = self.question.step_s;
+                    let lost = kept.into_iter().filter(|row| row.why == UNRECORDED);
+                    let lost = lost.flat_map(|row| {
+                        let steps =
+                            (row.unix_s / step_s * step_s..row.unix_s + STEP_S).step_by(step_s as usize);
+                        steps.map(move |unix_s| Row { unix_s, ..row.clone() })
+                    });
+                    own = merged(own.into_iter().chain(lost));
                     gap = gap
                         .or(is_short.then_some("only the archive has some of that time, in steps of 900 s"));
                 } else if let Some(archive) = &self.archive {
@@ -177,6 +185,14 @@ impl<H: Hosts> Inquiry<'_, H> {
                 );
             }
         }
+        // Only one host drives a device at a time, so none can have lost anything of a step that is accounted for.
+        let mut seconds = BTreeMap::<_, i64>::new();
+        for (row, _) in &rows {
+            *seconds.entry((row.unix_s, row.device)).or_default() += i64::from(row.seconds.unwrap_or(0));
+        }
+        rows.retain(|(row, _)| {
+            row.why != UNRECORDED || seconds[&(row.unix_s, row.device)] < self.question.step_s
+        });
         rows.sort_by_key(|(row, _)| (row.unix_s, row.device, row.session));
         Ok(rows)
     }
@@ -197,11 +213,18 @@ impl<H: Hosts> Inquiry<'_, H> {
                 (Vec::from_iter(asked.iter().map(|&(place, ..)| place)), self.hosts.now_s());
             let answers = self.hosts.fetch(&places, span, self.question.step_s, device)?;
             let right_s = asked_s - CLOCK_ERROR_MAX_S..=self.hosts.now_s() + CLOCK_ERROR_MAX_S;
-            for ((_, name, source), answer) in asked.into_iter().zip(answers) {
+            for ((place, name, source), answer) in asked.into_iter().zip(answers) {
                 match answer {
                     Ok(Account { mut rows, now_s, dropped_until_s, begun_s }) => {
                         if let Some(archive) = &self.archive {
-                            let lost = archive.lost_rows(name, begun_s, span, self.question.step_s)?;
+                            let lost = archive.lost_rows(
+                                self.hosts,
+                                place,
+                                name,
+                                begun_s,
+                                span,
+                                self.question.step_s,
+                            )?;
                             rows.extend(
                                 lost.into_iter().filter(|row| device.is_none_or(|own| own == row.device)),
                             );

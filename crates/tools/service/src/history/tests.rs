@@ -30,6 +30,10 @@ impl Hosts for Scene {
         self.hosts.iter().map(|host| (host.name, host.device.map(DeviceId).into_iter().collect())).collect()
     }
 
+    fn devices_at(&self, place: usize) -> Vec<(DeviceId, u64, &'static str)> {
+        Vec::from_iter(self.hosts[place].device.map(|device| (DeviceId(device), 1, "solar")))
+    }
+
     fn fetch(
         &self,
         places: &[usize],
@@ -293,6 +297,32 @@ fn time_that_is_lost_with_a_disk_before_it_is_archived_is_named_from_then_on() {
         assert_eq!(named, [0, 1, 0], "after {steps} steps");
     }
     assert_eq!((scene.ask(0..2).0, scene.counted_kwh().round()), (5.0, 13.0));
+}
+
+#[test]
+fn a_lost_disk_is_named_for_a_device_that_it_had_only_just_begun_to_drive_and_in_any_steps() {
+    let mut scene = Scene::new();
+    let device = scene.hosts[0].device.take();
+    scene.run(5);
+    scene.hosts[0].device = device;
+    scene.pass(4);
+    scene.lose_disks();
+    scene.run(6);
+    for step_s in [300, STEP_S, HOUR_S] {
+        let span = START_S + HOUR_S..START_S + 2 * HOUR_S;
+        let question = Question { span, step_s, devices: [DeviceId(1)].into() };
+        let totals = question.answer_from(&scene, scene.memory.path(), std::io::sink()).unwrap();
+        assert!(totals.missing.contains_key("a"), "{step_s}");
+    }
+}
+
+#[test]
+fn a_new_host_has_lost_nothing() {
+    let mut scene = Scene::new();
+    scene.now_s += 2 * STEP_S;
+    scene.lose_disks();
+    scene.run(8);
+    assert_eq!(scene.ask(0..2), (6.0, vec![]));
 }
 
 #[test]
