@@ -89,8 +89,10 @@ impl Rig {
         };
         let machines = numbers.clone().chain(numbers.clone()).enumerate().map(machine).collect();
         let placed = case.network().devices().iter();
+        let mut engine = Engine::new(vec![machines], HANDLING);
+        engine.visit(|machine, queue| machine.start_clients(queue));
         Self {
-            engine: Engine::new(vec![machines], HANDLING),
+            engine,
             hosts: numbers.len(),
             buses: case.sites().iter().map(|site| site.bus).collect(),
             devices: placed.clone().map(|(_, device)| device.id).collect(),

@@ -44,7 +44,8 @@ impl Machine {
         request: Request,
         queue: &mut EventQueue,
     ) -> bool {
-        if self.plight.loses(device, request) {
+        // A client is never asked, and it is its polls that get lost.
+        if self.world.poll.is_none() && self.plight.loses(device, request) {
             self.answer(asker, Err(Failure::silence(request)));
             return true;
         }

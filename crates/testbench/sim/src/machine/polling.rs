@@ -127,7 +127,8 @@ impl Machine {
         let ((bus, position), now) = (self.atlas.devices[&device], self.read(queue.now).instant);
         let (home, input) =
             (self.atlas.home_of(bus), |exchange: Exchange| Input::Polling(device, exchange.into()));
-        let is_reached = !self.faults.now.paused && !self.is_cut_off_from(home);
+        let is_lost = self.is_cut_off_from(home) || self.plight.out_of_reach.contains(&device);
+        let is_reached = !self.faults.now.paused && !is_lost;
         let server = self.process.as_mut().and_then(|process| process.servers.get_mut(&device));
         let server = server.filter(|(_, serves_until)| is_reached && now < *serves_until);
         match (exchange, server) {
