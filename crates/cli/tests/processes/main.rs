@@ -19,6 +19,7 @@ mod order_delivery;
 mod orders;
 mod outages;
 mod outcomes;
+mod partial_knowledge;
 mod provisional;
 mod publish;
 mod region;

@@ -27,7 +27,7 @@ fn token(bench: &Bench) -> String {
     bench.read("bundles/.published/service-token")
 }
 
-fn post(bench: &Bench, service: &Service, csv: &str) -> (u16, String) {
+pub fn post(bench: &Bench, service: &Service, csv: &str) -> (u16, String) {
     curl(&["--oauth2-bearer", &token(bench), "--data-binary", csv, &format!("{}/v1/forecasts", service.url)])
 }
 
@@ -37,7 +37,7 @@ fn connect(service: &Service) -> TcpStream {
     stream
 }
 
-fn without_first(csv: &str, is_meant: fn(&str) -> bool) -> String {
+pub fn without_first(csv: &str, is_meant: fn(&str) -> bool) -> String {
     let row = csv.lines().skip(1).find(|row| is_meant(row.split(',').nth(2).unwrap())).unwrap();
     csv.replace(&format!("\n{row}"), "")
 }

@@ -152,3 +152,25 @@ fn a_new_fleet_keeps_the_orders_of_the_former() {
     wait_until("both follow", || hosts[0].status()["devices"]["following"] == 2);
     assert!(inverters.look().iter().all(|seen| seen.p.is_some_and(|kw| kw <= 140.001)));
 }
+
+/// The node should refuse that bundle, as it does with its disk, or release the device.
+#[test]
+#[should_panic(expected = "it keeps its setpoint for good")]
+fn known_issue_an_empty_disk_abandons_a_removed_device_whose_hand_back_was_lifted_too_early() {
+    let (bench, hosts, inverters) = fleet(&["0 1 2"], "1");
+    let (host, forecast) = (&hosts[0], hosts[0].forecast(2));
+    bench.succeed("order hand-back bundles --device 1");
+    bench.succeed(&format!("{CHANGE} --remove-device 1"));
+    bench.succeed("order lift bundles --all");
+    wait_until("it has been read since", || host.bus(2)["devices"][0]["step_kw"].is_number());
+    assert_eq!(host.post("", "application/json", &forecast).0, 200);
+    wait_until("it follows again", || inverters.look()[1].p.is_some());
+    host.kill();
+    fs::remove_dir_all(host.path("data")).unwrap();
+    let mut node = bench.start(&format!("feederwided run bundles/{}", host.name()));
+    let mut has_refused = || node.0.try_wait().unwrap().is_some();
+    wait_until("it has refused or is ready", || {
+        has_refused() || host.text("/v1/status").contains("\"ready\":true")
+    });
+    assert!(has_refused() || inverters.look()[1].p.is_none(), "it keeps its setpoint for good");
+}

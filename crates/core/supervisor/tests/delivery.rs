@@ -475,3 +475,22 @@ fn a_setpoint_that_has_lost_its_timer_does_not_lapse_for_a_restart() {
     bench.is_silent = true;
     assert_eq!(bench.restart().run(120).status().state, DeviceState::Unconfirmed);
 }
+
+/// It gives 40 kW too much, for ten minutes.
+#[test]
+#[should_panic(expected = "it is believed")]
+fn known_issue_a_steady_miss_of_under_a_twentieth_of_the_rating_is_believed() {
+    let mut bench = Bench::new(DeviceKind::Battery, |told, _| Some(Power { p: told.p + 0.04, ..told }));
+    assert_ne!(bench.tell(0.2, 0.0).run(600).status().delivery, Some(Delivery::Verified), "it is believed");
+}
+
+/// It gives twice its setpoint for 5 s in every minute.
+#[test]
+#[should_panic(expected = "it is believed")]
+fn known_issue_a_large_miss_that_is_brief_but_keeps_coming_is_believed() {
+    let mut bench = Bench::new(DeviceKind::Battery, |told, time_s| {
+        Some(Power { p: if time_s % 61.0 > 56.0 { 2.0 * told.p } else { told.p }, ..told })
+    });
+    bench.tell(0.4, 0.0);
+    assert!((0..1200).any(|_| bench.run(1).has_problem()), "it is believed");
+}

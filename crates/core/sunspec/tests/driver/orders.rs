@@ -164,6 +164,20 @@ fn a_restart_keeps_a_battery_s_setpoint_whose_revert_values_are_for_other_orders
     }
 }
 
+#[test]
+#[should_panic(expected = "its setpoint is lost")]
+fn known_issue_a_lifting_in_a_restart_drops_a_setpoint_that_stands_at_the_cap() {
+    for (q, what) in [(0.001, "even one with reactive power is dropped"), (0.0, "its setpoint is lost")] {
+        let rig = Rig::new();
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.apply(Power { p: 0.005, q });
+        bench.restrain(export_cap(0.005));
+        bench = Bench::starting_at(&rig, DEVICE);
+        bench.run(60.0);
+        assert_eq!(bench.status().state, DeviceState::Following, "{what}");
+    }
+}
+
 /// Tells it for a minute of a line that exports too much.
 fn overload(bench: &mut Bench) {
     for _ in 0..60 {

@@ -2,6 +2,7 @@
 
 mod awkward;
 mod batteries;
+mod beyond_reach;
 mod blame;
 mod blocks;
 mod calm;

@@ -300,6 +300,13 @@ fn a_swing_that_only_just_outgrows_the_band_gets_most_of_its_room() {
     assert!(found.voltage_low.amount < 0.025, "room is lacking: {found}");
 }
 
+/// It costs 46% more.
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_a_commit_with_exposed_limits_can_cost_far_more_than_is_proved() {
+    commit_with_a_silent_device("dear-exposure");
+}
+
 /// The plant can move its voltage by 0.27 pu.
 #[test]
 #[should_panic(expected = "has not converged")]

@@ -74,14 +74,7 @@ fn an_inverter_without_a_serial_may_have_been_replaced_at_any_start() {
     for (serial, unsure) in [("", vec![DeviceId(1)]), ("3006120417", vec![])] {
         let mut fleet = Fleet::new(with_inverters(Some(0.01), 1.05, ControlMode::Fixed), &[0, 1], false);
         fleet.run_session(1);
-        let (mut disk, form) = (fleet.rig.disk(1), Records::of_bus(BusId(1)));
-        let saved = disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap();
-        let mut records: std::collections::BTreeMap<DeviceId, feederwide_supervisor::DeviceRecord> =
-            form.open(Slot::Devices, saved).unwrap();
-        records.get_mut(&DeviceId(1)).unwrap().serial = Some(serial.into());
-        *saved = form.seal(Slot::Devices, &records).into();
-        fleet.rig.replace_disk(1, disk);
-        fleet.machines[1].config.buses[0].serials = [(DeviceId(1), serial.into())].into();
+        note_serial(&mut fleet, 1, serial);
         assert_eq!(unsure_caps_after_a_restart(&mut fleet), Some(unsure));
     }
 }
@@ -124,4 +117,38 @@ fn a_cap_that_was_too_old_at_the_start_does_not_come_back_with_a_reload() {
     fleet.run_for(60);
     fleet.run_session(2);
     assert_eq!(proved_uncapped(&fleet), [DeviceId(1)]);
+}
+
+/// Kills the machine of bus 1, and gives its inverter a serial in the record and in the bundle.
+fn note_serial(fleet: &mut Fleet, machine: usize, serial: &str) {
+    let (mut disk, form) = (fleet.rig.disk(machine), Records::of_bus(BusId(1)));
+    let saved = disk.get_mut(&BusId(1)).unwrap().get_mut(&Slot::Devices).unwrap();
+    let mut records: std::collections::BTreeMap<DeviceId, feederwide_supervisor::DeviceRecord> =
+        form.open(Slot::Devices, saved).unwrap();
+    records.get_mut(&DeviceId(1)).unwrap().serial = Some(serial.into());
+    *saved = form.seal(Slot::Devices, &records).into();
+    fleet.rig.replace_disk(machine, disk);
+    let mut buses = fleet.machines[machine].config.buses.iter_mut();
+    buses.find(|bus| bus.site.bus == BusId(1)).unwrap().serials = [(DeviceId(1), serial.into())].into();
+}
+
+/// One host has both buses, so that no other can tell it of the hand-back.
+#[test]
+#[should_panic(expected = "it is proved at a cap that is gone")]
+fn known_issue_an_old_disk_brings_back_the_cap_of_a_silent_inverter_that_was_handed_back() {
+    let case = with_inverters(Some(0.01), 1.05, ControlMode::Fixed);
+    let mut fleet = Fleet::with_request_time(case, &[0, 0], false, Duration::from_millis(5));
+    fleet.run_session(1);
+    let old = fleet.rig.disk(0);
+    orders::give(&mut fleet, 1, &orders::order(&[1], feederwide_host::Demand::HandBack, orders::FOR_GOOD));
+    fleet.run_for(10);
+    assert_eq!(fleet.rig.bound_mw(DeviceId(1)), None);
+    fleet.machines[0].missed_buses.insert(1);
+    fleet.rig.replace_disk(0, old);
+    note_serial(&mut fleet, 0, "3006120417");
+    fleet.start(0);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    let left_out = fleet.reports.iter().rev().find_map(|(_, event)| event.left_out.first()).unwrap();
+    assert!(left_out.range.p_mw[1] > 0.039, "it is proved at a cap that is gone");
 }
