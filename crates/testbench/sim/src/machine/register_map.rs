@@ -402,6 +402,12 @@ impl RegisterMap {
                     runs.then(|| now + Duration::from_secs(seconds.unsigned_abs().into()));
             }
         }
+        // A setpoint of 0 needs no write of the value that a timer has left.
+        if let Request::Write { change: Change::Hold(_, setpoint, None), .. } = request
+            && let real @ Function { reversion: Reversion::IdleIf(_), .. } = &mut self.functions[0]
+        {
+            real.has_reverted &= setpoint.told_p() != 0.0 || !span.contains(&real.enable);
+        }
         let is_written = |one: &Function| span.contains(&one.enable) || span.contains(&one.value.start);
         if self.functions.iter().any(|one| one.role == Role::Cap && is_written(one)) {
             self.has_bridged_limit = matches!(request, Request::Write { change: Change::Bridge(_), .. });

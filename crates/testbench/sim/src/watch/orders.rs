@@ -1,6 +1,7 @@
 //! Follows one of an operator's orders in the hosts' writes, and in the devices' registers.
 
 use super::Violation;
+use super::ranges::STEP_SHARE;
 use crate::log::{Entry, HostEvent};
 use feederwide_grid::Network;
 use feederwide_model::{DeviceKind, Power, Session};
@@ -67,7 +68,14 @@ impl<'a> OrderWatch<'a> {
     /// Whether the order may hold the device with this `index` to this, whichever way it would shed.
     pub fn explains(&self, index: usize, mw: f64) -> bool {
         let device = &self.network.devices()[index].1;
-        !self.order.hands_back && self.order.devices.contains(&device.id) && self.order.allows(device, mw)
+        // Until its standbys know of a hand-back, an inverter is parked at its fallback cap.
+        let is_parking = |cap_mw: f64| (cap_mw - mw).abs() <= STEP_SHARE * device.s_max_mva;
+        let is_held = if self.order.hands_back {
+            device.fallback_mw.is_some_and(is_parking)
+        } else {
+            self.order.allows(device, mw)
+        };
+        self.order.devices.contains(&device.id) && is_held
     }
 
     /// The order with its lapses.

@@ -13,7 +13,7 @@ use feederwide_record::Promise;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The plant keeps its case's cap exactly, and a register has that in steps which are finer than this share of the rating.
-const STEP_SHARE: f64 = 0.01;
+pub(super) const STEP_SHARE: f64 = 0.01;
 
 pub(super) struct Ranges<'a> {
     network: &'a Network,
