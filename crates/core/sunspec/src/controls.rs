@@ -342,8 +342,14 @@ impl Controls {
 
     /// Never in one write, which would carry a value.
     async fn renew(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let controls =
-            self.reactive.iter().chain([&self.real]).chain(&self.separate_cap).chain(self.outlasting());
+        // A limit that a new order has yet to set holds any value, often 0.
+        let mut limit = self.separate_cap.as_ref();
+        if let Some(unset) = limit
+            && !unset.read(writer.device).await?.is_on
+        {
+            limit = None;
+        }
+        let controls = self.reactive.iter().chain([&self.real]).chain(limit).chain(self.outlasting());
         let curves = self.volt_var.iter().map(|curves| (curves.enable_switch(), ENABLED));
         let switches = Vec::from_iter(curves.chain(controls.map(|control| (control.enable, control.on))));
         writer.set_together(&switches).await

@@ -395,3 +395,14 @@ fn a_hand_back_ends_the_fallback_cap_of_an_untimed_inverter_and_no_other_limit()
         assert_eq!(bound_w(&rig.served().words), Some(if has_setpoint { 1000 } else { 3000 }));
     }
 }
+
+/// Its value is 0, or an installer's, until the order has been written.
+#[test]
+fn a_renewal_switches_on_no_limit_that_an_order_has_yet_to_set() {
+    let rig = Rig::new();
+    let mut unit = rig.unit(DEVICE);
+    unit.visit(hold());
+    unit.unit.restraint = export_cap(0.005);
+    unit.visit(Change::Renew);
+    assert_eq!(bound_w(&rig.served().words), Some(1000));
+}
