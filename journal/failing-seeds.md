@@ -146,3 +146,19 @@ Sweeps drew one cap. `--further-orders` adds up to three, with hand-backs and ex
 
 Two allowances stay. A setpoint may count for a minute after it was last held, since its timer and a late write take up to 44 s. A silent battery with a curve may count at its full export while it may hold a setpoint.
 Its own host knows how far it had shed, so a better design could narrow that. A successor does not.
+
+## Drawn bounds
+`--bounds` draws limits on flows, barred loads, batteries that prefer a power, and a `p_max` that is not the sun, anew in each session. Alone it failed none of 200 seeds from 2331000000.
+With `--mixed --orders --further-orders`, 23 of 700 from 2340000000 failed, before these mends:
+
+| seeds | the cause |
+| --- | --- |
+| 2340000410 | A renewal [switched on a limit of 0](bugs/a-renewal-under-a-new-order-switched-on-a-limit-of-0.md). |
+| 2340000042, 401, 426, 624 | The check wanted a limit in an inverter whose rating is under the cap. Only the first was traced, and the others pass with it. |
+| 2340000207, 604 | The simulated registers took a setpoint of 0 for the 0 that a timer had left. |
+| 2340000364 | The check took the parking before a hand-back for shedding, in the 140 ms after its lifting. |
+| 2340000020, 139, 146, and three that were not traced | Open. A bus that restarts or changes hands between a commit and its setpoint gives a silent device its whole rating as its range. The former excuse hid that. |
+| 2340000260, 309, 357, and one that was not traced | Open. A setpoint has the very values of the parking, is taken for that, and ends with the order. |
+| 2340000189, and four whose calm last session fails | Not traced. |
+
+Sweeps still draw no drain, replaced device, offer or published limit that drifts, and devices measure nothing true without weather.
