@@ -9,6 +9,7 @@ Found by holding small random cases against a separate optimum that is safe at e
 **Fix.** Swings of up to 1.5 bands divide 0.88 of the band between its two limits. Those two cases then pass the limit by 0.02 pu. If the devices cannot make that room either, it is given up as before.
 
 **What failed.** Keeping 0.9 of the room that any limit had reached was tried again, and was not committed. The regions of 400 buses then had 573 exposed limits in place of 387, and were outside their limits for as long.
+Nor was stepping down by 0.7 at a time where room is too dear to prove. On a balanced feeder with two silent loads it lowered the worst marks by an eighth, and took four sessions of 24 past 22 s.
 
 **Cost.** Those regions had the same marks, and took as long.
 

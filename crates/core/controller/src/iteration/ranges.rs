@@ -145,6 +145,8 @@ impl Iteration {
         }
         // A deep tree's prices swing for longer.
         let strained = STRAINED_PREMIUMS[self.range_reviews.min(if self.is_deep { 2 } else { 3 })];
+        // A device is turned to its worst end only while there is time to turn back.
+        let Spread { is_insistent, exposure, .. } = *self.solver.spread();
         for one in &problem.left_out {
             let Power { p, q } = premiums[one.device];
             let premium = (p + one.range.q_per_p * q) / self.solver.typical_price();
@@ -154,7 +156,7 @@ impl Iteration {
             if self.solver.miss().is_some() {
                 has_changed |= self.devices.turn_back(one)
                     | (urgency == Urgency::SessionOpen && self.devices.take_in(one));
-            } else if self.solver.spread().exposure.of(Limit::Current) != Reach::Kept {
+            } else if is_insistent && exposure.of(Limit::Current) != Reach::Kept {
                 has_changed |=
                     self.devices.expect_worst_end(site, one, self.solver.operating_point().flow_mw());
             }
