@@ -309,6 +309,7 @@ About 93 have no solution under any rule. The constants were chosen on these cas
 | and one bus's steps travel whole | 0 | 2 | 6 | 1.5% | 6 |
 
 The dearest costs 15% throughout. The first two changes were built together, so their own gains were not measured.
+On 800 further cases, which were not used for that, the same five columns went from 7, 9, 22, 5.8% and 18 to 0, 3, 8, 3.4% and 6. There the fourth is the dearest of all.
 
 These are unbalanced regions in the real layout, each under its three scripts of outages, as in [the last section](#insisting-on-room). Each was run once.
 

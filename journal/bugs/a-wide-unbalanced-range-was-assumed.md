@@ -12,6 +12,6 @@ Found by testing on real processes, and counted by small random cases.
 - One factor for all. Small feeders with a falling voltage needed 1.8 spreads, and a service transformer 2.1.
 - The former allowance. It declared lower limits of 0.5 pu, which bound nothing.
 
-**Cost.** A range that is still too wide fails its sessions: 3 of 800 small cases, where 16 assumed and 12 failed. [The entry on ranges](../ranges.md#true-swings-and-nothing-assumed) has the figures.
+**Cost.** A range that is still too wide fails its sessions: 5 of 1,600 small cases, where 23 assumed and 21 failed. [The entry on ranges](../ranges.md#true-swings-and-nothing-assumed) has the figures.
 
 **Tests.** `room::a_very_wide_range_on_an_unbalanced_feeder_gets_a_proved_bound`, `room::an_unbalanced_bound_is_proved_for_a_wide_range`, and `so_is_one_far_from_the_centre_with_any_change` for the inequality. What is left has `room::known_issue_no_bound_is_proved_for_the_widest_unbalanced_ranges`.

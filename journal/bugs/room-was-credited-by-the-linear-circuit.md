@@ -8,10 +8,10 @@ Found by sweeps, and by holding small random cases against a separate optimum th
 
 **Fix.** Each bus estimates its exact swings. The few numbers for that follow those for the held setpoints, in a unit so small that a host of 0.3.0 takes them for no change. Where one unbalanced bus has all the ranges, its steps travel whole.
 
-**The check was wrong too.** For five of these cases `verify` found no optimum with room, and so reported up to 62%. A commit within the tolerance of one limit left it an empty band of voltages, and a bound on a flow had no slack. Both now credit a little less room.
+**The check was wrong too.** For five of these cases `verify` found no optimum with room, and so reported up to 62%. A commit within the tolerance of one limit left it an empty band of voltages, and a bound on a flow had no slack. Both now credit a little less room, and so does a second or third try if the room pins several limits at once. Starting the central solver from the commit did not help, and was undone.
 
 **Cost.** Iterates with ranges are up to 130 bytes longer.
 
 **Still open.** It is an estimate, and no bound. The ranges of several unbalanced buses still travel as boxes. A rating whose room needs a greater current pays for a lesser one.
 
-**Tests.** In `room`: `a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more`, `a_bound_on_export_is_not_credited_with_what_the_lines_would_lose`, `a_rating_keeps_room_for_the_voltage_that_a_range_lowers` and `one_unbalanced_range_is_not_credited_as_a_box`.
+**Tests.** In `room`: `a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more`, `a_bound_on_export_is_not_credited_with_what_the_lines_would_lose`, `a_rating_keeps_room_for_the_voltage_that_a_range_lowers` and `one_unbalanced_range_is_not_credited_as_a_box`. The check has `an_optimum_is_found_where_the_room_leaves_no_interior`.

@@ -49,12 +49,6 @@ type Answer = Result<Option<(Optimum, Vec<f64>)>, Stalled>;
 const LIGHT_TREE_MVA: f64 = 1.0;
 const MOST_SCALINGS: usize = 4;
 
-/// The same as [`optimum`]. If the usual starts of an unbalanced problem lead to none, it tries these setpoints, which keep its limits.
-pub fn optimum_near(problem: &Problem, start: &[Power]) -> Option<Optimum> {
-    let from_start = || problem.is_unbalanced().then(|| unbalanced::optimum_near(problem, start))?;
-    optimum(problem).ok().flatten().or_else(from_start)
-}
-
 /// The optimum of the relaxation, or nothing if it is infeasible. An unbalanced problem is not relaxed, so its
 /// optimum is always exact.
 pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {

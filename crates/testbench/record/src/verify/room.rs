@@ -12,8 +12,9 @@ use std::collections::BTreeMap;
 /// A vote's estimate of the room that it leaves may be off by so many tolerances.
 const ESTIMATE_TOLERANCES: f64 = 2.0;
 
-/// A limit that no device can move would leave the central solver no interior without this share of a tolerance.
-const SLACK: f64 = 0.02;
+/// A limit that no device can move would leave the central solver no interior without the first of these shares of a tolerance.
+/// Where the room pins several limits at once, it may need the others. Each only lowers the optimum.
+const SLACKS: [f64; 3] = [0.02, 0.2, 0.6];
 
 /// A declared excess is far too loose if it is beyond the enclosure by a vote's residual, and this share of its phasor's width...
 const LOOSE_SHARE: f64 = 0.5;
@@ -76,17 +77,19 @@ impl<'a> Enclosure<'a> {
         Some(Self { problem, flows_mw, bounded, buses: problem.enclose_legs(&ranges)? })
     }
 
-    /// The least costs of setpoints that keep room for the ranges wherever the `committed` ones do: exactly, and then as its votes may
+    /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
     /// have estimated. Each is solved for only if it is asked for.
-    pub fn least_costs(&self, committed: &[Power]) -> impl Iterator<Item = f64> {
+    pub fn least_costs(&self) -> impl Iterator<Item = f64> {
         [0.0, ESTIMATE_TOLERANCES].into_iter().filter_map(|tolerances| {
-            let room = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances)));
-            Some(central::optimum_near(&self.problem.with_room(&room), committed)?.cost)
+            SLACKS.into_iter().find_map(|slack| {
+                let room = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances, slack)));
+                Some(central::optimum(&self.problem.with_room(&room)).ok()??.cost)
+            })
         })
     }
 
-    /// What the ranges need at one `bus`, up to so many `tolerances` more than the commit leaves.
-    fn room(&self, bus: usize, tolerances: f64) -> Room {
+    /// What the ranges need at one `bus`, up to so many `tolerances` more than the commit leaves, less some `slack`.
+    fn room(&self, bus: usize, tolerances: f64, slack: f64) -> Room {
         let (site, mut room) =
             (self.problem.limited_site(bus), Room { flow_mw: self.flows_mw[bus], ..Room::default() });
         for cost in Limit::ALL.into_iter().filter_map(|kind| site.limit_cost(kind)) {
@@ -99,15 +102,22 @@ impl<'a> Enclosure<'a> {
                     Limit::Current => left,
                     _ => left.min(site.v_max_pu - site.v_min_pu - own[0] - own[1]),
                 };
-                own[kind] = needed.min(left - SLACK * cost.kind.tolerance() * cost.limit.at).max(0.0);
+                own[kind] = needed.min(left - slack * cost.kind.tolerance() * cost.limit.at).max(0.0);
             }
         }
         if let Some(&(limit, flow_mw)) = self.bounded.get(&self.problem.sites()[bus].bus) {
             for bound in limit.bounds().filter(|bound| !bound.is_target) {
                 let needed_mw = &mut room.flow_mw[usize::from(bound.kind == Limit::Export)];
                 *needed_mw = needed_mw
-                    .min((tolerances - SLACK) * bound.tolerance_mw - bound.excess_mw(flow_mw))
+                    .min((tolerances - slack) * bound.tolerance_mw - bound.excess_mw(flow_mw))
                     .max(0.0);
+            }
+            // Likewise for the window between two bounds.
+            if let Some((import_mw, export_mw)) = limit.import_max_mw.zip(limit.export_max_mw) {
+                let slack_mw = limit.bounds().map(|bound| slack * bound.tolerance_mw).fold(0.0, f64::max);
+                let overlap_mw = room.flow_mw[0] + room.flow_mw[1] + slack_mw - import_mw - export_mw;
+                let greater = &mut room.flow_mw[usize::from(room.flow_mw[1] > room.flow_mw[0])];
+                *greater = (*greater - overlap_mw.max(0.0)).max(0.0);
             }
         }
         room

@@ -261,8 +261,7 @@ impl SessionCheck<'_> {
             && let Some(enclosure) =
                 Enclosure::new(self.own, problem, &powers(&setpoints), |range| !range.is_assumed)
         {
-            let committed = powers(&setpoints);
-            let mut least_costs = enclosure.least_costs(&committed);
+            let mut least_costs = enclosure.least_costs();
             while gap > self.allowed_gap()
                 && let Some(least) = least_costs.next()
             {

@@ -300,11 +300,16 @@ fn a_swing_that_only_just_outgrows_the_band_gets_most_of_its_room() {
     assert!(found.voltage_low.amount < 0.025, "room is lacking: {found}");
 }
 
-/// It costs 46% more.
+/// Its room pins a voltage and a flow at once.
+#[test]
+fn an_optimum_is_found_where_the_room_leaves_no_interior() {
+    commit_with_a_silent_device("dear-exposure");
+}
+
 #[test]
 #[should_panic(expected = "over the optimum")]
-fn known_issue_a_commit_with_exposed_limits_can_cost_far_more_than_is_proved() {
-    commit_with_a_silent_device("dear-exposure");
+fn known_issue_a_fall_of_voltage_is_credited_with_more_than_its_true_swing() {
+    commit_with_a_silent_device("dear-fall");
 }
 
 /// The plant can move its voltage by 0.27 pu.

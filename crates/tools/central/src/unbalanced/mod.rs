@@ -39,12 +39,6 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     safe.map(|safe| cheapest(problem, &safe.setpoints, safe.physical)).transpose()
 }
 
-/// See [`crate::optimum_near`].
-pub fn optimum_near(problem: &Problem, start: &[Power]) -> Option<Optimum> {
-    let physical = Some(problem.assess(start)).filter(Assessment::is_feasible)?;
-    cheapest(problem, start, Assessment { worst_excess: physical.worst_excess.min(0.0), ..physical }).ok()
-}
-
 /// See [`crate::violation`].
 pub fn violation(problem: &Problem) -> Option<Violation> {
     let nearest = safest(problem)?;
