@@ -48,7 +48,7 @@ These handovers dropped a setpoint, with eight devices at one connection and 110
 | --- | --- |
 | before | 7 of 12 |
 | **with both changes** | 2 of 12 |
-| and a renewal at the first reading (the commit "Renew a slow device at its first reading") | 2 of 12, and 6 of 12 at 130 ms |
+| and a renewal at the first reading (`62f31ae7`) | 2 of 12, and 6 of 12 at 130 ms |
 
 The two were not measured apart. The last passes the test of eight devices, but on a real gateway it lengthens the first round, and was taken out.
 The earlier attempts at it most likely never ran: a controller probes its devices as it boots, and a reading from before a probe leads to no write.

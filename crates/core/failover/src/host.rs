@@ -387,6 +387,11 @@ impl Failover {
         self.seats.iter_mut().for_each(|seat| seat.keeps_devices = keeps_devices(seat.home()));
     }
 
+    /// Says whether this host has records of each shard's devices.
+    pub fn set_has_records(&mut self, has_records: impl Fn(HostId) -> bool) {
+        self.seats.iter_mut().for_each(|seat| seat.has_records = has_records(seat.home()));
+    }
+
     /// Asks the members of a shard's group for a renewal now, and not with the next heartbeat.
     pub fn renew_now(&mut self, shard: HostId, now: Instant) {
         if let Some(seat) = self.seats.iter().find(|seat| seat.home() == shard) {
@@ -570,7 +575,16 @@ impl Failover {
             |host| peer(host).is_some_and(|peer| peer.is_up(now) || (is_starting && peer.is_heard(now)));
         let fitness = |host| peer(host).map_or(own, |peer| peer.fitness(home));
         let least_epoch = Epoch(self.boot_epoch.0.saturating_add((now - self.booted_at).as_millis() as u64));
-        let due = seat.member.poll(is_up, fitness, least_epoch, now);
+        // One that has lost the devices' records gets them back only from a holder, so it lets another take over first.
+        let due = match is_starting
+            && !seat.has_records
+            && seat.has_other_records
+            && seat.member.claim(now).is_none()
+            && seat.running.is_none()
+        {
+            true => Some(self.booted_at + STARTING),
+            false => seat.member.poll(is_up, fitness, least_epoch, now),
+        };
         let has_started = seat.follow_lease(&mut self.peers, now);
         if let Some(running) = seat.running.as_ref().filter(|_| has_started) {
             let records = seat.inbox.take_records(running.epoch);

@@ -10,6 +10,7 @@ const DRAINED: HostId = HostId(u32::MAX - 1);
 const HOLDER: HostId = HostId(u32::MAX - 2);
 const UNCLAIMED: HostId = HostId(u32::MAX - 3);
 const UNCLAIMED_DEVICE: HostId = HostId(u32::MAX - 4);
+const RECORDS: HostId = HostId(u32::MAX - 5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Remark {
@@ -19,6 +20,8 @@ pub(crate) enum Remark {
     Unclaimed { shard: HostId, count: u64, committed_ms: u64 },
     /// This is one of them.
     UnclaimedDevice(HostId, DeviceId),
+    /// The sender has records of this shard's devices, which a receiver that has just started may lack.
+    Records(HostId),
     /// The sender hears this holder of this shard, and the receiver seems not to.
     Holder(HostId, HostId),
     /// The sender tells of a failed disk only because it is drained.
@@ -44,6 +47,7 @@ impl Remark {
             }
             Self::UnclaimedDevice(shard, device) => (UNCLAIMED_DEVICE, vec![shard.0.into(), device.0]),
             Self::Holder(shard, holder) => (HOLDER, vec![shard.0.into(), holder.0.into()]),
+            Self::Records(shard) => (RECORDS, vec![shard.0.into()]),
             Self::Drained => (DRAINED, vec![0]),
             Self::Legacy(shard, Legacy { epoch, revision, session }) => (
                 LEGACY,
@@ -60,6 +64,7 @@ impl Remark {
                 let session = (issued_ms, Session(number as u32)).into();
                 Self::Legacy(host(shard), Legacy { epoch: Epoch(epoch), revision, session })
             })
+            .chain(words_of(RECORDS, entries).map(move |[shard]| Self::Records(host(shard))))
             .chain(words_of(DRAINED, entries).map(|[_]| Self::Drained))
             .chain(words_of(UNCLAIMED, entries).map(move |[shard, count, committed_ms]| Self::Unclaimed {
                 shard: host(shard),

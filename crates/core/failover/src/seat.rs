@@ -41,6 +41,9 @@ pub(crate) struct Seat {
     /// Those that it had failed at.
     pub rival_unclaimed: Unclaimed,
     pub keeps_devices: bool,
+    /// Whether this host has records of the shard's devices, and whether another candidate has said that it has.
+    pub has_records: bool,
+    pub has_other_records: bool,
     /// The number of the last claim whose second round each member has granted without keeping the devices, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
     /// When each other candidate last said that it could not gain the lease.
@@ -82,6 +85,8 @@ impl Seat {
             rival_at: None,
             rival_unclaimed: Unclaimed::default(),
             keeps_devices: false,
+            has_records: false,
+            has_other_records: false,
             deferring: BTreeMap::new(),
             unable_at: BTreeMap::new(),
             notes: Notes::default(),
@@ -217,6 +222,9 @@ impl Seat {
             Remark::Legacy(shard, legacy) if shard == self.home() && self.has_candidate(from) => {
                 self.succession.offered = Some(legacy)
             }
+            Remark::Records(shard) => {
+                self.has_other_records |= shard == self.home() && self.has_candidate(from)
+            }
             _ => {}
         }
     }
@@ -229,12 +237,17 @@ impl Seat {
             peers.iter().find(|peer| peer.host == host && peer.is_heard(now) && peer.is_leaving(self.home()));
         let unclaimed = (self.running.iter().filter(move |_| self.has_candidate(host)))
             .flat_map(move |running| running.unclaimed.remarks(self.home(), asker.map(|peer| peer.sent)));
+        let is_starting =
+            peers.iter().any(|peer| peer.host == host && peer.is_heard(now) && !peer.state.is_ready);
+        let records = (is_starting && self.has_records && self.has_candidate(host))
+            .then_some(Remark::Records(self.home()));
         let holder = self.cut_off.get(&host).and_then(|_| self.heard_holder(peers, now));
         legacy
             .map(|legacy| Remark::Legacy(self.home(), legacy))
             .into_iter()
             .chain(holder.map(|holder| Remark::Holder(self.home(), holder)))
             .chain(unclaimed)
+            .chain(records)
     }
 
     /// Starts or stops the shard to match the lease, and tells the group of a claim that has moved on. Returns whether it

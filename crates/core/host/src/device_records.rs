@@ -29,6 +29,10 @@ impl SavedDevices {
         Self { records: records.unwrap_or_default(), pending: None }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
     pub fn records(&self) -> DeviceRecords {
         self.records.clone()
     }

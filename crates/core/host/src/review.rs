@@ -96,6 +96,12 @@ impl<T: Tap> Host<T> {
         if is_check_due {
             self.handback_check_due = now + CHECK_INTERVAL;
             self.watch_missed_devices(now);
+            let recorded = self.shards.iter().filter(|shard| {
+                shard.guard == Guard::Standbys
+                    && shard.places.iter().any(|&place| !self.buses[place].saved_devices.is_empty())
+            });
+            let recorded = Vec::from_iter(recorded.map(|shard| shard.home));
+            self.failover.set_has_records(|home| recorded.contains(&home));
             (0..self.shards.len()).for_each(|index| self.read_left_devices(index, now, out));
             let found = self
                 .buses

@@ -152,3 +152,30 @@ fn known_issue_an_old_disk_brings_back_the_cap_of_a_silent_inverter_that_was_han
     let left_out = fleet.reports.iter().rev().find_map(|(_, event)| event.left_out.first()).unwrap();
     assert!(left_out.range.p_mw[1] > 0.039, "it is proved at a cap that is gone");
 }
+
+/// The standby is paused so many `steps` after the home's start.
+fn wipe_a_home_beside_a_paused_standby(steps: usize, pause_s: u64) {
+    let case = with_inverters_in(chains_without(&[3], Some(2)), Some(0.01), 1.05, ControlMode::Fixed);
+    let mut fleet = Fleet::new(case, &[0, 1, 2], true);
+    fleet.run_session(1);
+    fleet.machines.iter_mut().for_each(|machine| _ = machine.out_of_reach.insert(1));
+    fleet.wipe(1);
+    fleet.start(1);
+    (0..steps).for_each(|_| fleet.step());
+    fleet.pause(first_standby(&fleet, 1), pause_s);
+    fleet.run_for(90);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([0]), [Some(2)], "{steps}");
+    assert_eq!(proved_uncapped(&fleet), [], "the cap is forgotten: {steps}");
+}
+
+#[test]
+fn a_home_with_an_empty_disk_does_not_run_without_its_standby_s_records() {
+    (150..300).step_by(25).for_each(|steps| wipe_a_home_beside_a_paused_standby(steps, 3));
+}
+
+#[test]
+#[should_panic(expected = "the cap is forgotten")]
+fn known_issue_it_does_if_the_standby_is_silent_for_long() {
+    wipe_a_home_beside_a_paused_standby(150, 20);
+}

@@ -56,3 +56,14 @@ fn a_former_copy_lets_no_wiped_centre_commit_a_session_again() {
 fn known_issue_a_former_copy_is_believed_while_its_successor_is_paused() {
     assert_recovers("former-copy-among-old-disks", with_witnesses(2, Profile::Field, 5, 671034535));
 }
+
+/// The replaced host has only the source bus, so no mark can show it a successor.
+#[test]
+#[should_panic(expected = "released its devices with no newer commit")]
+fn known_issue_a_host_without_devices_releases_beside_its_former_copy() {
+    let options = with_witnesses(70, Profile::Radio, 2, 3400002321);
+    assert_recovers(
+        "former-copy-without-devices",
+        super::Options { layout: super::LinkLayout::Real, ..options },
+    );
+}
