@@ -1,7 +1,7 @@
 # Open faults that two runs show to have no fix
 
 Each row has two runs in which the buses that must act see the same, and must act differently. So a change can only move the fault from one run to the other. The last column says why it stays where it is.
-These are arguments, and nothing in them was built. [One such argument was wrong](bugs/a-successor-left-no-trace-of-its-commit.md), because an earlier step could make the runs differ, so each row says which earlier step was considered.
+These are arguments, and nothing in them was built. [One such argument was wrong](bugs/a-successor-left-no-trace-of-its-commit.md), because an earlier step could make the runs differ, so most rows say which earlier step was considered.
 
 | fault | the run that has it | the other run | why it stays |
 | --- | --- | --- | --- |
@@ -25,4 +25,4 @@ The stamps and the clocks travel in different lanes, so a new report of the cloc
 A sound fix must put the round of the comparison into the stamp's message, which changes the wire. It was not built.
 
 ## Seeds that need a host without devices
-A former copy can find out about its successor only from a device. In seeds 2100000874 and 3400002321 the replaced host has only the source bus. Neither passes without its second copy, and neither was followed in the code.
+A former copy can find out about its successor only from a device. In seeds 2100000874 and 3400002321 a replaced host has only the source bus. Shrinking either keeps that fault, and neither was followed in the code.

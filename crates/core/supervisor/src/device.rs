@@ -541,7 +541,9 @@ impl DeviceVisits {
             has_own_marks(self.timing, self.rank) && !self.is_order_open(now) && !self.adjusted.is_due;
         let renewal =
             (now < self.own_until && self.device.has_timer()).then_some(if can_wait { due } else { now });
-        let renewal = renewal.or(self.is_missed.then_some(self.read_at + self.timing.revert / 2));
+        // Only a holder serves a client, so a reading of one would fail although it is alive.
+        let is_watched = self.is_missed && !self.found.is_polled;
+        let renewal = renewal.or(is_watched.then_some(self.read_at + self.timing.revert / 2));
         renewal.into_iter().chain(is_capping.then_some(now + CLOSEST_WATCH)).min()
     }
 }

@@ -47,8 +47,7 @@ fn with_a_lonely_client(revert_s: u64) -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "it may be stopped")]
-fn known_issue_a_drain_lets_the_only_host_stop_that_serves_a_live_client() {
+fn a_drain_does_not_let_the_only_host_stop_that_serves_a_live_client() {
     let mut fleet = with_a_lonely_client(180);
     fleet.rig.drain(2);
     for second in 0..400 {
