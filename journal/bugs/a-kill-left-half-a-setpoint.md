@@ -40,3 +40,27 @@ Letting *any* host without a lease release a half was not built. A second copy w
 One lost write of both switches also counted as a refusal, so that the device got two writes for as long as its node ran. Silence now counts so only if it has never taken one.
 
 The last way stays. With writes of one switch, the argument above holds for it, and the write of both still carries a value. So the audit can still find X4.
+
+## A renewal in one burst
+
+Found again by tests on real processes: a kill after the first write of a renewal left a battery with its reactive power alone for 7 s, 2.9 tolerances beyond a voltage limit.
+
+Modbus TCP lets a client send a request before the last is answered. So all the switches of a renewal can go out in one segment, with no value among them, and no kill can fall between two.
+
+**That cannot be done everywhere.** A woken machine may make one late write, and the check between two writes is what stops the second. To stop it takes a look at the device after the first write, and to outlast a kill takes that nothing is waited for then.
+Only the other end can give both, by closing an idle connection, so that no late write lands at all. Gateways are tested for that already. One that passes is now also sent four reads at once, after a visit, and gets bursts if it answers them all.
+
+The host was killed as the first write landed:
+
+| the gateway | before | now |
+| --- | --- | --- |
+| closes idle connections, and carries out what it has received | 7.3 s | **no half** |
+| closes them, and drops its queue with the connection | 7.4 s | 7.3 s. The window is one request, and was two |
+| keeps them open | 6.8 s | not changed |
+
+The test for idle connections needs 6 s without a visit, and the first tries are often interrupted. Bursts had not begun 80 s after a start, and had at 140 s. A gateway that fails one is tried again after an hour.
+The same burst closes [the gap at an order's cap](an-inverter-escaped-its-cap-as-its-timers-ran-out.md). The two switches of a new setpoint stay apart where no one write takes both, since a refusal of the first would leave real power alone.
+
+**Set aside.** Renewing every second would shorten the half to that, at over seven times the writes. Proving each half would keep room for it at every device, in every session.
+
+**Test.** `a_renewal_is_one_burst_only_where_that_is_answered_and_cannot_come_late`.
