@@ -6,7 +6,9 @@ Found by a review of the known issues.
 
 **Cause.** It then applies neither session, and that passed for having lost its vote.
 
-**Fix.** A bus that has its part in the commit holds the stepper against that.
+**Fix.** A bus that has its part in the commit, and has itself ordered the last, holds the stepper against that.
+
+**Failed attempt.** At first any bus with its part did. After a restart of the whole tree that may be an old commit, which the test for that case showed.
 
 **Set aside.** Showing nothing while it saves would hide a stepper that a hung disk keeps from moving, while other buses apply the commit.
 

@@ -157,7 +157,8 @@ fn a_bus_that_is_about_to_release_voids_the_proof_only_if_its_stepper_is_to_move
         });
         let (blank, awaiting) =
             (Status::without_controller(site, Default::default()), serde_json::from_value(part).unwrap());
-        let status = Status { phase: Phase::Released, lacks_setpoints: true, awaiting, ..blank };
+        let status =
+            Status { phase: Phase::Released, lacks_setpoints: true, has_ordered: true, awaiting, ..blank };
         let devices = json!([{"device": 8, "state": "following", "age_s": 0, "position": 0, "failures": 0}]);
         let shown = feederwide_node::BusStatus::new(site, status, serde_json::from_value(devices).unwrap());
         assert_eq!(shown.proof_void.as_deref(), why);

@@ -65,6 +65,9 @@ pub struct Status {
     /// Whether it has caught up, and knows of a commit that it neither applies nor has released its devices for.
     #[serde(skip)]
     pub lacks_setpoints: bool,
+    /// Whether this incarnation has given its devices a session, and has yet to release that.
+    #[serde(skip)]
+    pub has_ordered: bool,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
     /// The newest wire version that every host of its tree speaks, once it has caught up.
@@ -128,6 +131,7 @@ impl Status {
             clock_error_s: None,
             held_up_by: None,
             lacks_setpoints: false,
+            has_ordered: false,
             corrupt_records: 0,
             wire_version: None,
             preferred_mw: Vec::new(),

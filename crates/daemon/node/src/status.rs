@@ -180,8 +180,9 @@ impl BusStatus {
             // A stepper stands somewhere whether or not it got its order, so what is found shows nothing.
             None if site.steppers().iter().any(|stepper| stepper.id == device.device) => {
                 let why = || format!("it does not know the committed position of device {}", device.device);
-                let shown =
-                    status.awaiting.as_ref().map_or_else(|| Some(why()), |part| deviation(part, device));
+                // After a restart, the commit that it awaits may not be the tree's newest.
+                let saving = status.awaiting.as_ref().filter(|_| status.has_ordered);
+                let shown = saving.map_or_else(|| Some(why()), |part| deviation(part, device));
                 shown.filter(|_| status.lacks_setpoints)
             }
             None => deviation_from_found(device, status.lacks_setpoints),

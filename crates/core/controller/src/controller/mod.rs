@@ -569,6 +569,7 @@ impl Controller {
             clock_error_s: self.tree_wide.clock().error_s(),
             held_up_by: self.voting.held_up_by(self.site.bus, now),
             lacks_setpoints: self.voting.lacks_setpoints(),
+            has_ordered: agreed.applying.is_some(),
             corrupt_records: self.corrupt_records,
             wire_version: self.voting.agreement.is_caught_up().then(|| self.tree_wide.wire_version()),
             preferred_mw: self
