@@ -8,6 +8,8 @@ Found by a review of the known issues.
 
 **Fix.** A control that stands at the cap, or a battery that stands at 0, gets a timer of 0. `VArPct_RvrtTms` has the same claim, and keeps it meanwhile. Such a control counts like one of model 704 that has reverted: it holds no setpoint, and is switched off once no order needs it. Its timer is started again before it gets any other value.
 
+**A fault of that fix,** found by tests on real processes. Beside a fixed power factor, a claim in that timer had an installer's `VArPct` taken for a leftover and switched off, and the claim stayed after the lifting. Such a device is no longer pinned while that function is on, and the timer is set back to 0.
+
 **Set aside.** A setpoint below the cap needs its timer, or it could stand beside a later session. Giving these devices no setpoints under an order would close that, but a mild cap on a fleet would then take all of them out of control. Writing the claim back into the timer that has been stopped needs no second timer, but a make may restart it on that write, and model 123 does not show that.
 
 **Cost.** A lifting must reach the device. Release 0.3.0 takes such a device for unclaimed and parks it, so a rollback under a cap costs it its setpoint.

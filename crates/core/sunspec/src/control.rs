@@ -183,6 +183,7 @@ impl Control {
         writer.set(self.enable, DISABLED).await?;
         if was_pinned {
             self.set_timer(writer, writer.timer_s).await?;
+            self.give_keeper_back(writer).await?;
         }
         // A timer that still runs would bring a former cap back.
         match afterwards[..] {

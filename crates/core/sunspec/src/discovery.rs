@@ -88,7 +88,7 @@ async fn controls_704(
     });
     let ramp = model.w_rmp.map(|_| Register::of("WRmp", at, Model704::W_RMP));
     let has_own_ramp = device.control == ControlMode::Curve;
-    let may_borrow_ramp = !has_own_ramp && device.has_timer() && device.kind != DeviceKind::Solar;
+    let may_borrow_ramp = !has_own_ramp && device.kind != DeviceKind::Solar;
 
     let limit = || limit_704(model, at, w_max?);
     let solar_limit = limit().filter(|_| device.kind == DeviceKind::Solar);
@@ -178,7 +178,11 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     let reactive = || choose(device, [vars()], "VArPct in model 123 or its rating, and so needs a `q_per_p`");
     let vars_timer_s = model.as_ref().and_then(|model| model.v_ar_pct_rvrt_tms).map(u32::from);
     let keeper = vars_timer_s.map(|_| Register::of("VArPct_RvrtTms", at, Model123::V_AR_PCT_RVRT_TMS));
-    real.pinning = keeper.filter(|_| device.has_timer()).map(|keeper| Pinning { keeper, counts: None });
+    // Beside a fixed power factor, a reactive power that is on with no timer is an installer's.
+    let is_borrowed = device.q_per_p.is_some();
+    let is_on = model.as_ref().is_some_and(|model| i32::from(model.v_ar_pct_ena.to_repr()) != DISABLED);
+    let keeper = keeper.filter(|_| device.has_timer() && !(is_borrowed && is_on && vars_timer_s == Some(0)));
+    real.pinning = keeper.map(|keeper| Pinning { keeper, is_borrowed, counts: None });
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
     let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));
     let cap_problem = add_cap(is_solar.then_some(&mut real), device, growth).err();

@@ -123,5 +123,6 @@ pub(crate) async fn restore(
             writer.timer_s = value;
         }
     }
-    limit.enable(writer).await
+    limit.enable(writer).await?;
+    limit.give_keeper_back(writer).await
 }

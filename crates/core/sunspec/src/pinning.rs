@@ -12,6 +12,8 @@ use crate::writer::Writer;
 pub(crate) struct Pinning {
     /// The other timer.
     pub keeper: Register,
+    /// Whether that has no other use, so that it is 0 unless it keeps the claim.
+    pub is_borrowed: bool,
     /// The value at which the orders have it pinned, if any.
     pub counts: Option<i32>,
 }
@@ -31,7 +33,7 @@ impl Control {
 
     /// Pins it if it stands at its cap. Only a write of its switch ends a timer that runs.
     pub async fn pin(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let Some((Pinning { keeper, counts: Some(counts) }, timer)) = self.pinning.zip(self.timer) else {
+        let Some((Pinning { keeper, counts: Some(counts), .. }, timer)) = self.pinning.zip(self.timer) else {
             return Ok(());
         };
         let is_at_cap = writer.device.holds(&[(self.value, counts), (self.enable, self.on)]).await?;
@@ -50,8 +52,15 @@ impl Control {
             self.set_timer(writer, writer.timer_s).await?;
             if is_pinned {
                 self.enable(writer).await?;
+                self.give_keeper_back(writer).await?;
             }
         }
         Ok(())
+    }
+
+    /// Once it is no longer pinned.
+    pub async fn give_keeper_back(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        let borrowed = self.pinning.filter(|pinning| pinning.is_borrowed);
+        writer.ensure_all(borrowed.map(|pinning| (pinning.keeper, 0)).as_slice()).await
     }
 }

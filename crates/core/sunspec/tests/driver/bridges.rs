@@ -165,7 +165,14 @@ fn a_battery_moves_slowly_for_as_long_as_it_has_no_setpoint() {
 
 #[test]
 fn a_borrowed_ramp_is_given_back_also_if_no_setpoint_follows() {
-    let endings: [fn(&mut Bench); 4] = [
+    let endings: [fn(&mut Bench); 5] = [
+        |bench| {
+            let memo = bench.unit.read().unwrap().memo.unwrap();
+            *bench =
+                Bench::starting_at(&bench.rig, Device { control: crate::ControlMode::Untimed, ..BATTERY });
+            bench.unit.unit.recall(&memo);
+            bench.run(1.0);
+        },
         |bench| bench.run(60.0),
         |bench| bench.restrain(crate::orders::export_cap(0.0)),
         |bench| bench.restrain(Some(feederwide_supervisor::Restraint::HandBack)),

@@ -142,3 +142,22 @@ fn known_issue_a_setpoint_below_the_cap_leaves_such_a_device_with_none() {
     bench.apply(setpoint());
     assert!(bench.status().order.unwrap().is_lasting, "its cap ends with its timer");
 }
+
+#[test]
+fn a_cap_leaves_the_reactive_power_of_a_device_with_a_fixed_power_factor_as_it_was() {
+    for is_on in [0, 1] {
+        let ((rig, _), controls) = (older(DEVICE), Rig::of_model_123().2);
+        let points = [at(controls, Model123::V_AR_PCT_ENA), at(controls, Model123::V_AR_PCT_RVRT_TMS)];
+        rig.put(controls, Model123::V_AR_PCT_ENA, is_on.into());
+        let mut bench = Bench::starting_at(&rig, Device { q_per_p: Some(0.0), ..DEVICE });
+        for has_setpoint in [false, true] {
+            if has_setpoint {
+                bench.apply(Power { p: 0.004, q: 0.0 });
+            }
+            bench.restrain(export_cap(0.002));
+            bench.run(10.0);
+            bench.restrain(None);
+            assert_eq!(points.map(|address| rig.served().words[address]), [is_on, 0]);
+        }
+    }
+}
