@@ -259,11 +259,15 @@ fn a_very_wide_range_on_an_unbalanced_feeder_gets_a_proved_bound() {
 }
 
 /// A case in the folder `cases`, whose device 0 falls silent after the first session.
-fn commit_with_a_silent_device(name: &str) -> (Case, Record) {
+fn with_a_silent_device(name: &str) -> (Case, Options) {
     let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sim/cases").join(name);
     let lost = script("who = { devices = [0] }; session = 1; after_s = 200", "'unreachable'");
-    let case = Case::read(&folder).unwrap();
-    let record = committed(&case, &with_script(&lost));
+    (Case::read(&folder).unwrap(), with_script(&lost))
+}
+
+fn commit_with_a_silent_device(name: &str) -> (Case, Record) {
+    let (case, options) = with_a_silent_device(name);
+    let record = committed(&case, &options);
     (case, record)
 }
 
@@ -310,6 +314,22 @@ fn an_optimum_is_found_where_the_room_leaves_no_interior() {
 #[should_panic(expected = "over the optimum")]
 fn known_issue_a_fall_of_voltage_is_credited_with_more_than_its_true_swing() {
     commit_with_a_silent_device("dear-fall");
+}
+
+/// Three limits declare an excess, and none is reached at either end of the range.
+#[test]
+#[should_panic(expected = "limits with their room are exposed")]
+fn known_issue_a_proof_that_is_short_exposes_all_the_limits_that_nearly_bind() {
+    let (case, options) = with_a_silent_device("short-proof");
+    let record = crate::record_of(&case, &options);
+    let told = |device| record.setpoints.iter().find(|row| row.session.0 == 3 && row.device == device);
+    for p in record.assumed.last().unwrap().range.unwrap().p_mw {
+        let all = case.network().devices().iter().map(|(_, device)| told(device.id));
+        let all = Vec::from_iter(all.map(|row| row.map_or(Power { p, q: 0.0 }, |row| row.setpoint.power())));
+        assert!(problem_of(&case, 3).assess(&all).worst_excess <= 1.0, "room is lacking at {p} MW");
+    }
+    let exposed = record.exposed.iter().filter(|row| row.session.0 == 3).count();
+    assert!(exposed <= 1, "{exposed} limits with their room are exposed");
 }
 
 /// The plant can move its voltage by 0.27 pu.
