@@ -321,8 +321,11 @@ These are unbalanced regions in the real layout, each under its three scripts of
 | 2,400 buses, seed 920000: before | 30 of 30 | 0 | 895 | 241 | |
 | as the row above that | 30 | 0 | 914 | 332 | 109 |
 | with twice that allowance | 30 | 0 | 814 | 323 | 99 |
+| 2,000 buses with every link slow, seeds from 930000: before | 59 of 60 | 8 | 5,315 | 1,795 | 868 |
+| as chosen | 59 | 0 | 5,823 | 1,716 | 799 |
 
-Of those further seconds outside, 77 were one line 0.6% over its rating after a site was lost in a session without ranges. The allowance is now doubled for the first 0.05 pu, since doubling it throughout failed 5 of the small cases.
+Both slow runs failed the same session, for [an aged cap](bugs/an-inverter-with-an-aged-cap-failed-every-session.md), and that has since been mended.
+Of the further seconds outside on 2,400 buses, 77 were one line 0.6% over its rating after a site was lost in a session without ranges. The allowance is now doubled for the first 0.05 pu, since doubling it throughout failed 5 of the small cases.
 
 **What failed.** These were changes of one condition or constant, and were not committed.
 - A limit that lacks only the proof's allowance could wait 10 s before it declares that. Of the small cases, 95 then had a mark in place of 120. But regions had up to twice as many exposed limits, and two tests on balanced feeders lost all their room, since a session that is unproved at 10 s stops insisting.
