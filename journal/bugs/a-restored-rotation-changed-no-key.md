@@ -6,7 +6,7 @@ Found by testing the operator's tools on real processes.
 
 **Cause.** The command went by its note of the last step, which had come back with the backup.
 
-**Fix.** Each step also notes a digest of the keys that it leaves. If no link has such keys any more, the rotation begins anew, which is safe from any step.
+**Fix.** Each step also notes a digest of the keys that it leaves. If any link has others by now, the rotation begins anew. At first one link with the noted keys was enough to go on, but a stolen host's bundle can only come from the backup.
 
 **Cost.** One more file beside the bundles during a rotation.
 

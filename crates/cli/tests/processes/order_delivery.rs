@@ -5,6 +5,8 @@ use crate::host::{Host, start_all};
 use crate::inverters::{Inverters, write_case};
 use crate::orders::most_kw;
 use crate::support::{Bench, assert_says, curl, wait_until};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::fs;
 
@@ -335,7 +337,113 @@ fn status_fails_while_a_host_lacks_an_order_that_the_log_lacks_too() {
         (order["number"], order["action"], order["kw"]) = (json!(number), json!("cap_export"), json!(0));
         assert_eq!(post(&hosts[0], json!([order])).0, 200);
         let said = bench.exits("order status bundles --wait-s 1", 1);
-        assert_says(&said, &format!("missing: order {number} at {}", hosts[1].name()));
+        assert_says(&said, &format!("missed or lifted: order {number} at {}", hosts[1].name()));
         bench.succeed(&format!("order lift bundles {number} --wait-s 60"));
     }
+}
+
+#[test]
+fn an_order_that_no_log_has_follows_its_inverter_through_a_renumbering() {
+    for is_restarted in [false, true] {
+        let bench = chain_of(2);
+        let (hosts, inverters) = start(&bench, &[2]);
+        let host = &hosts[0];
+        assert_eq!(post(host, json!([cap_of(1, 0)])).0, 200);
+        wait_until("it complies", || host.get("/v1/orders")["devices"][0]["compliance"] == "complied");
+        host.name_serial(0, "1");
+        host.edit("node.toml", |text| text.replace("device = 0", "device = 7"));
+        for file in ["devices.csv", "forecast.csv"] {
+            bench.edit(&format!("case/{file}"), |text| renumbered(&text, "0", "7"));
+        }
+        fs::remove_file(bench.path("bundles/names.json")).ok();
+        bench.succeed("change case --bundles bundles");
+        if is_restarted {
+            host.restart()
+        } else {
+            host.signal(rustix::process::Signal::HUP)
+        }
+        wait_until("the order has followed it", || {
+            assert_eq!(most_kw(&inverters.look()[0]), 0.0);
+            ordered_devices(host) == [7]
+        });
+    }
+}
+
+/// A table with one device under another number.
+fn renumbered(table: &str, from: &str, to: &str) -> String {
+    let column = table.lines().next().unwrap().split(',').position(|name| name == "device").unwrap();
+    let row = |line: &str| {
+        let cells = line
+            .split(',')
+            .enumerate()
+            .map(|(at, cell)| if (at, cell) == (column, from) { to } else { cell });
+        Vec::from_iter(cells).join(",") + "\n"
+    };
+    table.lines().map(row).collect()
+}
+
+/// Each order is for one device, and one host at a time is down. Only the commands that succeed are judged.
+#[test]
+fn every_order_command_that_succeeds_in_a_random_series_is_true() {
+    let (bench, mut random) = (chain_of(3), StdRng::seed_from_u64(1));
+    let (hosts, inverters) = start(&bench, &[1, 2, 3]);
+    let cap = |device| format!("order cap bundles --kw 0 --device {device} --wait-s 2");
+    let succeeds = |line: &str| bench.output(line).status.success();
+    let (mut capped, mut down, mut successes) = ([false; 3], None::<usize>, 0);
+    bench.succeed("order cap bundles --kw 0 --wait-s 60");
+    bench.succeed("order lift bundles --all --wait-s 60");
+    let mut backup = bench.read("bundles/.published/orders.jsonl");
+    for step in 0..40 {
+        let (own, other) = (random.random_range(..3_usize), random.random_range(..3_usize));
+        let has_succeeded = match random.random_range(0..10) {
+            0 | 1 => std::thread::scope(|scope| {
+                let second = scope.spawn(|| succeeds(&cap(other)));
+                capped[own] |= succeeds(&cap(own));
+                capped[other] |= second.join().unwrap();
+                false
+            }),
+            2 => {
+                let _interrupted = bench.start(&cap(own));
+                std::thread::sleep(std::time::Duration::from_millis(random.random_range(0..60)));
+                false
+            }
+            3 => {
+                capped = [false; 3];
+                let is_lifted = succeeds("order lift bundles --all --wait-s 2");
+                let is_free = |host: &Host| down.is_none() && ordered_devices(host).is_empty();
+                assert!(!is_lifted || hosts.iter().all(is_free), "step {step}: an order is left");
+                is_lifted
+            }
+            4 if down.is_none() => {
+                hosts[own].kill();
+                down = Some(own);
+                false
+            }
+            5 => {
+                backup = bench.read("bundles/.published/orders.jsonl");
+                false
+            }
+            6 => {
+                bench.write("bundles/.published/orders.jsonl", &backup);
+                false
+            }
+            _ => {
+                if let Some(host) = down.take_if(|_| random.random_bool(0.7)) {
+                    hosts[host].start();
+                    hosts[host].wait_until_ready();
+                }
+                let is_well = succeeds("order status bundles --wait-s 2");
+                assert!(!is_well || down.is_none(), "step {step}: a host is down");
+                let is_held =
+                    |device: usize| !capped[device] || ordered_devices(&hosts[device]) == [device as u64];
+                assert!(!is_well || (0..3).all(is_held), "step {step}: an order is lost");
+                is_well
+            }
+        };
+        successes += usize::from(has_succeeded);
+        for (device, seen) in inverters.look().iter().enumerate().filter(|&(device, _)| capped[device]) {
+            assert_eq!(most_kw(seen), 0.0, "step {step}: device {device} is free");
+        }
+    }
+    assert!(successes > 0, "no command has succeeded");
 }

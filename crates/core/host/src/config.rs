@@ -182,6 +182,7 @@ impl<T: Tap> Host<T> {
         self.find_blocks();
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
+        self.follow_renumbered_devices();
         self.share_out_devices(&former_sites, now.instant, out);
         self.share_out_orders(now.instant, out);
         if has_other_buses {

@@ -324,6 +324,13 @@ impl OrderBook {
         pieces
     }
 
+    /// Adds the `successors` of each device that a standing order names.
+    pub fn add_devices(&mut self, successors: impl Fn(&DeviceId) -> Vec<DeviceId>) {
+        for named in self.standing.values_mut().filter_map(|order| order.scope.devices.as_mut()) {
+            named.extend(Vec::from_iter(named.iter().flat_map(&successors)));
+        }
+    }
+
     /// Adds to each subtree all that it feeds, given the `children` of each bus.
     pub fn grow_subtrees(&mut self, children: &BTreeMap<BusId, Vec<BusId>>) {
         self.standing.values_mut().for_each(|order| order.scope.grow(children));

@@ -12,7 +12,6 @@ mod telling;
 pub use keeping::saved_orders;
 pub use taking::{KeptOrder, OrderRefusal, OrderedDevice};
 
-use crate::bus::Bus;
 use crate::order_book::{Demand, OrderBook, Scope, StandingOrder};
 use crate::shard::Guard;
 use crate::{Host, Output, Tap};
@@ -34,6 +33,7 @@ pub(crate) struct Orders {
     occupied: BTreeSet<BusId>,
     deposits: keeping::Deposits,
     /// Until this process has had all its orders from the operator: the devices that a former one may have capped.
+    /// What other hosts return proves nothing, since they may have missed or lost an order too.
     doubted: BTreeSet<DeviceId>,
     /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until then.
     unreadable: BTreeSet<Vec<u8>>,
@@ -48,14 +48,27 @@ pub(crate) struct Orders {
     of_former: BTreeMap<DeviceId, Restraint>,
 }
 
-/// What the orders ask of each of a bus's devices, which of them hand it back, and when one was last delivered.
-pub(crate) struct ToldOrders(Vec<(Option<Restraint>, Vec<u64>, Option<Instant>)>);
+/// What the orders ask of each of a bus's devices, in order.
+pub(crate) struct ToldOrders(Vec<Told>);
+
+struct Told {
+    restraint: Option<Restraint>,
+    /// The numbers of those that hand it back.
+    hand_backs: Vec<u64>,
+    /// When one was last delivered.
+    delivered_at: Option<Instant>,
+    /// Whether some may have gone with a disk.
+    may_lack: bool,
+}
 
 impl ToldOrders {
     pub fn tell(self, supervisor: &mut Supervisor, now: Instant) {
-        for (position, (restraint, hand_backs, delivered_at)) in self.0.into_iter().enumerate() {
+        for (position, Told { restraint, hand_backs, delivered_at, may_lack }) in
+            self.0.into_iter().enumerate()
+        {
             supervisor.restrain(position, restraint, now);
             supervisor.note_hand_backs(position, hand_backs);
+            supervisor.set_may_lack_orders(position, may_lack);
             delivered_at.into_iter().for_each(|at| supervisor.note_order_delivered(position, at));
         }
     }
@@ -108,22 +121,9 @@ impl<T: Tap> Host<T> {
     pub(crate) fn restrain(&mut self, place: usize, now: Instant) {
         self.note_copied(self.buses[place].shard, now);
         let told = self.told_orders(self.buses[place].config.site.equipment());
-        let may_lack = self.may_lack_orders(place);
-        let Bus { supervising: Some(own), config, .. } = &mut self.buses[place] else { return };
-        told.tell(&mut own.supervisor, now);
-        for (position, device) in config.site.devices.iter().enumerate() {
-            own.supervisor
-                .set_may_lack_orders(position, may_lack && self.orders.doubted.contains(&device.id));
+        if let Some(own) = &mut self.buses[place].supervising {
+            told.tell(&mut own.supervisor, now);
         }
-    }
-
-    /// Whether orders for the bus at `place` may have gone with a disk. Those that other hosts keep come back before its first lease.
-    fn may_lack_orders(&self, place: usize) -> bool {
-        let shard = &self.shards[self.buses[place].shard];
-        let component = &shard.components[self.buses[place].component];
-        let has_had_lease = component.lease.is_some() || component.lost_at.is_some();
-        let are_back = has_had_lease && !component.adjacent.is_empty() && self.orders.unreadable.is_empty();
-        !are_back && shard.guard != Guard::Standbys
     }
 
     pub(crate) fn told_orders(&self, equipment: impl Iterator<Item = DeviceId>) -> ToldOrders {
@@ -133,7 +133,12 @@ impl<T: Tap> Host<T> {
                 .filter_map(|number| Some(self.orders.delivered.get(number)?.0))
                 .max()
         };
-        let told = |device| (self.restraint_of(device), self.hand_backs_of(device), delivered_at(device));
+        let told = |device| Told {
+            restraint: self.restraint_of(device),
+            hand_backs: self.hand_backs_of(device),
+            delivered_at: delivered_at(device),
+            may_lack: self.orders.doubted.contains(&device),
+        };
         ToldOrders(equipment.map(told).collect())
     }
 

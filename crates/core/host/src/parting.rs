@@ -34,6 +34,8 @@ pub(crate) struct Partings {
     sites: Vec<FormerSite>,
     /// The buses that are released again until all their devices have answered, since no timer ends a lifted cap.
     insisted_on: BTreeSet<BusId>,
+    /// Those in which a device has been left a cap that no order explains.
+    unexplained: BTreeSet<BusId>,
     /// They all began together.
     releases: BTreeMap<BusId, Release>,
 }
@@ -93,6 +95,15 @@ impl Partings {
         if self.sites.iter().all(|waiting| waiting.site.bus != former.site.bus) {
             self.sites.push(former.clone());
         }
+    }
+
+    /// Once the host has all its orders, such caps can go.
+    pub fn release_unexplained(&mut self, sites: &[FormerSite]) {
+        let buses = std::mem::take(&mut self.unexplained);
+        sites
+            .iter()
+            .filter(|former| buses.contains(&former.site.bus))
+            .for_each(|former| self.release_again(former));
     }
 
     fn repeat_unfinished(&mut self, sites: &[FormerSite], now: Instant) {
@@ -205,6 +216,7 @@ impl<T: Tap> Host<T> {
             self.told_orders(equipment.iter().copied()).tell(supervisor, now);
             let mut outputs = Vec::new();
             let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
+            self.partings.unexplained.extend(supervisor.has_unexplained_cap().then_some(bus));
             let longest_hold = self.settings.devices.unwrap_or_default().longest_hold();
             if supervisor.awaits_client() && now < *began + longest_hold {
                 *until = now + LONGEST_RELEASE;

@@ -252,6 +252,11 @@ impl Supervisor {
         }
     }
 
+    /// Whether it has left a device alone for that reason.
+    pub fn has_unexplained_cap(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::has_unexplained_cap)
+    }
+
     /// The operator has last delivered one of those to this process `at` this time, so it had not been lifted then.
     pub fn note_order_delivered(&mut self, position: usize, at: Instant) {
         if let Some(device) = self.devices.get_mut(position) {

@@ -11,10 +11,11 @@
 
 use super::{bundles_in, fresh_key};
 use anyhow::{Result, bail};
-use feederwide_controller::LinkKeys;
+use feederwide_controller::{Key, LinkKeys};
 use feederwide_grid::transaction::Transaction;
+use feederwide_model::BusId;
 use feederwide_node::{Bundle, Keyring, Keys, Part, files};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -96,32 +97,30 @@ impl Rotation {
                 return Ok(present.try_for_each(|name| transaction.remove(dir, name))?);
             }
         }
-        let digests =
-            BTreeSet::from_iter(self.keys.iter().flat_map(|(_, keys)| of_links(keys)).map(digest_of));
-        Ok(files::write_json(&aside.join(DIGESTS_FILE), &digests, files::PUBLIC)?)
+        let ends = BTreeMap::from_iter(self.keys.iter().flat_map(|(_, keys)| ends_in(keys)));
+        let digests = Vec::from_iter(ends.into_iter().map(|(end, keys)| (end, digest_of(keys))));
+        Ok(files::write_json(&aside.join(DIGESTS_FILE), &digests, files::SECRET)?)
     }
 }
 
-fn of_links(keys: &Keys) -> impl Iterator<Item = &LinkKeys> {
-    keys.links.values().flat_map(BTreeMap::values)
+/// Each end of each link, after its own bus and the other.
+fn ends_in(keys: &Keys) -> impl Iterator<Item = ([BusId; 2], &LinkKeys)> {
+    keys.links.iter().flat_map(|(&own, links)| links.iter().map(move |(&other, keys)| ([own, other], keys)))
 }
 
-fn digest_of(keys: &LinkKeys) -> u64 {
-    let [a, b, c, d, e, f, g, h, ..] =
-        keys.current.derive(&("rotation", keys.also_accepted.map(|key| key.0))).0;
-    u64::from_le_bytes([a, b, c, d, e, f, g, h])
+fn digest_of(keys: &LinkKeys) -> Key {
+    keys.current.derive(&("rotation", keys.also_accepted.map(|key| key.0)))
 }
 
-/// Whether the last step that is noted in `dir` has made these `keys`. The note may come from a backup, and the keys from the
-/// hosts. Some links may have been added since, and an earlier release has noted no digests.
+/// Whether the last step that is noted in `dir` has made these `keys`. The note may come from a backup, and some keys from the
+/// hosts. Links may have been added since, and an earlier release has noted no digests.
 fn is_as_left(dir: &Path, keys: &[Keys]) -> Result<bool> {
-    let path = dir.join(DIGESTS_FILE);
-    let noted: Option<BTreeSet<u64>> = path.exists().then(|| files::read_json(&path)).transpose()?;
-    let is_noted = |keys: &LinkKeys| {
-        noted.as_ref().map_or(keys.also_accepted.is_some(), |noted| noted.contains(&digest_of(keys)))
-    };
-    let mut links = keys.iter().flat_map(of_links).peekable();
-    Ok(links.peek().is_none() || links.any(is_noted))
+    let (path, mut ends) = (dir.join(DIGESTS_FILE), keys.iter().flat_map(ends_in).peekable());
+    if !path.exists() {
+        return Ok(ends.peek().is_none() || ends.any(|(_, keys)| keys.also_accepted.is_some()));
+    }
+    let noted = BTreeMap::from_iter(files::read_json::<Vec<([BusId; 2], Key)>>(&path)?);
+    Ok(ends.all(|(end, keys)| noted.get(&end).is_none_or(|noted| *noted == digest_of(keys))))
 }
 
 impl RotationStep {

@@ -120,11 +120,14 @@ fn ends_that_are_one_step_of_a_rotation_apart_understand_each_other() {
 
 #[test]
 fn a_rotation_begins_anew_if_its_progress_is_from_a_backup_and_its_keys_are_not() {
-    for (steps_before, steps_since) in [(1, 1), (1, 2), (1, 3), (2, 1), (2, 2), (2, 3)] {
+    for case in 0..12 {
+        let (steps_before, steps_since, is_one_old) = (1 + case % 2, 1 + case / 2 % 3, case >= 6);
         let dir = tempfile::tempdir().unwrap();
         let bundles = provision(dir.path());
         (0..steps_before).for_each(|_| _ = rotate(dir.path()).unwrap());
         let files = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+        let of_one = ["keys.json", "host-keys.json"].map(|name| bundles[0].dir.join(name));
+        let files = files.chain(of_one.into_iter().filter(|_| is_one_old));
         let backup = Vec::from_iter(files.filter_map(|path| Some((fs::read(&path).ok()?, path))));
         (0..steps_since).for_each(|_| _ = rotate(dir.path()).unwrap());
         backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());

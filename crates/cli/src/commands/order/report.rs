@@ -81,7 +81,7 @@ fn explain(finding: Finding, names: &[&str]) -> (&'static str, String) {
             ("ended, but still in force: _", format!("order {number} at {}", names[host]))
         }
         Finding::Lacking(host, number) => (
-            "given from elsewhere, and missing: _. Give it anew, and then lift that one",
+            "given from elsewhere, and missed or lifted: _. If it is to stand, give it anew. Then lift that one",
             format!("order {number} at {}", names[host]),
         ),
         Finding::Missed(device) => (

@@ -83,20 +83,49 @@ impl<T: Tap> Host<T> {
         self.buses.iter().map(|bus| (bus.config.home, &bus.config.site)).chain(former)
     }
 
-    /// After the first reload of a process.
-    pub(crate) fn recall_deposits(&mut self) {
-        // A record of another make is not used, but it shows that the disk has outlasted a change of the case.
+    /// Those that have no record, or one of their present make. Any other shows that the disk has outlasted a change of the case.
+    fn devices_as_recorded(&self) -> BTreeSet<DeviceId> {
         let is_as_recorded =
             |it: &&Device| self.devices.get(&it.id).is_none_or(|record| record.is_of(it, None));
-        let devices = self.buses.iter().flat_map(|bus| &bus.config.site.devices);
-        self.orders.doubted = devices.filter(is_as_recorded).map(|device| device.id).collect();
+        self.sites_by_home()
+            .flat_map(|(_, site)| &site.devices)
+            .filter(is_as_recorded)
+            .map(|it| it.id)
+            .collect()
+    }
+
+    /// After the first reload of a process.
+    pub(crate) fn recall_deposits(&mut self) {
+        self.orders.doubted = self.devices_as_recorded();
         for (&host, pieces) in &self.orders.deposits {
             self.failover.recall_deposit(host, pieces.clone());
         }
     }
 
+    /// At a start or a reload, while it has the records under the former numbers. An order gains the new number of each device
+    /// that it names. It keeps the former, since a book only grows.
+    pub(crate) fn follow_renumbered_devices(&mut self) {
+        let named =
+            self.buses.iter().flat_map(|bus| &bus.config.serials).filter(|(_, serial)| !serial.is_empty());
+        let named = BTreeMap::from_iter(named.map(|(&id, serial)| (id, serial)));
+        let serial_of = |id: &DeviceId| self.devices.get(id)?.serial.as_ref();
+        let mut arrived = BTreeMap::<_, Vec<_>>::new();
+        for (&id, &serial) in named.iter().filter(|&(id, &serial)| serial_of(id) != Some(serial)) {
+            arrived.entry(serial).or_default().push(id);
+        }
+        let present = BTreeSet::from_iter(self.sites_by_home().flat_map(|(_, site)| site.equipment()));
+        let successors = |id: &DeviceId| {
+            let has_left =
+                |serial: &&String| named.get(id).map_or(!present.contains(id), |now| now != serial);
+            let serial = serial_of(id).filter(has_left);
+            serial.and_then(|serial| arrived.get(serial)).cloned().unwrap_or_default()
+        };
+        self.orders.books.values_mut().for_each(|book| book.add_devices(successors));
+    }
+
     /// After a start or a reload. A shard that is new here gets the orders that the host has had from the operator.
     pub(crate) fn share_out_orders(&mut self, now: Instant, out: &mut Vec<Output>) {
+        self.orders.doubted = &self.orders.doubted & &self.devices_as_recorded();
         let mut keepers = BTreeMap::new();
         self.sites_by_home().for_each(|(home, site)| _ = keepers.entry(home).or_insert(site.bus));
         if keepers.is_empty() {

@@ -89,6 +89,8 @@ impl<T: Tap> Host<T> {
     pub fn on_all_orders_given(&mut self) {
         if !std::mem::take(&mut self.orders.doubted).is_empty() {
             (0..self.buses.len()).for_each(|place| self.tell_supervisor(place, |_| {}));
+            self.partings.release_unexplained(&self.cappings.former_sites);
+            self.review_due = Instant::default();
         }
         if !std::mem::take(&mut self.orders.unreadable).is_empty() {
             self.deposit();

@@ -16,15 +16,19 @@ impl DeviceVisits {
     pub fn set_may_lack_orders(&mut self, may_lack: bool) {
         let has_learnt = std::mem::replace(&mut self.may_lack_orders, may_lack) && !may_lack;
         // A forecast may follow at once.
-        if let Stage::Retrying { at } = &mut self.stage
-            && has_learnt
-            && self.reporter.status.problem.as_deref() == Some(UNEXPLAINED)
+        if has_learnt
+            && self.has_unexplained_cap()
+            && let Stage::Retrying { at } = &mut self.stage
         {
             *at = self.polled_at;
         }
     }
 
-    /// Whether that is so. The first reading that shows otherwise settles it.
+    pub fn has_unexplained_cap(&self) -> bool {
+        self.reporter.status.problem.as_deref() == Some(UNEXPLAINED)
+    }
+
+    /// Whether a `reading` shows one. The first reading that shows otherwise settles it.
     pub(super) fn keeps_unexplained_cap(&mut self, reading: &Reading) -> bool {
         let record = &mut self.reporter.record;
         let is_on_record =

@@ -234,6 +234,43 @@ fn a_host_that_cannot_get_its_orders_back_loosens_no_cap_until_it_is_told() {
 }
 
 #[test]
+fn a_host_that_is_alone_and_loses_its_disk_leaves_a_switched_out_section_its_cap_until_it_is_told() {
+    let mut fleet = keeping_caps(true, &[0; 5]);
+    fleet.reload(0, switched_out(&fleet, 0, 2, false));
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(20);
+    fleet.kill(0);
+    fleet.wipe(0);
+    fleet.start(0);
+    for second in 0..90 {
+        fleet.run_for(1);
+        assert!(is_capped(&mut fleet), "after {second} s");
+    }
+    fleet.rig.give_all_orders(0);
+    fleet.run_for(20);
+    assert!(!is_capped(&mut fleet));
+}
+
+#[test]
+fn a_cap_outlasts_the_loss_of_every_disk() {
+    for has_standbys in [false, true] {
+        let mut fleet =
+            Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], has_standbys, Duration::from_millis(5));
+        fleet.run_session(1);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        (0..5).for_each(|machine| fleet.kill(machine));
+        (0..5).for_each(|machine| fleet.wipe(machine));
+        (0..5).for_each(|machine| fleet.start(machine));
+        for second in 0..200 {
+            (second == 120).then(|| fleet.publish(2, fleet.wall()));
+            fleet.run_for(1);
+            assert!(is_capped(&mut fleet), "after {second} s, with standbys: {has_standbys}");
+        }
+    }
+}
+
+#[test]
 fn a_host_that_is_alone_takes_out_a_cap_that_has_expired_while_it_was_down() {
     for is_solar in [false, true] {
         let mut fleet = keeping_caps(is_solar, &[0; 5]);
