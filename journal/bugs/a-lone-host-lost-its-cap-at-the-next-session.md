@@ -14,7 +14,7 @@ So did a host that could not open its deposit, and its neighbours then dropped t
 
 **Failed attempt.** 70efc7f7 ran the courier before the forecast was issued. One silent host then held up every forecast by 2 s, a host that started meanwhile could get the forecast first, and the cap was gone long before either.
 
-**A wrong guess.** At first a host had no doubt once its neighbours had granted its lease, and none with standbys. A neighbour that had lost its disk too, had been down for the order, or ran 0.3.0, returned nothing, and the cap was lifted.
+**A wrong guess.** At first a host had no doubt once its neighbours had granted its lease, and none with standbys. A neighbour that had lost its disk too, had been down for the order, or ran 0.3.0, returned nothing, and the cap was lifted. With standbys, the doubt now ends for a device that the book has any entry for: a standby without the lease caps it, and leaves no record.
 
 **Set aside, and not built.** Making an order of the cap that is found: a raised `fallback_kw` looks the same, and nothing could match it with the true order. Giving such a host no lease: it would fail its tree's sessions, and a first start looks the same.
 

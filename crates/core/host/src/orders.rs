@@ -248,6 +248,7 @@ impl<T: Tap> Host<T> {
     fn put_book_in_force(&mut self, home: HostId, book: OrderBook, now: Instant, out: &mut Vec<Output>) {
         self.list_devices();
         self.orders.books.insert(home, book);
+        self.trust_standbys();
         self.save_book(home, now, out);
         self.tell_book(home, now);
         self.cappings.note_orders();

@@ -94,9 +94,23 @@ impl<T: Tap> Host<T> {
             .collect()
     }
 
+    /// A standby without the lease caps a device and keeps no record of that, so there the book must explain a cap.
+    pub(super) fn trust_standbys(&mut self) {
+        if self.failover.has_standbys() {
+            let mut doubted = std::mem::take(&mut self.orders.doubted);
+            doubted.retain(|&id| {
+                self.orders.of(id).is_none_or(|(book, bus, device)| {
+                    !book.entries().any(|(_, it)| it.scope.covers(bus, device))
+                })
+            });
+            self.orders.doubted = doubted;
+        }
+    }
+
     /// After the first reload of a process.
     pub(crate) fn recall_deposits(&mut self) {
         self.orders.doubted = self.devices_as_recorded();
+        self.trust_standbys();
         for (&host, pieces) in &self.orders.deposits {
             self.failover.recall_deposit(host, pieces.clone());
         }
