@@ -176,7 +176,9 @@ fn a_change_survives_every_fault() {
 fn each_step_of_a_rotation_survives_every_fault() {
     let bench = small_bench();
     bench.succeed(PROVISION);
-    let before = files(&bench);
+    let mut before = files(&bench);
+    // No link uses that key, and it must outlast a rotation.
+    before.retain(|name, _| !name.ends_with("deposit-keys.json"));
     (0..3).for_each(|_| survives_every_fault(&bench, "rotate-keys bundles"));
     assert!(keys(&before).len() > 8 && keys(&before).is_disjoint(&keys(&files(&bench))));
 }
