@@ -18,7 +18,7 @@ So did a host that could not open its deposit, and its neighbours then dropped t
 
 **Set aside, and not built.** Making an order of the cap that is found: a raised `fallback_kw` looks the same, and nothing could match it with the true order. Giving such a host no lease: it would fail its tree's sessions, and a first start looks the same.
 
-**Still open.** A device without revert values keeps no trace of the order, and neither does a hand-back. With forecasts from a client of one's own, nothing on the network then knows of it.
+**Still open.** A device without revert values keeps no trace of the order, and neither does a hand-back. With forecasts from a client of one's own, nothing on the network then knows of it. A courier also ends the doubt about a cap that its own log lacks.
 
 **Cost.** Once there has been an order, one more request to each host with each forecast. If `fallback_kw` is raised while a host loses its disk, the device is left out until `order status`.
 

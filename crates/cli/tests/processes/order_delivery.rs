@@ -323,7 +323,8 @@ fn a_host_without_any_neighbour_keeps_a_cap_that_it_finds_and_gets_its_orders_wi
     assert_eq!(ordered_devices(&hosts[0]), [1]);
     wait_until("the session is applied", || {
         assert_eq!(most_kw(&inverters.look()[1]), 0.0);
-        hosts[0].status()["devices"]["following"] == 2
+        // A session does not wait for a device that has had a problem, so that one may be left out.
+        hosts[0].get("/v1/buses/2")["applied"]["session"] == 1
     });
     bench.succeed("order status bundles");
 }
