@@ -41,9 +41,11 @@ fn known_issue_a_change_that_asks_no_host_renumbers_a_device_under_an_order() {
     bench.output("change case --bundles bundles");
     host.start();
     wait_until("the order is carried out", || {
-        let mut devices = [1, 2].into_iter().map(|bus| host.bus(bus)["devices"][0].take());
-        devices.any(|device| device["order"].is_object() && device["held_kw"] == 0.0)
+        let report = host.get("/v1/orders");
+        let devices = report["devices"].as_array().unwrap();
+        !devices.is_empty() && devices.iter().all(|device| device["compliance"] == "complied")
     });
+    assert!(is_capped(0), "its own inverter is free");
     assert!(!is_capped(1), "the cap has gone to the other inverter");
 }
 
