@@ -6,6 +6,7 @@ mod broker;
 mod cases;
 mod delivering;
 mod devices;
+mod failing_seeds;
 mod failover;
 mod fencing;
 mod flows;
