@@ -39,8 +39,9 @@ def holds(change, power, may_shed):
     if change["q"] is None or not change["curve"]:
         return change["q"] is None or not power["slope"]
     (voltages, qs), most = np.array(change["curve"]), max(power["most_q"], abs(power["q"]))
+    injected = power.get("most_injected_q")
     band = power["v_pu"] + np.array([-1, 1]) * (0.004 + np.array(power.get("widening_pu", 0)))
-    wanted = np.clip(power["q"] - power["slope"] * (voltages - np.clip(voltages, *band)), -most, most)
+    wanted = np.clip(power["q"] - power["slope"] * (voltages - np.clip(voltages, *band)), -most, most if injected is None else injected)
     return np.allclose(qs, wanted, rtol=0, atol=2e-4 * most) and (not power["slope"] or np.allclose(voltages[1:3], band, rtol=1e-9, atol=0))
 
 

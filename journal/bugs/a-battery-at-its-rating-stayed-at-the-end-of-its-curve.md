@@ -6,6 +6,6 @@
 
 **Fix.** A curve ends where it would take real power's place. An inverter in the upper half of its voltages keeps all of it, since giving up power is what helps there.
 
-**Cost.** A device near its rating answers the weather with less reactive power. Such an inverter could still be held at the injecting end of its curve, if the resistance is over four times the reactance. No seed has shown that.
+**Cost.** A device near its rating answers the weather with less reactive power. Such an inverter [could still be held](an-inverter-at-its-rating-stayed-at-the-end-of-its-curve.md) at the injecting end of its curve.
 
 **Test.** `a_battery_at_its_rating_does_not_stay_at_the_end_of_its_curve`.

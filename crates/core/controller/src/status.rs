@@ -265,6 +265,9 @@ pub struct DeviceSetpoint {
     /// The most reactive power on that curve, either way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub most_q_kvar: Option<f64>,
+    /// The most that it injects there, if that is less.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub most_injected_kvar: Option<f64>,
     /// By how much that curve's dead band is wider than usual, below and above, if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub widening_pu: Option<[f64; 2]>,
@@ -272,7 +275,7 @@ pub struct DeviceSetpoint {
 
 impl DeviceSetpoint {
     pub(crate) fn of(device: DeviceId, setpoint: Setpoint) -> Self {
-        let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu } = setpoint;
+        let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu, most_injected_q } = setpoint;
         Self {
             device,
             p_kw: p * KW_PER_MW,
@@ -281,6 +284,7 @@ impl DeviceSetpoint {
             v_pu: (slope != 0.0).then_some(v_pu),
             slope_kvar_per_pu: (slope != 0.0).then_some(slope * KW_PER_MW),
             most_q_kvar: (slope != 0.0).then_some(most_q * KW_PER_MW),
+            most_injected_kvar: most_injected_q.map(|most| most * KW_PER_MW),
             widening_pu: (widening_pu != [0.0; 2]).then_some(widening_pu),
         }
     }

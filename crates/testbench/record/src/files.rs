@@ -31,7 +31,7 @@ const EVENTS: Format<9> = (
     "events.csv",
     ["time_s", "bus", "session", "candidate", "event", "vote", "gap_share", "reason", "unproved"],
 );
-const SETPOINTS: Format<11> = (
+const SETPOINTS: Format<12> = (
     "setpoints.csv",
     [
         "time_s",
@@ -45,6 +45,7 @@ const SETPOINTS: Format<11> = (
         "most_q_kvar",
         "widening_low_pu",
         "widening_high_pu",
+        "most_injected_kvar",
     ],
 );
 const ASSUMED: Format<12> = (
@@ -126,16 +127,18 @@ impl Sink for Files {
                 )
             }
             Row::Setpoint(SetpointRow { time_s, session, device, setpoint }) => {
-                let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu: [low, high] } = setpoint;
+                let Setpoint { p, q, cap, v_pu, slope, most_q, widening_pu: [low, high], most_injected_q } =
+                    setpoint;
                 let (time, cap) = (OrEmpty(time_s.map(Seconds)), OrEmpty(cap.map(Kilo)));
                 write!(self.setpoints, "{time},{session},{device},{},{}", Kilo(p), Kilo(q))?;
                 if self.has_curves {
                     write!(self.setpoints, ",{cap},{v_pu},{},{},{low},{high}", Kilo(slope), Kilo(most_q))?;
+                    write!(self.setpoints, ",{}", OrEmpty(most_injected_q.map(Kilo)))?;
                 }
                 writeln!(self.setpoints)
             }
             Row::Fallback(FallbackRow { time_s, device }) => {
-                let curve = if self.has_curves { ",,,,,," } else { "" };
+                let curve = if self.has_curves { ",,,,,,," } else { "" };
                 writeln!(self.setpoints, "{},,{device},,{curve}", Seconds(time_s))
             }
             Row::Assumed(AssumedRow { session, bus, device, fallback_mw, range }) => {
@@ -349,7 +352,7 @@ fn event(cells: [Cell; 9]) -> Result<Option<Row>, InputError> {
 }
 
 fn setpoint(
-    [time, session, device, p, q, cap, v, slope, most_q, low, high]: [Cell; 11],
+    [time, session, device, p, q, cap, v, slope, most_q, low, high, most_injected]: [Cell; 12],
 ) -> Result<Row, InputError> {
     let device = DeviceId(device.integer()?);
     if [session, p, q].iter().all(|cell| cell.is_empty()) {
@@ -365,6 +368,7 @@ fn setpoint(
         most_q: most_q.optional(Cell::number)?.unwrap_or(0.0) / KW_PER_MW,
         widening_pu: [low.optional(Cell::non_negative)?, high.optional(Cell::non_negative)?]
             .map(Option::unwrap_or_default),
+        most_injected_q: most_injected.optional(Cell::non_negative)?.map(|kvar| kvar / KW_PER_MW),
     };
     Ok(Row::Setpoint(SetpointRow { time_s, session, device, setpoint }))
 }

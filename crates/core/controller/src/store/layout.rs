@@ -129,7 +129,7 @@ tagged! {
 
     struct Power { 0 p, 1 q };
 
-    struct Setpoint { 0 p, 1 q, 2 cap, 3 v_pu, 4 slope, 5 most_q, 6 widening_pu };
+    struct Setpoint { 0 p, 1 q, 2 cap, 3 v_pu, 4 slope, 5 most_q, 6 widening_pu, 7 most_injected_q };
 
     struct Capability { 0 p_min, 1 p_max, 2 q_min, 3 q_max, 4 s_max };
 

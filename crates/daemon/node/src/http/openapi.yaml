@@ -571,6 +571,7 @@ components:
         v_pu: { type: number, description: "Its volt-var curve, if it has one, gives q_kvar within 0.004 pu of this voltage." }
         slope_kvar_per_pu: { type: number, description: By how much that curve falls for each unit that the voltage rises beyond that. }
         most_q_kvar: { type: number, description: "The most reactive power on that curve, either way." }
+        most_injected_kvar: { type: number, description: "The most that it injects there, if that is less." }
         widening_pu: { type: array, items: { type: number }, description: "By how much that curve's dead band is wider than usual, below and above, if it is." }
     Device:
       type: object

@@ -1,5 +1,6 @@
 //! Volt-var curves through the proved point, and inverters without a cap.
 
+use crate::obedience::{assert_limits_hold, case_of};
 use crate::seeds::mixed_scenario;
 use crate::{breaches, clean_sweep, endings, problem_of, record_of, sunny};
 use feederwide_grid::{BusSpec, Case};
@@ -82,4 +83,24 @@ fn a_short_sweep_finds_nothing() {
         (if seed % 4 == 0 { case.unbalanced(seed) } else { case }, options)
     });
     assert!(totals.applied > 300 && totals.failed > 10 && totals.takeovers > 0, "{totals:?}");
+}
+
+/// The lines' resistance is 10 and 20 times their reactance, and the changeover lowers the voltages.
+#[test]
+fn an_inverter_at_its_rating_does_not_stay_at_the_injecting_end_of_its_curve() {
+    let rows =
+        ["1,,107,4,,", "2,,84,1,,", "1,0,60,,0,60", "2,1,0,,-300,300", "2,2,300,,0,300", "1,3,-291,,-291,0"];
+    let rows = String::from_iter((1..=2).flat_map(|session| rows.map(|row| format!("\n{session},{row}"))));
+    let case = case_of([
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
+         0,,,,,1,1\n1,0,0.6895,0.0689,0.0863,0.95,1.05\n2,1,0.5282,0.0264,,0.95,1.05",
+        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,control
+         0,1,solar,60,,-15,10,200,curve\n1,2,battery,300,,95,10,20,curve
+         2,2,solar,300,,-15,10,20,curve\n3,1,flex,300,0,200,10,20,fixed",
+        "session,energy_price,loss_price\n1,80,50\n2,80,50",
+        &format!("session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw{rows}"),
+    ]);
+    assert_limits_hold(&case, &Options::default());
+    let [injecting, .., absorbing] = setpoints_of(&case, Session(2))[3].curve().0.map(|corner| corner.q);
+    assert!(injecting < 0.05 && absorbing < -0.13, "it gives {injecting} to {absorbing} Mvar");
 }
