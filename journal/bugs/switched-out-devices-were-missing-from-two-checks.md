@@ -6,4 +6,6 @@
 
 **Fix.** A summary counts the defiant devices that its notes do not name. A node's report on orders says which devices are capped, and `change` reads that too.
 
-**Test.** `order_delivery::a_switched_out_device_that_has_not_complied_is_counted`.
+**The same mistake once more.** With the host silent, the log's cap for the whole fleet was held against the roster, which also lacks such devices. It is now held against the former bundles.
+
+**Test.** `order_delivery::a_switched_out_device_of_a_silent_host_is_not_removed_under_a_cap_for_the_fleet`, and `order_delivery::a_switched_out_device_that_has_not_complied_is_counted`.

@@ -3,11 +3,11 @@
 use crate::fleet_access::MEMORY_DIR;
 use anyhow::{Result, bail};
 use feederwide_client::{Client, ask_all};
-use feederwide_model::DeviceId;
+use feederwide_model::{BusId, Device, DeviceId};
 use feederwide_node::orders::{Action, Order};
 use feederwide_provision::Renumbered;
+use feederwide_publish::now_unix_s;
 use feederwide_publish::orders::Book;
-use feederwide_publish::{Fleet, now_unix_s};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -38,7 +38,7 @@ pub fn check_renumbering(renumbered: &Renumbered, bundles: &Path, hosts: Vec<Cli
 }
 
 /// Nothing could lift the cap of a `removed` inverter, or keep up that of any other device.
-pub fn check_removal(removed: &BTreeSet<DeviceId>, bundles: &Path, hosts: Vec<Client>) -> Result<()> {
+pub fn check_removal(removed: &[(BusId, &Device)], bundles: &Path, hosts: Vec<Client>) -> Result<()> {
     // Only these have the devices that are switched out.
     let reports = ask_all(hosts.clone(), |host: Client| async move { host.orders().await })?;
     let buses = ask_all(hosts, Client::snapshot)?.into_iter().flatten().flat_map(|snapshot| snapshot.buses);
@@ -48,14 +48,13 @@ pub fn check_removal(removed: &BTreeSet<DeviceId>, bundles: &Path, hosts: Vec<Cl
     let mut capped = BTreeSet::from_iter(shown.map(|status| status.device));
     let reported = reports.into_iter().flatten().flat_map(|report| report.devices);
     capped.extend(reported.filter(|it| it.is_capped).map(|it| it.device));
-    let fleet = Fleet::read(bundles)?;
     for cap in logged_beside(bundles)?.filter(|order| order.action != Action::HandBack) {
-        let covered = fleet
-            .placed_devices()
-            .filter(|&(bus, device)| cap.names(bus, device) && cap.bears_on(fleet.kind_of(device)));
-        capped.extend(covered.map(|(_, device)| device).chain(cap.devices.iter().flatten().copied()));
+        let covered =
+            removed.iter().filter(|(bus, device)| cap.names(*bus, device.id) && cap.bears_on(device.kind));
+        capped.extend(covered.map(|(_, device)| device.id).chain(cap.devices.iter().flatten().copied()));
     }
-    let list = Vec::from_iter(capped.intersection(removed).map(DeviceId::to_string)).join(",");
+    capped.retain(|id| removed.iter().any(|(_, device)| device.id == *id));
+    let list = Vec::from_iter(capped.iter().map(DeviceId::to_string)).join(",");
     if !list.is_empty() {
         bail!(
             "an order caps device {list}, and once it is removed no host can keep that cap up or end it. Lift the order \

@@ -209,6 +209,16 @@ fn a_new_fleet_has_the_orders_that_the_former_took_until_it_stopped() {
 }
 
 #[test]
+fn a_switched_out_device_of_a_silent_host_is_not_removed_under_a_cap_for_the_fleet() {
+    let bench = chain_of(2);
+    bench.write("case/switches.csv", &format!("{SWITCHES}1,1,2,true,0,0,\n"));
+    bench.provision(1, "--links lan");
+    bench.succeed("change case --bundles bundles --open 1");
+    bench.exits("order cap bundles --kw 0 --wait-s 1", 1);
+    bench.refuses("change case --bundles bundles --remove-device 1", "an order caps device 1");
+}
+
+#[test]
 fn a_device_under_an_order_is_neither_renumbered_nor_removed() {
     let bench = chain_of(2);
     bench.write("register.csv", &register(["A", "B"]));

@@ -156,6 +156,8 @@ fn a_cap_waits_for_a_measurement_of_a_device_that_has_a_meter() {
         (obeys, 10, Complied),
         (silent, 10, Unmeasured),
         (ignores, 10, Exceeding),
+        (silent, 1810, Exceeding),
+        (obeys, 10, Complied),
         (silent, 1810, Unmeasured),
     ] {
         bench.response = response;

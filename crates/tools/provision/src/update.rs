@@ -199,6 +199,13 @@ impl<'a> Update<'a> {
         BTreeMap::from_iter(removed.map(|device| (device.id, device))).into_values().collect()
     }
 
+    /// The same, each with the bus at which it was, be that switched out.
+    pub fn removed_at_buses(&self) -> Vec<(BusId, &Device)> {
+        let removed = BTreeSet::from_iter(self.removed_devices().iter().map(|device| device.id));
+        let known = self.former_sites().flat_map(|site| site.devices.iter().map(|device| (site.bus, device)));
+        known.filter(|(_, device)| removed.contains(&device.id)).collect()
+    }
+
     /// The devices without a revert timer that this takes out, or takes to have one, and that nobody has said are released.
     pub fn devices_to_hand_back(&self) -> &BTreeSet<DeviceId> {
         &self.to_hand_back

@@ -17,7 +17,7 @@ use feederwide_provision::{
 };
 use feederwided::access::Access;
 use report::{remarks_on_hosts, report, warnings_of_groups};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -239,8 +239,8 @@ impl Args {
         if renumbered != Renumbered::default() {
             check_renumbering(&renumbered, dir, hosts()?)?;
         }
-        let mut removed = BTreeSet::from_iter(update.removed_devices().iter().map(|device| device.id));
-        removed.retain(|device| !self.released.contains(&device.0));
+        let mut removed = update.removed_at_buses();
+        removed.retain(|(_, device)| !self.released.contains(&device.id.0));
         if removed.is_empty() { Ok(()) } else { check_removal(&removed, dir, hosts()?) }
     }
 

@@ -338,7 +338,7 @@ impl DeviceVisits {
             _ if self.restrained.wanted == Some(Restraint::BEFORE_HAND_BACK) => Compliance::Pending,
             (Some(cap), Some(kw)) if cap.is_met_by(&self.device, kw) => Compliance::Complied,
             (_, Some(_)) => Compliance::Exceeding,
-            (_, None) => match self.restrained.was_within.filter(|_| record.has_meter) {
+            (_, None) => match self.restrained.was_within {
                 None if record.has_meter => Compliance::Pending,
                 Some(false) => Compliance::Exceeding,
                 None | Some(true) => Compliance::Unmeasured,

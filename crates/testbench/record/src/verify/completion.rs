@@ -51,7 +51,9 @@ impl<'a> Completion<'a> {
         let hands_back = |bus: usize| {
             let (tree, network) = (self.history.tree, self.history.case.network());
             network.devices_at(tree.buses.start + bus).any(|device| {
-                super::orders::hand_back(self.history, faults, device - tree.devices.start, span_s.clone())
+                let device = device - tree.devices.start;
+                !self.history.sessions[&self.session].left_out.contains(&device)
+                    && super::orders::hand_back(self.history, faults, device, span_s.clone())
             })
         };
         let mut late = (0..self.done_s.len()).filter(|&bus| self.done_s[bus] > Some(self.due_s)).peekable();

@@ -20,7 +20,10 @@ pub fn check(history: &History, order: &OrderedCap, faults: &Faults) -> Option<B
         let is_brief = span_s.end - span_s.start <= NOTICED_WITHIN_S;
         let least =
             if is_brief || order.needs_lease_for.contains(id) { Harm::Traffic } else { Harm::Absence };
-        let of_device = faults.allowances.orders().filter(|other| other.devices.contains(id));
+        let of_device = faults
+            .allowances
+            .orders()
+            .filter(|other| other.devices.contains(id) && other.given_s <= span_s.end);
         let waits_for_lease = least == Harm::Traffic && (order.hands_back || of_device.count() > 1);
         let may_lack = |at_s: f64| {
             faults.hide(bus, *id, at_s - (order.due_s - order.given_s)..at_s)
@@ -29,7 +32,10 @@ pub fn check(history: &History, order: &OrderedCap, faults: &Faults) -> Option<B
         };
         let keeps_it = order.kept_by.contains(id) && !seconds(order.due_s..span_s.start).all(may_lack);
         let is_explained = |&at_s: &f64| match keeps_it {
-            true => seconds(order.due_s..at_s).any(|at_s| faults.harm_drivers(bus, Harm::Memory, at_s)),
+            true => {
+                may_lack(at_s)
+                    && seconds(order.due_s..at_s).any(|at_s| faults.harm_drivers(bus, Harm::Memory, at_s))
+            }
             false => may_lack(at_s),
         };
         let at_s = seconds(span_s.clone()).find(|at_s| !is_explained(at_s))?;

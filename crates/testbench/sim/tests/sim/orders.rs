@@ -110,4 +110,5 @@ fn a_fault_excuses_only_the_lapses_that_it_can_have_caused() {
     assert_eq!(excused("'kill'"), [true, true, false]);
     assert_eq!(excused("'unreachable'"), [true, true, false]);
     assert_eq!(excused("'kill', disk = 'empty'"), [true; 3]);
+    assert!(!is_excused("'kill', disk = 'empty'", 500.0..505.0, true));
 }
