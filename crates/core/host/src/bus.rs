@@ -158,6 +158,10 @@ impl Bus {
                     supervisor.set_moved(position, self.config.earlier_timing);
                 }
             }
+            // A host that is started into a move has had no reload to tell it of that.
+            let known = commit_revision(site.bus, commit).map(|newest| newest.max(revision));
+            self.must_let_lapse |= !self.running.as_ref().is_some_and(|running| running.is_caught_up)
+                && known.is_some_and(|known| self.config.moved_in.values().any(|&it| it > known));
             self.supervising = Some(Supervising { supervisor, epoch });
         }
     }

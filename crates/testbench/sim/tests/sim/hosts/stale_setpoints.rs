@@ -36,8 +36,7 @@ fn a_host_that_is_reloaded_into_a_move_and_cannot_catch_up_lets_the_setpoint_lap
 }
 
 #[test]
-#[should_panic(expected = "it keeps its former host's setpoint")]
-fn known_issue_a_host_that_is_restarted_into_a_move_and_cannot_catch_up_renews_the_setpoint() {
+fn a_host_that_is_restarted_into_a_move_and_cannot_catch_up_lets_the_setpoint_lapse() {
     move_to_a_bus_that_cannot_catch_up(true);
 }
 
