@@ -77,7 +77,7 @@ We had counted commits, and not their marks. No test of ours noticed.
 ### A moved device that its new bus kept up
 In seed 57208472 with `--curves --meters`, a load moved in a changeover to a bus that could not catch up. That bus renewed the setpoint that it found, while the former bus only waited out the timer. So a neighbour of the former applied the next session beside it.
 We found the renewing host by elimination. A reload that brings a moved device now ends the bus's renewals until it has caught up, as one that brings a new line does. That seed passes, and 1,500 from 671000000 still do.
-A host that is restarted into the change still renews what it finds.
+So does [a start into the change](bugs/a-start-into-a-move-renewed-the-former-setpoint.md), unless the disk is empty.
 
 ## Still open
 Each kind has a test that is expected to fail.
@@ -165,3 +165,13 @@ Sweeps still draw no drain, replaced device, offer or published limit that drift
 
 With the narrower check of ranges, about one seed in 350 fails with `--caps`, such as 3600000029, 3600000309, 3500000316 and 3500000675. Each has a restart or a stopped clock beside a silent device that may still hold a setpoint, and the range is then its whole rating.
 A bus cannot tell an intact disk from an old one by itself, so part of that may be beyond any design. We have not shown which part, so these seeds are listed and not excused.
+
+## An overstated mark, traced
+In seed 57006727, bus 21 votes with narrow ranges, and is reloaded twice within half a second. It then gives both of its silent inverters wide ranges, and casts no new vote. Its former vote stands, and one that no range moves goes with any other.
+Its parent votes on the wide ranges, and declares 0.07 pu. So the commit has that mark, but not the ranges behind it.
+
+The guess was that a reload forgets the device. A build that kept the records of removed devices failed in the same way, as did 671002782, 2321000057 and 57202026.
+A restarted bus could take its vote back once its ranges have grown. That was not built: here it would probably lose a session that is safe.
+
+## Seeds that pass untraced
+These failed on an earlier build and pass now: 1300100366, 1300900070, 1300900091, 2100000086, 2100003359, 2300000139, 2310020069 and 2340000189. We did not find which change did that, so it may only have moved their timing.
