@@ -387,6 +387,18 @@ fn a_curve_that_cannot_be_dropped_holds_its_neighbour_on_a_bridge_until_its_time
 }
 
 #[test]
+fn a_node_that_is_stopped_in_a_changeover_gives_a_battery_its_ramp_back() {
+    let rig = Rig::new(&[("curved solar", "705"), ("battery", "705")], 30);
+    let own = rig.run_session(1)[1].ramp;
+    assert_eq!(own, Some(10));
+    rig.inverters.set_mood(0, "deaf");
+    rig.host.give(2);
+    wait_until("the ramp is borrowed", || rig.inverters.look()[1].ramp == Some(1));
+    rig.host.signal(rustix::process::Signal::TERM);
+    wait_until("it is given back", || rig.inverters.look()[1].ramp == own);
+}
+
+#[test]
 fn a_device_that_cannot_be_reached_holds_its_neighbour_until_its_timer_is_out() {
     Rig::pair(8).0.change_over_despite("gone", "cannot connect").rejoin();
 }

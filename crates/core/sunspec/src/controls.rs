@@ -156,8 +156,10 @@ impl Controls {
             (is_whole, lacks_cap) = (false, true);
             keeps_other_curve |= self.volt_var.is_none();
         }
+        let mut is_ramp_lent = false;
         if let Some(ramp) = self.spares.ramp {
-            lacks_cap |= ramp.is_owed(device).await?;
+            is_ramp_lent = ramp.is_lent(device).await?;
+            lacks_cap |= is_ramp_lent && ramp.is_due;
         }
         is_in_force |= self.spares.are_in_force(device).await?.contains(&true);
         let bridge = if is_in_force { self.read_bridge(device).await? } else { None };
@@ -220,6 +222,7 @@ impl Controls {
             is_half: has_reactive && !real.is_in_force,
             bridge,
             has_spare_ramp: self.spares.ramp.is_some(),
+            is_ramp_lent,
             resolution: Resolution {
                 p,
                 q,
@@ -271,6 +274,13 @@ impl Controls {
                 real.enable(writer).await
             }
             Change::Park(power) => {
+                // A device that is parked only gets renewals, so its ramp goes first. A refusal must not hold up the cap.
+                if let Some(ramp) = self.spares.ramp
+                    && let Err(fault) = ramp.give_back(writer).await
+                    && fault.refused_point().is_none()
+                {
+                    return Err(fault);
+                }
                 self.lower_limit(writer, power.p).await?;
                 let real_counts = self.clear_way(writer, power.into(), None).await?;
                 self.switch_on(writer, power.into(), real_counts, self.ceiling_mw).await

@@ -57,8 +57,8 @@ impl RampMemo {
 }
 
 impl SpareRamp {
-    pub async fn is_owed(self, device: &mut Connection) -> Result<bool, Fault> {
-        Ok(self.is_due && device.read(self.register).await? != self.own)
+    pub async fn is_lent(self, device: &mut Connection) -> Result<bool, Fault> {
+        Ok(device.read(self.register).await? != self.own)
     }
 
     /// A device that refuses keeps its own.

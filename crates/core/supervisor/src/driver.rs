@@ -89,6 +89,9 @@ pub struct Reading {
     /// Whether a [`Change::Bridge`] would slow its real power, even one that asks for nothing.
     #[serde(default)]
     pub has_spare_ramp: bool,
+    /// Whether one has, and that has not been undone. No timer does that, but a [`Change::Fallback`] does.
+    #[serde(default)]
+    pub is_ramp_lent: bool,
     /// What they can express.
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.

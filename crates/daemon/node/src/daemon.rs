@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 /// and the status names the `commit` that the program was built from.
 ///
 /// An error is the operator's to mend if it is a [`BundleError`] or a [`StoreError::Version`](crate::StoreError::Version).
-/// Stopping needs no ceremony: whatever was confirmed is on disk, and the node must survive SIGKILL anyway.
+/// Stopping only gives back the ramps that a changeover has borrowed: whatever was confirmed is on disk, and the node must survive SIGKILL anyway.
 pub fn run(
     load: impl Fn() -> Result<(Bundle, Extensions), BundleError> + Send + Sync + 'static,
     data_dir: Option<&Path>,
@@ -75,19 +75,23 @@ async fn serve(
         bundle.config.data_dir = data_dir.clone().unwrap_or(bundle.config.data_dir);
         Ok(Loaded { credentials: read_credentials(&bundle)?, bundle, digest, extensions })
     };
-    tokio::select! {
-        outcome = serve_each_bundle(load, hangups, commit) => outcome,
+    let mut node = Node::boot(load()?, commit)?;
+    let outcome = tokio::select! {
+        outcome = serve_each_bundle(&mut node, load, hangups) => outcome,
         _ = interrupts.recv() => Ok(()),
         _ = terminations.recv() => Ok(()),
-    }
+    };
+    node.clients.abort_all();
+    node.listener = None;
+    node.engine.stop().await;
+    outcome
 }
 
 async fn serve_each_bundle(
+    node: &mut Node,
     load: impl Fn() -> Result<Loaded> + Send + Sync + 'static,
     mut hangups: unix::Signal,
-    commit: &'static str,
 ) -> Result<()> {
-    let mut node = Node::boot(load()?, commit)?;
     let load = Arc::new(load);
     loop {
         node.open()?;

@@ -192,6 +192,19 @@ fn a_borrowed_ramp_is_given_back_also_if_no_setpoint_follows() {
 }
 
 #[test]
+fn a_borrowed_ramp_slows_no_cap_wherever_its_writes_stop() {
+    for taken in 0..12 {
+        let mut bench = changing_over(20, true);
+        let mut writes = 0..;
+        bench.rig.served().rule = Box::new(move |_| writes.next() != Some(taken));
+        bench.restrain(crate::orders::export_cap(0.0));
+        bench.run(3.0);
+        let found = [bench.rig.word(Model704::W_SET_ENA), bench.rig.word(Model704::W_RMP)];
+        assert_eq!(found, [1, 20], "after {taken} writes");
+    }
+}
+
+#[test]
 fn a_ramp_that_is_refused_or_that_an_installer_slows_is_left_alone() {
     for takes_ramp in [false, true] {
         let mut bench = changing_over(20, takes_ramp);

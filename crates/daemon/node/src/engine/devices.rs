@@ -5,7 +5,7 @@ use crate::devices::{Answers, Clients, Driver, Extension, News};
 
 use feederwide_host::{Asker, Host};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Instant, Site};
-use feederwide_supervisor::{Answer, Failure, Request};
+use feederwide_supervisor::{Answer, Change, Claim, Failure, Request};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -86,6 +86,8 @@ pub(super) struct Devices {
     /// The sites of [`Group::Unsupplied`] and the former bundle's driver, which is started only if one of them is asked for.
     unsupplied: Option<(Box<dyn Driver>, Vec<Site>)>,
     asked: HashMap<DeviceId, (Asker, Request, Extension)>,
+    /// The devices whose ramps a changeover may have slowed, who drives each, and under what claim.
+    lent_ramps: HashMap<DeviceId, (Asker, Claim)>,
 }
 
 impl Devices {
@@ -98,6 +100,7 @@ impl Devices {
         let part = &bundle.part;
         let former =
             std::mem::replace(self, Self { driver, clients: self.clients.clone(), ..Self::default() });
+        self.lent_ramps = former.lent_ramps;
         self.has_standbys = part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let shard_of = part.shard_of();
         for site in &part.sites {
@@ -163,12 +166,20 @@ impl Devices {
             .under(host.restraint_of(device), asker.only_caps())
             .with(host.memo_of(device), host.is_record_old(asker.bus), host.last_time());
         running.request(device, request, extension.clone());
+        if let Request::Write { change: Change::Bridge(_), holder, .. } = request {
+            self.lent_ramps.insert(device, (asker, holder));
+        }
         self.asked.insert(device, (asker, request, extension));
     }
 
     /// Lets the request that a device has go on writing until then.
     pub fn extend(&self, device: DeviceId, until: Instant) {
         self.asked.get(&device).into_iter().for_each(|(.., extension)| extension.set(until));
+    }
+
+    /// Lets no request that a device has go on writing.
+    pub fn forbid_writes(&self) {
+        self.asked.values().for_each(|(.., extension)| extension.set(Instant::default()));
     }
 
     /// Waits until any driver has news, and takes all there is.
@@ -183,8 +194,21 @@ impl Devices {
         .await
     }
 
-    /// Who is waiting for the answer that `device` has given.
-    pub fn take_asker(&mut self, device: DeviceId) -> Option<Asker> {
+    /// Those among the devices that are still driven from here.
+    pub fn lent_ramps(&self) -> HashMap<DeviceId, (Asker, Claim)> {
+        let is_driven = |device| matches!(self.group_of.get(device), Some(group) if matches!(self.running.get(group), Some(Some(_))));
+        self.lent_ramps
+            .iter()
+            .filter(|(device, _)| is_driven(*device))
+            .map(|(&device, &of)| (device, of))
+            .collect()
+    }
+
+    /// Who is waiting for the `answer` that `device` has given.
+    pub fn take_asker(&mut self, device: DeviceId, answer: &Answer) -> Option<Asker> {
+        if answer.as_ref().is_ok_and(|reading| !reading.is_ramp_lent) {
+            self.lent_ramps.remove(&device);
+        }
         self.asked.remove(&device).map(|(asker, ..)| asker)
     }
 }

@@ -8,6 +8,7 @@ mod handle;
 mod load;
 mod orders;
 mod status;
+mod stopping;
 pub(crate) mod untimed;
 
 pub(crate) use handle::Handle;
@@ -225,7 +226,7 @@ impl Engine {
     fn take_news(&mut self, news: News) {
         match news {
             News::Answer(device, answer) => {
-                if let Some(asker) = self.devices.take_asker(device) {
+                if let Some(asker) = self.devices.take_asker(device, &answer) {
                     self.host.on_answer(asker, *answer);
                 }
             }
