@@ -109,3 +109,22 @@ fn known_issue_a_silent_untimed_device_has_its_whole_rating_as_its_range_after_a
     let case = case.with_untimed_devices(seed).with_solar_fallback(0.0);
     checked(&case, &Options { faults: Faults::RandomWithSites, ..as_shipped(&case, options) });
 }
+
+/// As `sweep --curves --caps --orders --device-request-ms 20` runs it.
+fn check_with_curves_caps_and_orders(seed: u64) {
+    let (case, options) = small_scenario(seed);
+    let case = case.with_curves().with_solar_fallback(0.001 * (seed % 5) as f64);
+    checked(&case, &with_registers(Options { orders: true, ..as_shipped(&case, options) }));
+}
+
+/// The bus of the load loses its disk as a cap is lifted, and a neighbour is back 2 s before the session.
+#[test]
+fn a_capped_load_is_not_left_out_a_minute_after_its_host_has_lost_its_disk() {
+    check_with_curves_caps_and_orders(7755);
+}
+
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_silent_inverter_has_all_its_reactive_power_as_its_range_after_a_restart() {
+    check_with_curves_caps_and_orders(7796);
+}
