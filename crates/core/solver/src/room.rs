@@ -17,7 +17,7 @@
 use crate::corner::{Corner, Shape};
 use crate::scale::Scales;
 use crate::session::Task;
-use feederwide_model::{Power, Reach, Spread, Swing};
+use feederwide_model::{Power, Reach, Site, Spread, Swing};
 
 /// The most that one limit's room may add to the prices at its bus, in typical prices...
 const INSISTENT_PRICE: f64 = 30.0;
@@ -89,6 +89,12 @@ pub fn wastefulness(task: Task, scales: &Scales, premium: Power) -> f64 {
         _ => NEARLY_WASTEFUL,
     };
     -(premium.p + REACTIVE_LOSS_SHARE * premium.q) / (most * scales.prices.typical)
+}
+
+/// At the greatest shortfall a limit declares its whole allowance, so room for that would only use up the cost tolerance.
+/// An unbalanced iterate keeps it all the same, since it would not settle again in time.
+pub fn keeps_allowance(site: &Site, spread: &Spread) -> bool {
+    site.wiring.is_some() || spread.shortfall < Spread::MOST_SHORTFALL
 }
 
 impl Room {

@@ -12,7 +12,7 @@
 //! A bound keeps room for the [ranges](crate::spread). It gives up only the part of that which the devices cannot make, and is then exposed.
 
 use crate::corner::softplus;
-use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL};
+use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL, keeps_allowance};
 use crate::scale::Scales;
 use crate::search::fixed_point;
 use crate::session::Task;
@@ -144,6 +144,7 @@ impl TollState {
             .map(|mw: f64| (SPARE_SHARE * scales.subtree.size() + mw - bound.tolerance_mw).max(0.0));
         let (for_ranges, for_proof) = match self.rooms[way(bound)].kept_mw {
             Some(kept_mw) => (kept_mw.min(linear.into()), least),
+            None if !keeps_allowance(task.site, task.spread) => (linear.into(), least),
             None => (linear.into(), (scales.allowance_budget() / self.estimate.abs()).min(whole).max(least)),
         };
         [for_ranges, for_proof, whole - for_proof]

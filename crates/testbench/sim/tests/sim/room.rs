@@ -350,3 +350,17 @@ fn a_session_without_a_solution_takes_in_a_device_that_has_come_back() {
     let away = script("who = { devices = [0] }; session = 1; after_s = 200; for_s = 105", "'unreachable'");
     committed(&case, &with_script(&away));
 }
+
+/// Room for the voltages and for a bound on export is so dear that the proof has no cost to spare for more.
+#[test]
+fn a_late_session_keeps_no_room_for_the_allowance_that_it_declares() {
+    let (case, _) = with_a_silent_device("late-allowance");
+    committed(&case, &losing(0, 2));
+}
+
+/// No limit is exposed, and 0.7% is proved.
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_room_for_one_unbalanced_range_can_cost_more_than_is_proved() {
+    commit_with_a_silent_device("dear-single");
+}
