@@ -364,3 +364,10 @@ fn a_late_session_keeps_no_room_for_the_allowance_that_it_declares() {
 fn known_issue_room_for_one_unbalanced_range_can_cost_more_than_is_proved() {
     commit_with_a_silent_device("dear-single");
 }
+
+#[test]
+#[should_panic(expected = "not proved to be within")]
+fn known_issue_dear_room_can_leave_an_unbalanced_session_unproved() {
+    let (case, _) = with_a_silent_device("dear-unproved");
+    committed(&case, &with_script(&script("who = { devices = [0, 1] }; session = 2", "'unreachable'")));
+}
