@@ -225,6 +225,19 @@ fn known_issue_a_disk_that_is_lost_in_a_changeover_leaves_a_battery_s_ramp_slow(
 }
 
 #[test]
+#[should_panic(expected = "it is taken for a changeover's")]
+fn known_issue_a_ramp_that_an_installer_slows_while_the_node_is_down_is_put_back() {
+    let mut bench = changing_over(20, true);
+    bench.apply(told([-4000, 0]));
+    let (memo, rig) = (bench.unit.read().unwrap().memo.unwrap(), bench.rig);
+    rig.put(CONTROLS, Model704::W_RMP, 1);
+    let mut bench = Bench::starting_at(&rig, BATTERY);
+    bench.unit.unit.recall(&memo);
+    bench.apply(told([-3000, 0]));
+    assert_eq!(rig.word(Model704::W_RMP), 1, "it is taken for a changeover's");
+}
+
+#[test]
 #[should_panic(expected = "nothing holds its real power")]
 fn known_issue_a_battery_drops_its_real_power_in_a_changeover() {
     let (rig, power) = (Rig::new(), [5000, 2000]);

@@ -161,3 +161,19 @@ fn a_cap_leaves_the_reactive_power_of_a_device_with_a_fixed_power_factor_as_it_w
         }
     }
 }
+
+/// After a lost disk, a pinned cap that has since been lifted looks just the same, and must end.
+#[test]
+#[should_panic(expected = "its limit is switched off")]
+fn known_issue_an_installer_s_limit_beside_a_timer_of_reactive_power_passes_for_a_pinned_cap() {
+    let is_kept = |other_timer_s| {
+        let (rig, points @ [switch, value, _]) = older(DEVICE);
+        rig.put(Rig::of_model_123().2, Model123::V_AR_PCT_RVRT_TMS, other_timer_s);
+        rig.served().words[switch] = 1;
+        rig.served().words[value] = 70;
+        Bench::starting_at(&rig, DEVICE).run(10.0);
+        held(&rig.served().words, points).is_some()
+    };
+    assert!(is_kept(0));
+    assert!(is_kept(600), "its limit is switched off");
+}
