@@ -6,8 +6,8 @@ Found by tests on real processes that tried to break [the keeping of orders](../
 
 **Cause.** The key that seals a host's deposit was derived from its token, so the host could not read what its neighbours returned.
 
-**Fix.** The key is derived once, and kept in the bundle's `deposit-keys.json`. `provision` writes it, and `change` and `rotate-keys` add it to the older bundles that they rewrite.
-It equals what the token gave, so it needs no rollout, and the documented `*keys.json` installs it. A host also opens what was sealed under its present token.
+**Fix.** The key is derived once, and kept in the bundle's `deposit-secret.json`. `provision` writes it, and `change` and `rotate-keys` add it to the older bundles that they rewrite.
+It equals what the token gave, so it needs no rollout. A host also opens what was sealed under its present token.
 
 **Set aside, and not built.** A key from the hosts' keys: a leaf's only neighbour could forge its orders, and a rotation would lose them. An entry in `host-keys.json`: the rotation of 0.3.0 refuses a key that only one bundle has.
 

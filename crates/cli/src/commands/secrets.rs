@@ -23,7 +23,7 @@ pub fn rotate_keys(args: &RotateKeys) -> Result<Exit> {
         RotationStep::Switch => ("2 of 3: new keys are used", "run this again"),
         RotationStep::Retire => ("3 of 3: old keys are refused", "the rotation is over"),
     };
-    let rollout = "Copy each bundle's keys.json, host-keys.json and deposit-keys.json to its host, and send its node SIGHUP";
+    let rollout = "Copy each bundle's keys.json, host-keys.json and deposit-secret.json to its host, and send its node SIGHUP";
     folders::commit(transaction, &[format!("Step {done}.\n{rollout}. Once every host has it, {then}.")])?;
     Ok(Exit::Success)
 }

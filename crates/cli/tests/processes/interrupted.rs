@@ -178,7 +178,7 @@ fn each_step_of_a_rotation_survives_every_fault() {
     bench.succeed(PROVISION);
     let mut before = files(&bench);
     // No link uses that key, and it must outlast a rotation.
-    before.retain(|name, _| !name.ends_with("deposit-keys.json"));
+    before.retain(|name, _| !name.ends_with("deposit-secret.json"));
     (0..3).for_each(|_| survives_every_fault(&bench, "rotate-keys bundles"));
     assert!(keys(&before).len() > 8 && keys(&before).is_disjoint(&keys(&files(&bench))));
 }

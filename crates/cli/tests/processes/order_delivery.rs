@@ -303,7 +303,7 @@ fn a_host_without_standbys_keeps_its_orders_through_the_loss_of_its_disk_and_a_n
         crate::host::run_session(&hosts, 1);
         lose_disk(&hosts[1]);
         if is_upgraded {
-            fs::remove_file(hosts[1].path("deposit-keys.json")).unwrap();
+            fs::remove_file(hosts[1].path("deposit-secret.json")).unwrap();
             bench.succeed("rotate-keys bundles");
         }
         hosts[1].write("token", "a-token-that-nobody-has-seen");

@@ -50,10 +50,33 @@ fn a_bundle_tells_of_its_own_buses_and_their_neighbours_only() {
         let forecasts = fs::read_to_string(bundle.dir.join(FORECASTS_FILE)).unwrap();
         let rows = forecasts.lines().flat_map(|line| serde_json::from_str::<Submission>(line).unwrap().rows);
         assert_eq!(rows.map(|row| row.bus).collect::<BTreeSet<_>>(), own);
-        for secret in ["keys.json", "host-keys.json", "token", "deposit-keys.json"] {
+        for secret in ["keys.json", "host-keys.json", "token", "deposit-secret.json"] {
             assert_eq!(fs::metadata(bundle.dir.join(secret)).unwrap().permissions().mode() & 0o077, 0);
         }
     }
+}
+
+#[test]
+fn every_file_of_keys_is_a_keyring_that_a_rotation_renews() {
+    let dir = tempfile::tempdir().unwrap();
+    let bundles = provision(dir.path());
+    let in_use = || -> Vec<_> {
+        let files = bundles.iter().flat_map(|bundle| fs::read_dir(&bundle.dir).unwrap());
+        let paths = files.map(|file| file.unwrap().path());
+        let keyrings = paths.filter(|path| path.to_str().unwrap().ends_with("keys.json")).map(|path| {
+            serde_json::from_slice::<BTreeMap<u32, BTreeMap<u32, LinkKeys>>>(&fs::read(&path).unwrap())
+                .unwrap_or_else(|error| panic!("{}: {error}", path.display()))
+        });
+        keyrings
+            .flat_map(BTreeMap::into_values)
+            .flat_map(BTreeMap::into_values)
+            .map(|keys| keys.current)
+            .collect()
+    };
+    let before = in_use();
+    while rotate(dir.path()).unwrap() != RotationStep::Retire {}
+    let after = in_use();
+    assert!(!after.is_empty() && after.iter().all(|key| !before.contains(key)));
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! | `keys.json` | the keys of its own links (secret) |
 //! | `host-keys.json` | the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for its HTTP API (secret) |
-//! | `deposit-keys.json` | the key of the orders that other hosts keep for it (secret) |
+//! | `deposit-secret.json` | the key of the orders that other hosts keep for it (secret) |
 //!
 //! A running node reads it again on SIGHUP.
 
@@ -56,7 +56,7 @@ pub const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
 const HOST_KEYS_FILE: &str = "host-keys.json";
 const TOKEN_FILE: &str = "token";
-const DEPOSIT_KEY_FILE: &str = "deposit-keys.json";
+const DEPOSIT_KEY_FILE: &str = "deposit-secret.json";
 const TOKEN_CHARS_MIN: usize = 16;
 
 /// Everything that one node is given.
