@@ -25,7 +25,7 @@ Only the chosen options were built, so the others have no numbers.
 A deposit is a set of pieces, known by their tags. Adding before dropping leaves a whole book with the keeper at every moment, so it needs no versions, and an owner cannot drop what it has not read.
 Witnesses of 0.3.0 make no handshake for fragments. That tells the releases apart: a process that answers a request for a key without making one takes no deposit, and is not waited for.
 
-A host with no other host in any of its trees has nobody to deposit with. Its first start and its start with an empty disk are then the same run, until the broker, the service or the operator speaks. So it [loosens no cap that it finds](bugs/a-lone-host-lost-its-cap-at-the-next-session.md) before that.
+A host with no other host in any of its trees has nobody to deposit with. Its first start and its start with an empty disk are then the same run, until the broker, the service or the operator speaks. So it [loosens no cap that it finds](bugs/a-lone-host-lost-its-cap-at-the-next-session.md) until an order explains it or [it is lifted](bugs/a-courier-ended-a-cap-that-its-log-lacked.md).
 
 ### What is kept of an ended order
 

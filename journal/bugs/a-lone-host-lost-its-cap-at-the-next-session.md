@@ -9,7 +9,7 @@ So did a host that could not open its deposit, and its neighbours then dropped t
 
 **Fix.** There are two parts.
 
-- The host loosens nothing until it knows. A device's record has the cap to which it reverts. If the first reading shows a tighter one than the record, the case and the orders explain, the device counts as out of reach and gets no write. So does one in a section that is switched out. That ends when a courier delivers all orders. Pieces of a deposit that cannot be opened stay with their keepers until then, so the next process has the same doubt.
+- The host loosens nothing until it knows. A device's record has the cap to which it reverts. If the first reading shows a tighter one than the record, the case and the orders explain, the device counts as out of reach and gets no write. So does one in a section that is switched out. That ends [with an order that explains the cap, or a lifting](a-courier-ended-a-cap-that-its-log-lacked.md). Pieces of a deposit that cannot be opened stay with their keepers until then, so the next process has the same doubt.
 - `publish` and the service post each host its orders just before each attempt at its forecast.
 
 **Failed attempt.** 70efc7f7 ran the courier before the forecast was issued. One silent host then held up every forecast by 2 s, a host that started meanwhile could get the forecast first, and the cap was gone long before either.
@@ -18,8 +18,8 @@ So did a host that could not open its deposit, and its neighbours then dropped t
 
 **Set aside, and not built.** Making an order of the cap that is found: a raised `fallback_kw` looks the same, and nothing could match it with the true order. Giving such a host no lease: it would fail its tree's sessions, and a first start looks the same.
 
-**Still open.** A device without revert values keeps no trace of the order, and neither does a hand-back. With forecasts from a client of one's own, nothing on the network then knows of it. A courier also ends the doubt about a cap that its own log lacks.
+**Still open.** A device without revert values keeps no trace of the order, and neither does a hand-back. With forecasts from a client of one's own, nothing on the network then knows of it. [The confirmation says so](an-order-was-confirmed-with-one-copy.md).
 
-**Cost.** Once there has been an order, one more request to each host with each forecast. If `fallback_kw` is raised while a host loses its disk, the device is left out until `order status`.
+**Cost.** Once there has been an order, one more request to each host with each forecast. If `fallback_kw` is raised while a host loses its disk, the device is left out until what was found is lifted.
 
 **Tests.** `a_host_that_cannot_get_its_orders_back_loosens_no_cap_until_it_is_told`, `a_cap_outlasts_the_loss_of_every_disk` and `a_host_without_any_neighbour_keeps_a_cap_that_it_finds_and_gets_its_orders_with_the_next_forecast`. For what is open, `known_issue_a_host_without_any_neighbour_loses_a_cap_that_its_device_does_not_keep`.

@@ -8,7 +8,7 @@ Found by reading what the refusal of a renumbering rests on, and shown on real p
 
 **Fix.** At a start or a reload, a host looks for each named device's recorded serial under another number, and adds that number to the order.
 
-**Still open.** The order also holds for any device that gets the former number: a book only grows, and a standby or a deposit would bring that number back. A device without a `serial` in the new bundle cannot be followed.
+**Still open.** [The former number](a-cap-held-for-the-heir-of-its-number.md) was mended later. A device without a `serial` in the new bundle cannot be followed.
 
 **Cost.** None.
 

@@ -458,3 +458,96 @@ fn every_order_command_that_succeeds_in_a_random_series_is_true() {
     }
     assert!(successes > 0, "no command has succeeded");
 }
+
+/// The number under which a host lists what it has lost, once it does.
+fn number_of_lost(host: &Host) -> u64 {
+    let lost = || host.get("/v1/orders")["kept"].as_array()?.iter().find(|it| it["is_lost"] == true).cloned();
+    wait_until("it lists what it has lost", || lost().is_some());
+    lost().unwrap()["number"].as_u64().unwrap()
+}
+
+/// The log has a looser cap that stands, and one that is just as tight and was lifted before.
+#[test]
+fn a_found_cap_that_the_log_lacks_ends_only_when_it_is_lifted() {
+    let bench = chain_of(2);
+    let (hosts, inverters) = start(&bench, &[2]);
+    let (host, is_capped) = (&hosts[0], || most_kw(&inverters.look()[1]) == 0.0);
+    bench.succeed("order cap bundles --kw 0 --wait-s 60");
+    bench.succeed("order lift bundles --all --wait-s 60");
+    bench.succeed("order cap bundles --kw 100 --wait-s 60");
+    wait_until("that has taken its place", || inverters.look().iter().all(|seen| most_kw(seen) > 0.0));
+    assert_eq!(post(host, json!([cap_of(1, 1)])).0, 200);
+    wait_until("it is capped", is_capped);
+    lose_disk(host);
+    start_all(&hosts);
+    wait_until("it has found the cap", || host.get("/v1/buses/2").to_string().contains("order status"));
+
+    let table = crate::publish::table(&bench, 1);
+    bench.succeed(&format!("publish bundles {table} --session 1 --energy-price 80 --loss-price 50"));
+    wait_until("the session is applied", || host.get("/v1/buses/2")["applied"]["session"] == 1);
+    for (memory, is_restarted) in [("bundles/.published", true), ("elsewhere", false)] {
+        let said = bench.output(&format!("order status bundles --memory {memory} --wait-s 3"));
+        assert!(is_capped(), "the cap is lost");
+        assert_eq!(said.status.code(), Some(1));
+        assert_says(&String::from_utf8_lossy(&said.stdout), "device 1 keeps a cap that no order explains");
+        if is_restarted {
+            host.kill();
+            start_all(&hosts);
+            number_of_lost(host);
+        }
+    }
+    bench.succeed(&format!("order lift bundles {} --wait-s 60", number_of_lost(host)));
+    wait_until("the log's cap holds in its place", || (1.0..=100.0).contains(&most_kw(&inverters.look()[1])));
+    bench.succeed("order status bundles --wait-s 60");
+}
+
+#[test]
+fn a_host_that_has_lost_its_disk_its_token_and_its_deposit_s_key_says_so_and_keeps_the_cap() {
+    let bench = chain_of(2);
+    let (hosts, inverters) = start(&bench, &[1, 2]);
+    let is_capped = || most_kw(&inverters.look()[1]) == 0.0;
+    assert_eq!(post(&hosts[1], json!([cap_of(1, 1)])).0, 200);
+    wait_until("it is capped", is_capped);
+    wait_until("the other host keeps it", || hosts[1].get("/v1/orders")["is_only_copy"].is_null());
+    lose_disk(&hosts[1]);
+    fs::remove_file(hosts[1].path("deposit-secret.json")).unwrap();
+    let (former, token) = (hosts[1].read("token"), "a-token-that-nobody-has-seen");
+    hosts[1].write("token", token);
+    let [former, new] = [former.trim(), token].map(|own| feederwide_node::Role::Publisher.token(own));
+    bench.edit("bundles/tokens.json", |text| text.replace(&former, &new));
+    let successor = Host::at(&bench, &hosts[1].address);
+    successor.start();
+    wait_until("it has found the cap", || successor.text("/v1/buses/2").contains("order status"));
+    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "device 1 keeps a cap");
+    assert!(is_capped());
+
+    bench.succeed("order cap bundles --kw 0 --device 1 --wait-s 60");
+    number_of_lost(&successor);
+    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "it cannot open the copy");
+    bench.succeed("order lift bundles --all --wait-s 60");
+    wait_until("it is free", || !is_capped());
+    bench.succeed("order status bundles --wait-s 60");
+}
+
+#[test]
+fn an_order_is_confirmed_once_another_host_keeps_it_or_else_as_the_only_copy() {
+    let bench = chain_of(2);
+    let hosts = bench.provision_buses(&["0 1", "2"].map(String::from), "--links lan");
+    start_all(&hosts);
+    let is_only_copy = |number| {
+        let (status, answer) = post(&hosts[1], json!([cap_of(number, 1)]));
+        assert_eq!(status, 200);
+        answer.contains("is_only_copy")
+    };
+    wait_until("another host keeps it", || !is_only_copy(1));
+    lose_disk(&hosts[1]);
+    start_all(&hosts[1..]);
+    wait_until("it has its order back", || ordered_devices(&hosts[1]) == [1]);
+
+    hosts[0].kill();
+    assert!(is_only_copy(2));
+    let said = bench.exits("order status bundles --wait-s 5", 1);
+    assert_says(&said, &format!("No other host keeps the orders of {}", hosts[1].name()));
+    hosts[0].start();
+    wait_until("the other has caught up", || !is_only_copy(2));
+}

@@ -119,12 +119,33 @@ fn remove_second_device(bench: &Bench, host: &Host, inverters: &Inverters) {
     host.edit("node.toml", |text| text.replace(&both, &first));
 }
 
+/// Lifts all that it has, without the checks of the command.
+pub fn lift_by_the_api(host: &Host) {
+    for kept in host.get("/v1/orders")["kept"].as_array().into_iter().flatten() {
+        let lifting = feederwide_node::orders::Order::lifting(kept["number"].as_u64().unwrap());
+        let body = serde_json::json!({ "orders": [lifting] }).to_string();
+        assert_eq!(host.post_to("/v1/orders", "application/json", &body).0, 200);
+    }
+}
+
+#[test]
+fn the_hand_back_of_a_removed_device_without_a_timer_is_lifted_only_once_the_change_is_delivered() {
+    let (bench, host, inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
+    remove_second_device(&bench, &host, &inverters);
+    for which in ["--all".to_owned(), host.get("/v1/orders")["kept"][0]["number"].to_string()] {
+        bench.refuses(&format!("order lift bundles {which}"), "Deliver the change first");
+    }
+    host.restart();
+    bench.succeed("order lift bundles --all --wait-s 60");
+    assert!(matches!(inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
 #[test]
 fn a_node_does_not_forget_a_device_without_a_timer_whose_hand_back_was_lifted() {
     let (bench, host, inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
     let (forecast, refusal) = (host.forecast(2), "device 1 has no revert timer");
     remove_second_device(&bench, &host, &inverters);
-    bench.succeed("order lift bundles --all");
+    lift_by_the_api(&host);
     wait_until("it has been read since", || host.bus(2)["devices"][0]["step_kw"].is_number());
     host.post("", "application/json", &forecast);
     wait_until("it has a setpoint again", || inverters.look()[1].p.is_some());
@@ -199,7 +220,7 @@ fn a_standby_does_not_forget_a_device_without_a_timer_which_can_then_be_put_back
     let forecasts = Vec::from_iter(hosts.iter().map(|host| host.forecast(2)));
     bench.succeed("order hand-back bundles --device 1");
     remove_second_of_chain(&chain);
-    bench.succeed("order lift bundles --all");
+    hosts.iter().for_each(lift_by_the_api);
     wait_until("it has been read since", || hosts[2].bus(2)["devices"][0]["step_kw"].is_number());
     for (host, forecast) in hosts.iter().zip(&forecasts) {
         host.post("", "application/json", forecast);

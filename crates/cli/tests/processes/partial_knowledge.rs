@@ -11,8 +11,7 @@ use serde_json::json;
 
 /// The order comes from a client of the operator's own, so the log beside the bundles lacks it.
 #[test]
-#[should_panic(expected = "the cap has gone to the other inverter")]
-fn known_issue_a_change_that_asks_no_host_renumbers_a_device_under_an_order() {
+fn a_cap_stays_with_its_inverter_alone_through_a_change_that_asks_no_host() {
     let bench = Bench::new(3);
     write_case(&bench, ["solar"; 2].into_iter());
     let inverters = Inverters::start("inverters.py", "127.0.0.1", &["704-capped"; 2]);
@@ -35,18 +34,19 @@ fn known_issue_a_change_that_asks_no_host_renumbers_a_device_under_an_order() {
     let is_capped = |inverter: usize| most_kw(&inverters.look()[inverter]) == 0.0;
     wait_until("it is capped", || is_capped(0));
 
-    host.kill();
-    bench.write("bundles/register.csv", &register([1, 0]));
-    // It may refuse, or the order may follow its inverter.
-    bench.output("change case --bundles bundles");
-    host.start();
-    wait_until("the order is carried out", || {
-        let report = host.get("/v1/orders");
-        let devices = report["devices"].as_array().unwrap();
-        !devices.is_empty() && devices.iter().all(|device| device["compliance"] == "complied")
-    });
-    assert!(is_capped(0), "its own inverter is free");
-    assert!(!is_capped(1), "the cap has gone to the other inverter");
+    for serials in [[1, 0], [1, 0], [0, 1]] {
+        host.kill();
+        bench.write("bundles/register.csv", &register(serials));
+        bench.succeed("change case --bundles bundles");
+        host.start();
+        wait_until("the order is carried out", || {
+            let report = host.get("/v1/orders");
+            let devices = report["devices"].as_array().unwrap();
+            !devices.is_empty() && devices.iter().all(|device| device["compliance"] == "complied")
+        });
+        assert!(is_capped(0), "its own inverter is free");
+        assert!(!is_capped(1), "the cap has gone to the other inverter");
+    }
 }
 
 #[test]

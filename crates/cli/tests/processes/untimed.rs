@@ -161,7 +161,7 @@ fn known_issue_an_empty_disk_abandons_a_removed_device_whose_hand_back_was_lifte
     let (host, forecast) = (&hosts[0], hosts[0].forecast(2));
     bench.succeed("order hand-back bundles --device 1");
     bench.succeed(&format!("{CHANGE} --remove-device 1"));
-    bench.succeed("order lift bundles --all");
+    crate::orders::lift_by_the_api(host);
     wait_until("it has been read since", || host.bus(2)["devices"][0]["step_kw"].is_number());
     assert_eq!(host.post("", "application/json", &forecast).0, 200);
     wait_until("it follows again", || inverters.look()[1].p.is_some());

@@ -8,7 +8,7 @@
 
 use crate::replication::{Fragment, Outbox};
 use feederwide_link::TAG_BYTES;
-use feederwide_model::HostId;
+use feederwide_model::{HostId, Instant};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A deposit has at most so many pieces. Its keeper has room for an old and a new one.
@@ -123,6 +123,12 @@ impl crate::Failover {
     pub fn set_deposit(&mut self, pieces: impl IntoIterator<Item = Vec<u8>>) {
         self.deposit = by_tag(pieces.into_iter().take(DEPOSIT_PIECES_MAX));
         self.peers.iter_mut().for_each(|peer| peer.deposits.is_up_to_date = false);
+    }
+
+    /// Whether another host has acknowledged all of it. `None` while none has, and one that is heard may yet.
+    pub fn is_deposit_kept(&self, now: Instant) -> Option<bool> {
+        let is_kept = self.peers.iter().any(|peer| peer.deposits.is_up_to_date);
+        (is_kept || !self.peers.iter().any(|peer| peer.is_heard(now))).then_some(is_kept)
     }
 
     /// The pieces that have come back since the last call. Those that the deposit lacks at the next poll are dropped.

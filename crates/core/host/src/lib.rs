@@ -72,5 +72,5 @@ pub use feederwide_controller::InnerLinks;
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use order_book::{Demand, Scope, StandingOrder};
-pub use orders::{KeptOrder, OrderRefusal, OrderedDevice, saved_orders};
+pub use orders::{KeptOrder, LostOrders, OrderRefusal, OrderedDevice, saved_orders};
 pub use status::{BusStatus, Status};

@@ -71,7 +71,7 @@ impl Demand {
         [cap.export_mw, cap.import_mw].into_iter().flatten().all(|bound| (0.0..=1e6).contains(&bound))
     }
 
-    fn cap_of(self, device: &Device) -> Option<Cap> {
+    pub(crate) fn cap_of(self, device: &Device) -> Option<Cap> {
         match self {
             Self::HandBack => None,
             Self::Cap(cap) => Some(cap),
@@ -147,6 +147,8 @@ pub(crate) struct OrderBook {
     lifted: BTreeMap<u64, StandingOrder>,
     /// The standing orders that this host has only from another. No copy has this.
     pub hearsay: BTreeSet<u64>,
+    /// Each number of a device that an order names, and that has passed to another device. No copy has this either.
+    pub spared: BTreeSet<(u64, DeviceId)>,
 }
 
 // `controller/src/store/layout.rs` has the rules for tags.
@@ -169,7 +171,7 @@ impl Tagged for OrderBook {
         all.retain(|_, order| order.demand.is_valid());
         all.values_mut().for_each(|order| order.scope.spared_kinds = order.scope.kinds_spared());
         let (lifted, standing) = all.into_iter().partition(|(_, order)| order.until <= StandingOrder::LIFTED);
-        Some(Self { standing, lifted, hearsay: BTreeSet::new() })
+        Some(Self { standing, lifted, ..Self::default() })
     }
 }
 
@@ -324,11 +326,10 @@ impl OrderBook {
         pieces
     }
 
-    /// Adds the `successors` of each device that a standing order names.
-    pub fn add_devices(&mut self, successors: impl Fn(&DeviceId) -> Vec<DeviceId>) {
-        for named in self.standing.values_mut().filter_map(|order| order.scope.devices.as_mut()) {
-            named.extend(Vec::from_iter(named.iter().flat_map(&successors)));
-        }
+    /// Has a standing order that names devices name one more.
+    pub fn add_device(&mut self, number: u64, id: DeviceId) {
+        let named = self.standing.get_mut(&number).and_then(|order| order.scope.devices.as_mut());
+        named.into_iter().for_each(|named| _ = named.insert(id));
     }
 
     /// Adds to each subtree all that it feeds, given the `children` of each bus.
@@ -363,10 +364,11 @@ impl OrderBook {
         device: &'a Device,
         time: UnixTime,
     ) -> impl Iterator<Item = (u64, Demand)> + 'a {
-        let own = self
-            .standing
-            .iter()
-            .filter(move |(_, order)| time < order.until && order.scope.covers(bus, device));
+        let own = self.standing.iter().filter(move |&(&number, order)| {
+            time < order.until
+                && order.scope.covers(bus, device)
+                && !self.spared.contains(&(number, device.id))
+        });
         own.map(|(&number, order)| (number, order.demand))
     }
 

@@ -4,11 +4,14 @@
 //! cap in its record. So the record never has a lower one than the orders [could leave](OrderBook::highest_fallback_mw), and the
 //! case's own cap is taken away only once every standby has that record.
 
+mod doubt;
 mod expiry;
 mod keeping;
+mod numbers;
 mod taking;
 mod telling;
 
+pub use doubt::LostOrders;
 pub use keeping::saved_orders;
 pub use taking::{KeptOrder, OrderRefusal, OrderedDevice};
 
@@ -19,7 +22,7 @@ use feederwide_controller::Slot;
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, HostId, InjectionRange, Instant, Site, UnixTime,
 };
-use feederwide_supervisor::{DeviceRecord, Restraint, Supervisor};
+use feederwide_supervisor::{DeviceRecord, Doubt, Restraint, Supervisor};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The books of a host's shards.
@@ -32,10 +35,11 @@ pub(crate) struct Orders {
     /// The buses whose records hold anything.
     occupied: BTreeSet<BusId>,
     deposits: keeping::Deposits,
-    /// Until this process has had all its orders from the operator: the devices that a former one may have capped.
-    /// What other hosts return proves nothing, since they may have missed or lost an order too.
-    doubted: BTreeSet<DeviceId>,
-    /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until then.
+    /// By the numbers of the standing orders.
+    meant: BTreeMap<u64, numbers::Meant>,
+    /// The devices that a former process may have capped, for an order that this one lacks.
+    doubted: BTreeMap<DeviceId, Doubt>,
+    /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until they are lifted.
     unreadable: BTreeSet<Vec<u8>>,
     clock: expiry::OrderClock,
     /// The shards whose standbys may lack the records that go with the book, each since when.
@@ -58,17 +62,16 @@ struct Told {
     /// When one was last delivered.
     delivered_at: Option<Instant>,
     /// Whether some may have gone with a disk.
-    may_lack: bool,
+    doubt: Option<Doubt>,
 }
 
 impl ToldOrders {
     pub fn tell(self, supervisor: &mut Supervisor, now: Instant) {
-        for (position, Told { restraint, hand_backs, delivered_at, may_lack }) in
-            self.0.into_iter().enumerate()
+        for (position, Told { restraint, hand_backs, delivered_at, doubt }) in self.0.into_iter().enumerate()
         {
             supervisor.restrain(position, restraint, now);
             supervisor.note_hand_backs(position, hand_backs);
-            supervisor.set_may_lack_orders(position, may_lack);
+            supervisor.set_doubt(position, doubt);
             delivered_at.into_iter().for_each(|at| supervisor.note_order_delivered(position, at));
         }
     }
@@ -137,7 +140,7 @@ impl<T: Tap> Host<T> {
             restraint: self.restraint_of(device),
             hand_backs: self.hand_backs_of(device),
             delivered_at: delivered_at(device),
-            may_lack: self.orders.doubted.contains(&device),
+            doubt: self.doubt_about(device),
         };
         ToldOrders(equipment.map(told).collect())
     }
@@ -245,10 +248,11 @@ impl<T: Tap> Host<T> {
     }
 
     /// Saves a shard's book, passes it on and carries it out.
-    fn put_book_in_force(&mut self, home: HostId, book: OrderBook, now: Instant, out: &mut Vec<Output>) {
+    fn put_book_in_force(&mut self, home: HostId, mut book: OrderBook, now: Instant, out: &mut Vec<Output>) {
         self.list_devices();
+        self.note_meant_devices(&mut book);
+        self.note_standing_caps(home, &book);
         self.orders.books.insert(home, book);
-        self.trust_standbys();
         self.save_book(home, now, out);
         self.tell_book(home, now);
         self.cappings.note_orders();

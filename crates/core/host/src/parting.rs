@@ -34,8 +34,8 @@ pub(crate) struct Partings {
     sites: Vec<FormerSite>,
     /// The buses that are released again until all their devices have answered, since no timer ends a lifted cap.
     insisted_on: BTreeSet<BusId>,
-    /// Those in which a device has been left a cap that no order explains.
-    unexplained: BTreeSet<BusId>,
+    /// Any cap that each of their devices has been left, since no order explained it.
+    pub unexplained: BTreeMap<DeviceId, Option<f64>>,
     /// They all began together.
     releases: BTreeMap<BusId, Release>,
 }
@@ -97,13 +97,13 @@ impl Partings {
         }
     }
 
-    /// Once the host has all its orders, such caps can go.
-    pub fn release_unexplained(&mut self, sites: &[FormerSite]) {
-        let buses = std::mem::take(&mut self.unexplained);
-        sites
-            .iter()
-            .filter(|former| buses.contains(&former.site.bus))
-            .for_each(|former| self.release_again(former));
+    /// Such caps go once they are lifted.
+    pub fn release_unexplained(&mut self, sites: &[FormerSite], is_lifted: impl Fn(DeviceId) -> bool) {
+        let lifted = self.unexplained.extract_if(.., |&id, mw| mw.is_some() && is_lifted(id));
+        let lifted = BTreeMap::from_iter(lifted);
+        for former in sites.iter().filter(|it| it.site.equipment().any(|id| lifted.contains_key(&id))) {
+            self.release_again(former);
+        }
     }
 
     fn repeat_unfinished(&mut self, sites: &[FormerSite], now: Instant) {
@@ -216,7 +216,7 @@ impl<T: Tap> Host<T> {
             self.told_orders(equipment.iter().copied()).tell(supervisor, now);
             let mut outputs = Vec::new();
             let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
-            self.partings.unexplained.extend(supervisor.has_unexplained_cap().then_some(bus));
+            self.partings.unexplained.extend(supervisor.unexplained_caps());
             let longest_hold = self.settings.devices.unwrap_or_default().longest_hold();
             if supervisor.awaits_client() && now < *began + longest_hold {
                 *until = now + LONGEST_RELEASE;

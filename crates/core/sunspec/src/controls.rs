@@ -211,7 +211,9 @@ impl Controls {
         let kept_cap = self.keeper_of_cap().kept_cap(device).await?;
         Ok(Reading {
             kept_cap: kept_cap.map(|(counts, _)| counts),
-            keeps_tighter_cap: kept_cap.is_some_and(|(_, is_tighter)| is_tighter),
+            tighter_cap_mw: kept_cap
+                .filter(|&(_, is_tighter)| is_tighter)
+                .map(|(counts, _)| (f64::from(counts) + 0.999) * self.keeper_of_cap().levels.step),
             cap_mw: Some(cap_mw),
             limit_mw,
             contents: Contents { holder, lasts, values, is_in_force, is_whole, position: 0 },

@@ -185,7 +185,7 @@ pub(crate) struct DeviceVisits {
     pub shedding: Shedding,
     restrained: restraint::Restrained,
     /// Whether its host may have lost orders, and whether that is known not to matter here.
-    may_lack_orders: bool,
+    doubt: Option<crate::Doubt>,
     is_cap_explained: bool,
     /// The numbers of the orders that hand it back.
     hand_backs: Vec<u64>,
@@ -253,7 +253,7 @@ impl DeviceVisits {
             found: Found::default(),
             shedding: Shedding::new(device),
             restrained: Default::default(),
-            may_lack_orders: false,
+            doubt: None,
             is_cap_explained: false,
             hand_backs: Vec::new(),
             measured_at: now,

@@ -119,9 +119,9 @@ pub struct Reading {
     /// The cap to which a driver has had it revert, in its own steps.
     #[serde(default)]
     pub kept_cap: Option<i32>,
-    /// Whether that is tighter than its case and the orders would have it.
+    /// If that is tighter than its case and the orders would have it: just under the next step above it.
     #[serde(default)]
-    pub keeps_tighter_cap: bool,
+    pub tighter_cap_mw: Option<f64>,
     /// Why it cannot keep the cap that the case gives it.
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.

@@ -41,7 +41,7 @@ pub use driver::{
     Answer, Cause, Change, Claim, Contents, Failure, Reading, Request, Service, Values, Writes,
 };
 pub use fitness::SLOWEST_READING;
-pub use orders::{Cap, Compliance, OrderStatus, Restraint};
+pub use orders::{Cap, Compliance, Doubt, OrderStatus, Restraint};
 pub use permit::Terms;
 pub use record::DeviceRecord;
 pub use status::{DeviceState, DeviceStatus};
@@ -239,9 +239,9 @@ impl Supervisor {
     }
 
     /// Says whether its host may have lost some of those. It then loosens no cap that it finds in the device.
-    pub fn set_may_lack_orders(&mut self, position: usize, may_lack: bool) {
+    pub fn set_doubt(&mut self, position: usize, doubt: Option<Doubt>) {
         if let Some(device) = self.devices.get_mut(position) {
-            device.set_may_lack_orders(may_lack);
+            device.set_doubt(doubt);
         }
     }
 
@@ -252,9 +252,9 @@ impl Supervisor {
         }
     }
 
-    /// Whether it has left a device alone for that reason.
-    pub fn has_unexplained_cap(&self) -> bool {
-        self.devices.iter().any(DeviceVisits::has_unexplained_cap)
+    /// Each device, with any [cap](Reading::tighter_cap_mw) for which it has been left alone.
+    pub fn unexplained_caps(&self) -> impl Iterator<Item = (DeviceId, Option<f64>)> {
+        self.devices.iter().map(|device| (device.id(), device.reporter.record.unexplained_mw))
     }
 
     /// The operator has last delivered one of those to this process `at` this time, so it had not been lifted then.

@@ -1,7 +1,7 @@
 //! An operator's orders, as they bear on one device. `docs/operate/orders.md` is the manual.
 
 use feederwide_controller::tagged;
-use feederwide_model::{ACCURACY_SHARE, Capability, Device, KW_PER_MW, Levels};
+use feederwide_model::{ACCURACY_SHARE, Capability, Device, DeviceKind, KW_PER_MW, Levels};
 use serde::{Deserialize, Serialize};
 
 /// What the orders in force ask of a device.
@@ -35,6 +35,21 @@ impl Restraint {
     /// Whether it bounds the real power either way.
     pub fn has_bound(self) -> bool {
         self.cap().is_some_and(|cap| cap != Cap::default())
+    }
+}
+
+/// A host may have lost an order for a device, so it loosens no cap that it finds there and cannot explain.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Doubt {
+    /// The tightest cap that this process has known to stand, even if that has ended since.
+    pub known: Option<Cap>,
+}
+
+impl Doubt {
+    /// Whether that would have left this [cap](crate::Reading::tighter_cap_mw). Any leaves all but an inverter at 0.
+    pub fn explains(self, kind: DeviceKind, found_mw: f64) -> bool {
+        self.known
+            .is_some_and(|cap| kind != DeviceKind::Solar || cap.export_mw.is_some_and(|mw| mw < found_mw))
     }
 }
 

@@ -152,7 +152,7 @@ impl Order {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Orders {
-    /// Any number, which the answer repeats. One other than 0 also says that no order in force is missing.
+    /// Any number, which the answer repeats.
     #[serde(default)]
     pub request: u64,
     /// New orders, repeated ones and lifted ones.
@@ -197,9 +197,17 @@ pub struct OrderReport {
     /// The [`layout_of`] its buses with supply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub layout: Option<String>,
+    /// Whether it has orders in force that it would lose with its disk, since no other host keeps them for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_only_copy: bool,
 }
 
 impl OrderReport {
+    /// What the node has found of orders that it has lost.
+    pub fn lost(&self) -> Option<&KeptOrder> {
+        self.kept.iter().find(|order| order.is_lost)
+    }
+
     /// The numbers of the orders that are in force at the node. Release 0.3.0 tells only those of its devices.
     pub fn in_force(&self) -> BTreeSet<u64> {
         let kept = self.kept.iter().filter(|order| !order.is_expired).map(|order| order.number);
@@ -234,6 +242,9 @@ pub struct KeptOrder {
     /// Whether it names neither buses nor devices.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_fleet_wide: bool,
+    /// Whether it stands for orders that the node has lost, under a number of the node's own. Those devices keep a cap from them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
 }
 
 /// What is wrong with a device that stands so under its orders, if anything.
@@ -265,6 +276,9 @@ pub struct DeviceCompliance {
     /// Whether it is held to a cap, and not handed back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_capped: bool,
+    /// Whether it has no revert timer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untimed: bool,
 }
 
 impl From<OrderedDevice<'_>> for DeviceCompliance {
@@ -278,6 +292,7 @@ impl From<OrderedDevice<'_>> for DeviceCompliance {
             p_kw: status.and_then(|status| status.p_kw),
             is_lasting: order.is_some_and(|order| order.is_lasting),
             is_capped: order.is_some_and(|order| order.export_kw.or(order.import_kw).is_some()),
+            is_untimed: site.devices.iter().any(|it| it.id == device && !it.has_timer()),
         }
     }
 }

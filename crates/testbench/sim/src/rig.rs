@@ -198,9 +198,9 @@ impl Rig {
         });
     }
 
-    /// Tells a host that it has been given every order in force.
-    pub fn give_all_orders(&mut self, machine: usize) {
-        self.at(machine, |own, queue| own.call(queue, |host, _, _| host.on_all_orders_given()));
+    /// Has the operator lift whatever orders a host may have lost.
+    pub fn lift_lost_orders(&mut self, machine: usize) {
+        self.at(machine, |own, queue| own.call(queue, |host, _, _| host.lift_lost_orders(|_| true)));
     }
 
     /// How a host finds a device that it drives under an order, with or without a lease.

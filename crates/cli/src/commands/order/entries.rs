@@ -3,11 +3,14 @@
 use super::report::announce;
 use crate::exit::bad_input;
 use anyhow::{Result, anyhow};
-use feederwide_node::orders::Order;
+use feederwide_node::orders::{Action, Order};
 use feederwide_publish::now_unix_s;
 use feederwide_publish::orders::{Audit, Book, Courier, Standing, Subject};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// A silent host holds up the lifting of a hand-back for this long.
+const ASKING_TIME: Duration = Duration::from_secs(3);
 
 pub struct Entries<'a> {
     book: &'a Book,
@@ -58,15 +61,41 @@ impl<'a> Entries<'a> {
                 "there is no order {number}; `feederwide order status` lists them"
             )));
         }
+        self.check_hand_backs(|number| numbers.contains(&number), courier, wait)?;
         self.enter_liftings(numbers.iter().copied().collect());
         Ok(())
     }
 
     /// Those of the book at once, and those of each host as it answers.
-    pub fn lift_all(&mut self) {
+    pub fn lift_all(&mut self, courier: &mut Courier, wait: Duration) -> Result<()> {
+        self.check_hand_backs(|_| true, courier, wait)?;
         self.surveyed = Some(BTreeSet::new());
         let in_force = self.known.values().filter(|order| order.is_in_force(now_unix_s()));
         self.enter_liftings(in_force.map(|order| order.number).collect());
+        Ok(())
+    }
+
+    /// A host that has yet to get the bundle without a device would drive it again, and then forget it under a setpoint.
+    fn check_hand_backs(
+        &self,
+        is_ending: impl Fn(u64) -> bool,
+        courier: &mut Courier,
+        wait: Duration,
+    ) -> Result<()> {
+        let is_hand_back = |order: &Order| order.action == Action::HandBack && !order.is_lifted;
+        if self.known.values().any(|order| is_hand_back(order) && is_ending(order.number)) {
+            courier.run(
+                wait.min(ASKING_TIME),
+                |_| self.orders(),
+                |standing| standing.unconfirmed().collect(),
+            )?;
+        }
+        courier.standing.leaving_under(is_ending).map_or(Ok(()), |(host, device)| {
+            Err(bad_input(anyhow!(
+                "device {device} has no revert timer, and {host} has yet to take the bundle without it, so it could keep a \
+                 setpoint for good. Deliver the change first"
+            )))
+        })
     }
 
     fn enter_liftings(&mut self, mut numbers: BTreeSet<u64>) {

@@ -96,7 +96,7 @@ pub fn run(command: &Command) -> Result<Exit> {
             (order, basis) = scope.complete(command.demand(), is_total, &fleet).map_err(bad_input)?;
             entries.give(order).map_err(bad_input)?;
         }
-        Command::Lift { all: true, .. } => entries.lift_all(),
+        Command::Lift { all: true, .. } => entries.lift_all(&mut courier, wait)?,
         Command::Lift { numbers, .. } => entries.lift(numbers, &mut courier, wait)?,
         Command::Status { .. } => {
             entries.orders().iter().filter(|order| order.is_in_force(now_unix_s())).for_each(report::announce)

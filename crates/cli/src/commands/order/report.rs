@@ -61,11 +61,33 @@ pub fn print(fleet: &Fleet, standing: &Standing, audit: &Audit, known: &[Order])
     let errors = audit.hosts.iter().filter_map(|&host| Some((names[host], standing.problem(host)?)));
     let errors = standing.broker_problem.iter().map(|problem| ("the broker", problem)).chain(errors);
     errors.take(NAMED_MAX).try_for_each(|(who, error)| say!("  {who}: {error}"))?;
-    let shown = BTreeSet::from_iter(answers.iter().flat_map(|(_, report)| report.in_force()));
+    let mut shown = BTreeSet::from_iter(answers.iter().flat_map(|(_, report)| report.in_force()));
+    for (name, lost) in answers.iter().filter_map(|(name, report)| Some((name, report.lost()?))) {
+        shown.remove(&lost.number);
+        let trace = match lost.devices.len() {
+            0 => "it cannot open the copy that other hosts keep".to_owned(),
+            _ => format!(
+                "device {} keeps a cap that no order explains, and is left at it",
+                list(&lost.devices)
+            ),
+        };
+        say!(
+            "Order {} stands for what {name} has lost with its disk: {trace}. Give anew any order that is missing. Then lift this one, if it is still listed.",
+            lost.number
+        )?;
+    }
     for number in shown.difference(&known.iter().map(|order| order.number).collect()) {
         say!("Order {number} was given from elsewhere. The hosts' logs say what it is.")?;
     }
-    print_devices(&Vec::from_iter(audit.devices.values().map(|(_, device)| device)))
+    print_devices(&Vec::from_iter(audit.devices.values().map(|(_, device)| device)))?;
+    let alone = Vec::from_iter(answers.iter().filter(|(_, it)| it.is_only_copy).map(|(name, _)| name));
+    if !alone.is_empty() {
+        say!(
+            "No other host keeps the orders of {}. After the loss of such a disk, run `feederwide order status`.",
+            list(alone)
+        )?;
+    }
+    Ok(())
 }
 
 /// Words with a gap, and what goes there.
@@ -84,6 +106,7 @@ fn explain(finding: Finding, names: &[&str]) -> (&'static str, String) {
             "given from elsewhere, and missed or lifted: _. If it is to stand, give it anew. Then lift that one",
             format!("order {number} at {}", names[host]),
         ),
+        Finding::Lost(host) => ("orders may have been lost by _", names[host].into()),
         Finding::Missed(device) => (
             "no host has device _ under all its orders. Check its host's bundle and the clocks",
             device.to_string(),

@@ -1,11 +1,13 @@
 //! The books on a host's disk, and which books it has after a start or a reload.
 
 use super::Orders;
+use super::numbers::Meant;
 use crate::order_book::{OrderBook, StandingOrder};
 use crate::{Host, Output, Record, Tap};
 use feederwide_controller::tagged::{Tagged, Value};
 use feederwide_controller::{Records, Slot};
-use feederwide_model::{BusId, Device, DeviceId, HostId, Instant, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, HostId, Instant, Site, UnixTime};
+use feederwide_supervisor::Doubt;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The sealed pieces that a host keeps for each other one.
@@ -20,24 +22,38 @@ struct Saved {
     deposits: Deposits,
     /// A time that most of a tree's hosts have agreed on.
     time: Option<UnixTime>,
+    meant: BTreeMap<u64, Meant>,
 }
 
 impl Tagged for Saved {
     fn write(&self) -> Value {
         let as_bytes = |pieces: &[Vec<u8>]| Vec::from_iter(pieces.iter().cloned().map(Value::Bytes));
         let deposits = Vec::from_iter(self.deposits.iter().map(|(&host, pieces)| (host, as_bytes(pieces))));
-        [self.home.write(), self.book.write(), self.book.hearsay.write(), deposits.write(), self.time.write()]
-            .write()
+        [
+            self.home.write(),
+            self.book.write(),
+            self.book.hearsay.write(),
+            deposits.write(),
+            self.time.write(),
+            self.meant.write(),
+        ]
+        .write()
     }
 
     fn read(value: Value) -> Option<Self> {
-        let [home, book, hearsay, deposits, time] = Tagged::read(value)?;
+        let [home, book, hearsay, deposits, time, meant] = Tagged::read(value)?;
         let mut book = OrderBook::read(book)?;
         book.hearsay = Tagged::read(hearsay)?;
         let bytes =
             |pieces: Vec<Value>| pieces.into_iter().filter_map(|piece| piece.into_bytes().ok()).collect();
         let deposits = Vec::read(deposits)?.into_iter().map(|(host, pieces)| (host, bytes(pieces))).collect();
-        Some(Self { home: Tagged::read(home)?, book, deposits, time: Tagged::read(time)? })
+        Some(Self {
+            home: Tagged::read(home)?,
+            book,
+            deposits,
+            time: Tagged::read(time)?,
+            meant: Tagged::read(meant)?,
+        })
     }
 }
 
@@ -63,7 +79,8 @@ impl Orders {
         for (&bus, records) in saved {
             let record = records.remove(&Slot::Orders);
             let opened = record.and_then(|record| Records::of_bus(bus).open(Slot::Orders, &record));
-            let Some(Saved { home, book, deposits, time }) = opened else { continue };
+            let Some(Saved { home, book, deposits, time, meant }) = opened else { continue };
+            meant.into_iter().for_each(|(number, own)| orders.meant.entry(number).or_default().extend(own));
             orders.clock.saved = orders.clock.saved.max(time);
             orders.occupied.extend((!book.is_empty() || !deposits.is_empty()).then_some(bus));
             orders.deposits.extend(deposits);
@@ -83,63 +100,20 @@ impl<T: Tap> Host<T> {
         self.buses.iter().map(|bus| (bus.config.home, &bus.config.site)).chain(former)
     }
 
-    /// Those that have no record, or one of their present make. Any other shows that the disk has outlasted a change of the case.
-    fn devices_as_recorded(&self) -> BTreeSet<DeviceId> {
-        let is_as_recorded =
-            |it: &&Device| self.devices.get(&it.id).is_none_or(|record| record.is_of(it, None));
-        self.sites_by_home()
-            .flat_map(|(_, site)| &site.devices)
-            .filter(is_as_recorded)
-            .map(|it| it.id)
-            .collect()
-    }
-
-    /// A standby without the lease caps a device and keeps no record of that, so there the book must explain a cap.
-    pub(super) fn trust_standbys(&mut self) {
-        if self.failover.has_standbys() {
-            let mut doubted = std::mem::take(&mut self.orders.doubted);
-            doubted.retain(|&id| {
-                self.orders.of(id).is_none_or(|(book, bus, device)| {
-                    !book.entries().any(|(_, it)| it.scope.covers(bus, device))
-                })
-            });
-            self.orders.doubted = doubted;
-        }
-    }
-
     /// After the first reload of a process.
     pub(crate) fn recall_deposits(&mut self) {
-        self.orders.doubted = self.devices_as_recorded();
-        self.trust_standbys();
+        self.orders.doubted =
+            self.devices_as_recorded().into_iter().map(|id| (id, Doubt::default())).collect();
+        self.orders.books.clone().iter().for_each(|(&home, book)| self.note_standing_caps(home, book));
         for (&host, pieces) in &self.orders.deposits {
             self.failover.recall_deposit(host, pieces.clone());
         }
     }
 
-    /// At a start or a reload, while it has the records under the former numbers. An order gains the new number of each device
-    /// that it names. It keeps the former, since a book only grows.
-    pub(crate) fn follow_renumbered_devices(&mut self) {
-        let named =
-            self.buses.iter().flat_map(|bus| &bus.config.serials).filter(|(_, serial)| !serial.is_empty());
-        let named = BTreeMap::from_iter(named.map(|(&id, serial)| (id, serial)));
-        let serial_of = |id: &DeviceId| self.devices.get(id)?.serial.as_ref();
-        let mut arrived = BTreeMap::<_, Vec<_>>::new();
-        for (&id, &serial) in named.iter().filter(|&(id, &serial)| serial_of(id) != Some(serial)) {
-            arrived.entry(serial).or_default().push(id);
-        }
-        let present = BTreeSet::from_iter(self.sites_by_home().flat_map(|(_, site)| site.equipment()));
-        let successors = |id: &DeviceId| {
-            let has_left =
-                |serial: &&String| named.get(id).map_or(!present.contains(id), |now| now != serial);
-            let serial = serial_of(id).filter(has_left);
-            serial.and_then(|serial| arrived.get(serial)).cloned().unwrap_or_default()
-        };
-        self.orders.books.values_mut().for_each(|book| book.add_devices(successors));
-    }
-
     /// After a start or a reload. A shard that is new here gets the orders that the host has had from the operator.
     pub(crate) fn share_out_orders(&mut self, now: Instant, out: &mut Vec<Output>) {
-        self.orders.doubted = &self.orders.doubted & &self.devices_as_recorded();
+        let as_recorded = self.devices_as_recorded();
+        self.orders.doubted.retain(|id, _| as_recorded.contains(id));
         let mut keepers = BTreeMap::new();
         self.sites_by_home().for_each(|(home, site)| _ = keepers.entry(home).or_insert(site.bus));
         if keepers.is_empty() {
@@ -176,11 +150,12 @@ impl<T: Tap> Host<T> {
     }
 
     pub(super) fn save_book(&mut self, home: HostId, now: Instant, out: &mut Vec<Output>) {
-        let Orders { books, keepers, occupied, deposits, clock, .. } = &mut self.orders;
+        let Orders { books, keepers, occupied, deposits, clock, meant, .. } = &mut self.orders;
         let Some(&bus) = keepers.get(&home) else { return };
         let deposits = if keepers.keys().next() == Some(&home) { deposits.clone() } else { Deposits::new() };
-        let saved =
-            Saved { home, book: books.get(&home).cloned().unwrap_or_default(), deposits, time: clock.saved };
+        let book = books.get(&home).cloned().unwrap_or_default();
+        let meant = book.standing().keys().filter_map(|&it| Some((it, meant.get(&it)?.clone()))).collect();
+        let saved = Saved { home, book, deposits, time: clock.saved, meant };
         occupied.insert(bus);
         self.disk.write(bus, Slot::Orders, Records::of_bus(bus).seal(Slot::Orders, &saved).into(), now, out);
     }

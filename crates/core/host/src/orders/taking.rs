@@ -85,18 +85,6 @@ impl<T: Tap> Host<T> {
         outcomes
     }
 
-    /// It has now been given every order that is in force, so any other cap that a device keeps is left over.
-    pub fn on_all_orders_given(&mut self) {
-        if !std::mem::take(&mut self.orders.doubted).is_empty() {
-            (0..self.buses.len()).for_each(|place| self.tell_supervisor(place, |_| {}));
-            self.partings.release_unexplained(&self.cappings.former_sites);
-            self.review_due = Instant::default();
-        }
-        if !std::mem::take(&mut self.orders.unreadable).is_empty() {
-            self.deposit();
-        }
-    }
-
     fn devices_under(&self, number: u64) -> usize {
         let (time, devices) = (self.order_time(), self.orders.devices.values());
         let in_force = self.orders.books.iter().filter_map(|(home, book)| {

@@ -50,6 +50,16 @@ impl<T: Tap> Host<T> {
         self.failover.set_deposit(sealed.chain(self.orders.unreadable.iter().cloned()));
     }
 
+    /// Whether it would get its orders back if it lost its disk now. `None` while a copy may be on its way.
+    pub fn are_orders_kept_elsewhere(&self, now: Instant) -> Option<bool> {
+        let mut own = self.orders.books.get(&self.number).into_iter().flat_map(OrderBook::standing);
+        if own.any(|(_, it)| self.order_time() < it.until) {
+            self.failover.is_deposit_kept(now)
+        } else {
+            Some(true)
+        }
+    }
+
     /// Copies a shard's book, if that has one and its first bus is at `place`.
     pub(crate) fn copy_orders(&mut self, place: usize, now: Instant) {
         let shard = &self.shards[self.buses[place].shard];
@@ -123,7 +133,9 @@ impl<T: Tap> Host<T> {
     ) {
         let mut book = self.orders.books.get(&home).cloned().unwrap_or_default();
         let others = Vec::from_iter(others);
+        self.list_devices();
         for other in &others {
+            self.note_standing_caps(home, other);
             book.merge(other, self.order_time(), self.failover.has_standbys());
         }
         self.amend_book(home, book, others.iter().flat_map(OrderBook::entries), now, out);

@@ -212,7 +212,7 @@ fn a_foreign_limit_outlasts_a_disk_that_is_lost_under_a_cap() {
         let mut bench = Bench::starting_at(&rig, DEVICE);
         bench.run(1.0);
         bench.restrain(export_cap(cap_mw));
-        assert!(rig.unit(DEVICE).read().unwrap().keeps_tighter_cap);
+        assert!(rig.unit(DEVICE).read().unwrap().tighter_cap_mw.is_some());
         bench = Bench::starting_at(&rig, DEVICE);
         bench.restrain(export_cap(cap_mw));
         assert_eq!(bound_w(&rig.served().words), Some(bound));

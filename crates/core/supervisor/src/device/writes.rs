@@ -49,7 +49,7 @@ impl DeviceVisits {
         // The cap that a former incarnation has left may be that of an order which this one has missed.
         let must_wait = matches!(self.goal(), Goal::Keep(_))
             && self.device.kind == DeviceKind::Solar
-            && reading.keeps_tighter_cap
+            && reading.tighter_cap_mw.is_some()
             && !has_lease;
         let is_needed =
             self.adjusted.is_due || (done.is_none() && (sheds || (reading.lacks_cap && is_permitted)));

@@ -15,25 +15,30 @@ use std::path::Path;
 
 const FILE: &str = "former-orders.json";
 
-type Orders = Vec<(u64, StandingOrder)>;
+pub(super) struct FormerOrders {
+    orders: Vec<(u64, StandingOrder)>,
+    /// Whether they are known to explain every cap that the former fleet has left in a device.
+    are_all: bool,
+}
 
 /// Those of any former fleet's store in `dir`, or those that an earlier start has not come to save.
-pub(super) fn rescue(bundle: &Bundle, dir: &Path) -> Result<Option<Orders>> {
+pub(super) fn rescue(bundle: &Bundle, dir: &Path) -> Result<Option<FormerOrders>> {
     let (path, sealing) = (dir.join(FILE), Records::of_bus(BusId(0)));
-    let orders = of_former_store(bundle, dir)?;
-    if let Some(orders) = orders.as_ref().filter(|orders| !orders.is_empty()) {
-        files::write_json(&path, &sealing.seal(Slot::Orders, orders), files::SECRET)?;
+    let former = of_former_store(bundle, dir)?;
+    if let Some(former) = former.as_ref().filter(|former| !former.orders.is_empty()) {
+        files::write_json(&path, &sealing.seal(Slot::Orders, &former.orders), files::SECRET)?;
     } else if path.exists() {
         let record: Vec<u8> = files::read_json(&path)?;
         let remedy = "is damaged. Delete it, start the node, and run `feederwide order status`";
         let orders = sealing.open(Slot::Orders, &record);
-        return orders.with_context(|| format!("{} {remedy}", path.display())).map(Some);
+        let orders = orders.with_context(|| format!("{} {remedy}", path.display()))?;
+        return Ok(Some(FormerOrders { orders, are_all: false }));
     }
-    Ok(orders)
+    Ok(former)
 }
 
 /// A new import may have renumbered the devices, so an order follows a serial number where both fleets know it.
-fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Option<Orders>> {
+fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Option<FormerOrders>> {
     let Some(saved) = read_foreign_store(dir, bundle.part.fleet) else { return Ok(None) };
     let serials = bundle.host_config(None)?.buses.into_iter().flat_map(|bus| bus.serials);
     let (numbers, devices) =
@@ -43,14 +48,15 @@ fn of_former_store(bundle: &Bundle, dir: &Path) -> Result<Option<Orders>> {
     let books = saved.iter().filter_map(|(&bus, records)| {
         Some((bus, &records.iter().find(|(slot, _)| *slot == Slot::Orders)?.1[..]))
     });
-    Ok(Some(saved_orders(books, renumbered)))
+    let are_all = devices.values().all(|record| record.unexplained_mw.is_none());
+    Ok(Some(FormerOrders { orders: saved_orders(books, renumbered), are_all }))
 }
 
 impl Engine {
     /// Before the host's first step.
-    pub(super) fn take_former_orders(&mut self, orders: Option<Orders>, dir: &Path) {
-        let Some(orders) = orders else { return };
-        self.host.on_all_orders_given();
+    pub(super) fn take_former_orders(&mut self, former: Option<FormerOrders>, dir: &Path) {
+        let Some(FormerOrders { orders, are_all }) = former else { return };
+        self.host.lift_lost_orders(|_| are_all);
         if orders.is_empty() {
             return;
         }

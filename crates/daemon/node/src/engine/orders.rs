@@ -3,12 +3,18 @@
 use super::{Engine, Handle};
 use crate::clock;
 use crate::orders::{Compliance, KeptOrder, Order, OrderReport, Orders, layout_of};
-use feederwide_host::{OrderRefusal, StandingOrder};
+use feederwide_host::{LostOrders, OrderRefusal, StandingOrder};
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
 use std::time::Duration;
+use tokio::time::{sleep, timeout};
 
 /// An order takes effect whether or not the disk works.
 const SAVING_TIME: Duration = Duration::from_secs(3);
+
+/// The answer to a new order waits this long for another host to have a copy. One of release 0.3.0 takes none.
+const COPYING_TIME: Duration = Duration::from_secs(2);
 
 impl Handle {
     /// Takes orders, and says how the devices stand once those are saved.
@@ -16,14 +22,18 @@ impl Handle {
         // Those that end make room for the others.
         orders.sort_by_key(|order| !order.is_lifted);
         let take = move |engine: &mut Engine| {
+            let before = engine.host.kept_orders();
             let error = engine.take_orders(&orders);
-            if request != 0 && error.is_none() {
-                engine.host.on_all_orders_given();
-            }
-            (error, engine.store.all_synced(), orders)
+            let is_new = engine.host.kept_orders().iter().any(|(number, it)| before.get(number) != Some(it));
+            (error, is_new, engine.store.all_synced(), orders)
         };
-        let (mut error, saved, orders) = self.ask(take).await;
-        if tokio::time::timeout(SAVING_TIME, saved).await.is_err() {
+        let (mut error, is_new, saved, orders) = self.ask(take).await;
+        let copied = async {
+            while is_new && self.ask(|it| it.host.are_orders_kept_elsewhere(clock::now())).await.is_none() {
+                sleep(COPYING_TIME / 200).await;
+            }
+        };
+        if tokio::join!(timeout(SAVING_TIME, saved), timeout(COPYING_TIME, copied)).0.is_err() {
             error.get_or_insert("the orders are in force, but the disk has not saved them yet".to_owned());
         }
         OrderReport { request, error, ..self.ask(move |engine| engine.report_on(&orders)).await }
@@ -35,6 +45,17 @@ impl Engine {
     fn take_orders(&mut self, orders: &[Order]) -> Option<String> {
         let standing = Vec::from_iter(orders.iter().map(|order| (order.number, order.standing())));
         let outcomes = self.host.on_orders(clock::read(), &standing, &mut self.outputs);
+        if let Some(lost) = self.host.lost_orders()
+            && let number = number_of(&lost)
+            && orders.iter().any(|order| order.is_lifted && order.number == number)
+        {
+            tracing::warn!(
+                order = number,
+                devices = lost.devices.len(),
+                "what was found of lost orders is lifted"
+            );
+            self.host.lift_lost_orders(|device| lost.devices.contains(&device));
+        }
         self.carry_out_all();
         let mut error = None;
         for (order, outcome) in orders.iter().zip(outcomes) {
@@ -73,17 +94,31 @@ impl Engine {
                 sent.buses.iter().flatten().for_each(|bus| _ = subtree.remove(bus));
                 sent.devices.iter().flatten().for_each(|device| _ = devices.remove(device));
             }
-            KeptOrder { number, is_expired, subtree, devices, is_fleet_wide }
+            KeptOrder { number, is_expired, subtree, devices, is_fleet_wide, is_lost: false }
+        });
+        let lost = self.host.lost_orders().map(|lost| KeptOrder {
+            number: number_of(&lost),
+            devices: lost.devices,
+            is_lost: true,
+            ..KeptOrder::default()
         });
         OrderReport {
             devices: self.host.ordered_devices(clock::now()).into_iter().map(Into::into).collect(),
-            kept: kept.collect(),
+            kept: kept.chain(lost).collect(),
             lifted: sent.keys().copied().filter(|&number| self.host.knows_lifting_of(number)).collect(),
             trees: self.host.bus_statuses(None, clock::now()).filter_map(|bus| bus.controller.tree).collect(),
             layout: Some(layout_of(&self.bundle.part.sites)),
+            is_only_copy: self.host.are_orders_kept_elsewhere(clock::now()) != Some(true),
             ..OrderReport::default()
         }
     }
+}
+
+/// The number by which they are lifted. It is another in each process and for other devices, so no lifting ends more than it meant.
+fn number_of(lost: &LostOrders) -> u64 {
+    static OF_PROCESS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    // Twelve digits, where the commands give thirteen.
+    100_000_000_000 + OF_PROCESS.hash_one(&lost.devices) % 900_000_000_000
 }
 
 fn explain(refusal: OrderRefusal) -> String {

@@ -78,7 +78,7 @@ paths:
               required: [orders]
               additionalProperties: false
               properties:
-                request: { type: integer, description: "Any number, which the answer repeats. One other than 0 also says that no order in force is missing." }
+                request: { type: integer, description: "Any number, which the answer repeats." }
                 orders: { type: array, items: { $ref: "#/components/schemas/Order" } }
       responses:
         "200":
@@ -302,6 +302,7 @@ components:
               p_kw: { type: number }
               is_lasting: { type: boolean, description: Whether the device would keep the order if no host reached it. }
               is_capped: { type: boolean, description: "Whether it is held to a cap, and not handed back." }
+              is_untimed: { type: boolean, description: Whether it has no revert timer. }
         kept:
           type: array
           description: Each order that the node keeps and does not know to be lifted, even if it has no device for it.
@@ -314,9 +315,11 @@ components:
               subtree: { type: array, items: { type: integer }, description: "If it is for a subtree, the buses that it covers and that the request has not listed. Send them to the nodes that those feed." }
               devices: { type: array, items: { type: integer }, description: The devices that it names and that the request has not listed. }
               is_fleet_wide: { type: boolean, description: Whether it names neither buses nor devices. }
+              is_lost: { type: boolean, description: "Whether it stands for orders that the node has lost with its disk. Its devices keep a cap from them, until an order explains that or this number is lifted." }
         lifted: { type: array, items: { type: integer }, description: Those of the request's standing orders that the node knows to be lifted. }
         trees: { type: array, items: { type: integer }, description: "The fingerprints of the trees that it runs buses of, as far as it knows them." }
         layout: { type: string, description: "A digest of its buses' parents and devices, by which the order command checks its case." }
+        is_only_copy: { type: boolean, description: "Whether it has orders in force that it would lose with its disk, since no other host keeps them for it. Keep them yourself, and post them again whenever it has restarted." }
     Forecast:
       type: object
       additionalProperties: false

@@ -76,7 +76,7 @@ impl Machine {
     fn offer_order(&mut self, number: u64, order: &StandingOrder, queue: &mut EventQueue) -> Delivery {
         self.call(queue, |host, now, out| {
             host.on_orders(now, &[(number, order.clone())], out);
-            host.on_all_orders_given();
+            host.lift_lost_orders(|_| true);
         });
         let writes = self.process.as_ref().map(|process| process.synced + process.unsynced.len() as u64);
         writes.map_or(Delivery::Due, Delivery::Taken)

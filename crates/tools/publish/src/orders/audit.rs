@@ -46,6 +46,8 @@ pub enum Finding {
     LiftedElsewhere(u64),
     /// This host lacks an order that the book lacks too, and that others show to be for it.
     Lacking(usize, u64),
+    /// This host has found traces of orders that it has lost.
+    Lost(usize),
 }
 
 impl Audit {
@@ -77,13 +79,20 @@ impl Audit {
         audit.check_hosts(standing, &wanted, &ended.iter().map(|order| order.number).collect());
         audit.check_devices(standing, &wanted, is_meant);
         audit.check_foreign(standing, is_meant);
+        // They take nothing from a new order.
+        if matches!(subject, Subject::All | Subject::AtEveryHost(_)) || !ended.is_empty() {
+            for &host in &audit.hosts {
+                let lost = standing.report(host).and_then(OrderReport::lost);
+                audit.findings.extend(lost.map(|_| Finding::Lost(host)));
+            }
+        }
         audit
     }
 
     /// Those that the book lacks are not passed on, since they rest on one host's word.
     fn check_foreign(&mut self, standing: &Standing, is_meant: impl Fn(&u64) -> bool) {
         let known = BTreeSet::from_iter(standing.orders.iter().map(|order| order.number));
-        let kept = standing.reports().flat_map(|(_, report)| &report.kept);
+        let kept = standing.reports().flat_map(|(_, report)| &report.kept).filter(|it| !it.is_lost);
         let foreign = kept.filter(|it| !it.is_expired && is_meant(&it.number) && !known.contains(&it.number));
         let mut parts = Vec::from_iter(foreign);
         parts.dedup();
@@ -155,6 +164,7 @@ impl Audit {
                 p_kw: None,
                 is_lasting: false,
                 is_capped: false,
+                is_untimed: false,
             };
             self.devices.extend(place.map(|(bus, home)| (device, (home, unheard(bus)))));
         }
@@ -188,9 +198,12 @@ impl Audit {
     pub fn awaited(&self, standing: &Standing) -> Vec<usize> {
         use Finding::*;
         let at_fault = self.findings.iter().filter_map(|finding| match *finding {
-            Silent(host) | Unconfirmed(host) | OtherNetwork(host) | Outlived(host, _) | Lacking(host, _) => {
-                Some(host)
-            }
+            Silent(host)
+            | Unconfirmed(host)
+            | OtherNetwork(host)
+            | Outlived(host, _)
+            | Lacking(host, _)
+            | Lost(host) => Some(host),
             Missed(_) | Unheld(_) | LiftedElsewhere(_) => None,
         });
         let has_open_device = |&host: &usize| {
@@ -203,6 +216,18 @@ impl Audit {
 }
 
 impl Standing<'_> {
+    /// A device without a timer that has left a host in the roster, and that only the `ending` orders keep that host from driving.
+    pub fn leaving_under(&self, ending: impl Fn(u64) -> bool) -> Option<(&str, DeviceId)> {
+        let mut all = self.reports().flat_map(|(host, it)| it.devices.iter().map(move |one| (host, one)));
+        let (host, one) = all.find(|&(host, one)| {
+            one.is_untimed
+                && !one.is_capped
+                && !self.may_speak_for(host, one)
+                && one.orders.iter().all(|&it| ending(it))
+        })?;
+        Some((&self.fleet.hosts[host].name, one.device))
+    }
+
     /// The numbers of the `wanted` orders that each device must show. One that is switched out shows only caps.
     fn expected(&self, wanted: &[&Order]) -> BTreeMap<DeviceId, Vec<u64>> {
         let mut expected = BTreeMap::<_, Vec<_>>::new();

@@ -18,7 +18,7 @@ impl Batch {
         let mut standing = Standing::new(fleet);
         standing.load(orders, now_unix_s());
         let body = |host| {
-            let own = Orders { request: 1, orders: standing.message(host).into_values().collect() };
+            let own = Orders { request: 0, orders: standing.message(host).into_values().collect() };
             serde_json::to_vec(&own).expect("plain data always serialises")
         };
         self.orders = (0..fleet.hosts.len()).map(body).collect();

@@ -32,8 +32,16 @@ fn cap(number: u64, is_lifted: bool) -> Order {
 /// Of host 0, as release 0.3.0 gives it.
 fn showing(orders: Vec<u64>) -> OrderReport {
     let (device, bus, compliance) = (DeviceId(0), BusId(0), Compliance::Complied);
-    let shown =
-        DeviceCompliance { device, bus, orders, compliance, p_kw: None, is_lasting: true, is_capped: true };
+    let shown = DeviceCompliance {
+        device,
+        bus,
+        orders,
+        compliance,
+        p_kw: None,
+        is_lasting: true,
+        is_capped: true,
+        is_untimed: false,
+    };
     OrderReport { devices: vec![shown], ..OrderReport::default() }
 }
 

@@ -225,7 +225,7 @@ fn a_host_that_cannot_get_its_orders_back_loosens_no_cap_until_it_is_told() {
         assert_eq!(fleet.held([0, 1, 3, 4]), [Some(2)], "case {case}");
 
         cap(&mut fleet, 1, &[2], 1.0, if is_lifted { LIFTED } else { FOR_GOOD });
-        fleet.rig.give_all_orders(home);
+        fleet.rig.lift_lost_orders(home);
         fleet.run_for(10);
         fleet.run_session(3);
         assert_eq!(fleet.held(0..5), [Some(3)], "case {case}");
@@ -246,7 +246,7 @@ fn a_host_that_is_alone_and_loses_its_disk_leaves_a_switched_out_section_its_cap
         fleet.run_for(1);
         assert!(is_capped(&mut fleet), "after {second} s");
     }
-    fleet.rig.give_all_orders(0);
+    fleet.rig.lift_lost_orders(0);
     fleet.run_for(20);
     assert!(!is_capped(&mut fleet));
 }
@@ -268,6 +268,38 @@ fn a_cap_outlasts_the_loss_of_every_disk() {
             assert!(is_capped(&mut fleet), "after {second} s, with standbys: {has_standbys}");
         }
     }
+}
+
+/// The operator's log has only the first order, and delivers its lifting.
+#[test]
+fn an_old_lifting_ends_no_cap_that_is_found_after_the_loss_of_every_disk() {
+    let mut fleet = Fleet::with_request_time(sunny_chain(), &[0, 0, 1, 2, 2], true, Duration::from_millis(5));
+    cap(&mut fleet, 2, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(40);
+    (0..3).for_each(|machine| fleet.kill(machine));
+    (0..3).for_each(|machine| fleet.wipe(machine));
+    for start in 0..2 {
+        (0..3).for_each(|machine| fleet.start(machine));
+        cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+        for second in 0..90 {
+            fleet.run_for(1);
+            assert!(is_capped(&mut fleet), "{second} s after start {start}");
+        }
+    }
+}
+
+#[test]
+fn a_deposit_explains_the_cap_of_an_order_that_was_lifted_while_its_host_had_no_disk() {
+    let mut fleet = keeping_caps(true, &[0, 1, 2, 3, 4]);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    fleet.kill(2);
+    fleet.wipe(2);
+    fleet.start(2);
+    cap(&mut fleet, 1, &[2], 1.0, LIFTED);
+    fleet.run_for(90);
+    fleet.run_session(2);
+    assert!(!is_capped(&mut fleet));
 }
 
 #[test]
