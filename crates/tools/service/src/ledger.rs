@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_grid::planning::SunMemory;
 use feederwide_lookahead::Experience;
 use feederwide_model::{BusId, Fingerprint, Session, SessionId, UnixTime};
-use feederwide_node::{Submission, packing};
+use feederwide_node::{Row, Submission, packing};
 use feederwide_publish::{Loads, Verdict};
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ pub(crate) struct Claim {
 }
 
 /// All that another copy needs to carry on with a session.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Issue {
     /// When its period begins, or for a [repair](Self::repairing) a second after the session before.
     pub period_unix_s: i64,
@@ -88,13 +88,41 @@ pub(crate) struct Issue {
 }
 
 /// The trees that a session is not meant for, and the buses that are known to be theirs.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Spared {
     pub trees: BTreeSet<Fingerprint>,
     pub buses: BTreeSet<BusId>,
 }
 
+/// An issue as it is saved. A service that is rolled back refuses a row with `unattended_kw`, so those lie beside the rows.
+#[derive(Serialize, Deserialize)]
+struct Saved<I> {
+    #[serde(flatten)]
+    issue: I,
+    #[serde(default)]
+    unattended_kw: Vec<Option<f64>>,
+}
+
 impl Issue {
+    fn rows_mut(&mut self) -> impl Iterator<Item = &mut Row> {
+        let forecasts = std::iter::once(&mut self.forecast).chain(&mut self.provisional);
+        forecasts.flat_map(|forecast| &mut forecast.rows)
+    }
+
+    fn to_json(&self) -> Result<Vec<u8>> {
+        let mut issue = self.clone();
+        let unattended_kw = issue.rows_mut().map(|row| row.unattended_kw.take()).collect();
+        Ok(serde_json::to_vec(&Saved { issue, unattended_kw })?)
+    }
+
+    /// The two parts are read apart, since a flattened field can have no numbers as keys.
+    fn from_json(json: &[u8]) -> Result<Self> {
+        let (mut issue, saved): (Self, Saved<()>) =
+            (serde_json::from_slice(json)?, serde_json::from_slice(json)?);
+        issue.rows_mut().zip(saved.unattended_kw).for_each(|(row, kw)| row.unattended_kw = kw);
+        Ok(issue)
+    }
+
     /// The same as one more session in the period of the `last`.
     pub fn repairing(self, last: &Self, spared: Spared) -> Self {
         Self { period_unix_s: last.period_unix_s + 1, spared, experience: last.experience.clone(), ..self }
@@ -225,7 +253,7 @@ impl Ledger {
 
     /// Saves a session, unless the newest is no longer that of the period `after` which it was made. Returns whether it surely has.
     pub fn save(&self, issue: &Issue, after: Option<i64>) -> Result<bool> {
-        let packed = packing::pack(&serde_json::to_vec(issue)?);
+        let packed = packing::pack(&issue.to_json()?);
         let Open { connection, .. } = &mut self.open()?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let newest = "SELECT period_unix_s FROM sessions ORDER BY rowid DESC LIMIT 1";
@@ -249,7 +277,7 @@ impl Ledger {
             .query_row("SELECT issue FROM newest", [], |row| row.get::<_, Vec<u8>>(0))
             .optional()?;
         let Some(packed) = packed else { return Ok(Issue::default()) };
-        let mut issue: Issue = serde_json::from_slice(&packing::unpack(&packed, usize::MAX)?)?;
+        let mut issue = Issue::from_json(&packing::unpack(&packed, usize::MAX)?)?;
         issue.loads.note(&issue.forecast);
         Ok(issue)
     }
@@ -308,6 +336,28 @@ mod tests {
     fn issue(period_unix_s: i64) -> Issue {
         let forecast = Submission { issued_unix_s: Some(0.0), ..Default::default() };
         Issue { period_unix_s, forecast, ..Default::default() }
+    }
+
+    #[test]
+    fn a_saved_session_keeps_its_rows_whole_and_in_the_last_release_s_columns() {
+        let (folder, mut issue) = (tempfile::tempdir().unwrap(), issue(600));
+        let rows =
+            |kws: [Option<f64>; 2]| kws.map(|unattended_kw| Row { unattended_kw, ..Row::default() }).into();
+        issue.forecast.rows = rows([None, Some(8.0)]);
+        issue.provisional = Some(Submission { rows: rows([Some(7.0), None]), ..issue.forecast.clone() });
+        let ledger = Ledger::in_folder(folder.path());
+        assert!(ledger.save(&issue, None).unwrap());
+        let read = ledger.newest().unwrap();
+        assert_eq!(
+            (read.forecast.rows, read.provisional.unwrap().rows),
+            (rows([None, Some(8.0)]), rows([Some(7.0), None]))
+        );
+
+        let packed: Vec<u8> =
+            ledger.open().unwrap().query_row("SELECT issue FROM newest", [], |row| row.get(0)).unwrap();
+        let mut plain: Issue =
+            serde_json::from_slice(&packing::unpack(&packed, usize::MAX).unwrap()).unwrap();
+        assert!(plain.rows_mut().all(|row| row.unattended_kw.is_none()), "0.3.0 would refuse it");
     }
 
     #[test]
