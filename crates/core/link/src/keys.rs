@@ -42,6 +42,11 @@ impl LinkKeys {
         Self { current: self.current.derive(context), also_accepted }
     }
 
+    /// Whether what an end with the `other` keys sends is accepted.
+    pub fn accepts(&self, other: &Self) -> bool {
+        self.iter().any(|key| key == other.current)
+    }
+
     /// Undoes [`Key::seal`] under either key.
     pub fn open(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         self.iter().find_map(|key| key.open(header, sealed))

@@ -4,7 +4,7 @@ use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Applied, EventKind, Exceeded, HoldUp, Measured, Phase, Status};
 use feederwide_failover::{Seating, Status as FailoverStatus};
-use feederwide_model::{DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
+use feederwide_model::{BusId, DeviceId, DeviceKind, Epoch, HostId, KW_PER_MW, Session, Site, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
@@ -31,6 +31,11 @@ pub struct NodeStatus {
     pub group_seating: Option<Seating>,
     /// The other members of its groups. Likewise.
     pub group_hosts: Option<BTreeSet<HostId>>,
+    /// The buses that it is the home of. Likewise.
+    pub own_buses: Option<Vec<BusId>>,
+    /// With standbys, the change that last altered each of its shards, by their homes.
+    #[serde(default)]
+    pub shard_revisions: BTreeMap<HostId, u64>,
     /// The longest timers that its devices may have been given. Likewise.
     pub longest_timers: Option<crate::Timers>,
     /// The time since it started.

@@ -1,5 +1,6 @@
 //! From a case and a list of hosts to one bundle for each host.
 
+mod backup;
 mod broker;
 pub mod delivery;
 mod earlier;

@@ -10,7 +10,7 @@ use anyhow::Result;
 use feederwide_controller::{Key, LinkKeys};
 use feederwide_model::{BusId, HostId, Site, UnixTime};
 use feederwide_node::{
-    Bundle, DevicesConfig, FormerLink, FormerSite, Keys, NodeConfig, Part, Timers, implies_referrals,
+    Bundle, DevicesConfig, FormerLink, FormerSite, Keyring, Keys, NodeConfig, Part, Timers, implies_referrals,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -188,6 +188,10 @@ impl Division<'_> {
                 let shared = plan.peers().into_iter().map(|peer| (peer, fleet_keys.of_hosts(host, peer)));
                 keys.hosts.insert(host, shared.collect());
             }
+            if let Some(old) = old.get(&host) {
+                keep_steps(&mut keys.links, &old.keys.links);
+                keep_steps(&mut keys.hosts, &old.keys.hosts);
+            }
             (host, Share::new(part, keys))
         };
         parts.into_par_iter().map(share).collect()
@@ -351,7 +355,7 @@ pub(crate) fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMa
 /// The keys of a whole fleet.
 struct FleetKeys<'a> {
     generator: StdRng,
-    /// Sorted by parent and child. A link whose ends disagree has none.
+    /// Sorted by parent and child. A link whose ends do not understand each other has none.
     kept: Vec<([BusId; 2], &'a LinkKeys)>,
     made: HashMap<[BusId; 2], LinkKeys>,
     /// By the lower number and the higher.
@@ -368,8 +372,9 @@ impl<'a> FleetKeys<'a> {
         };
         let mut ends: Vec<_> = old.par_iter().flat_map_iter(ends_in).collect();
         ends.par_sort_unstable_by_key(|&(link, _)| link);
-        let agreed =
-            ends.par_chunk_by(|a, b| a.0 == b.0).filter(|ends| ends.iter().all(|end| *end == ends[0]));
+        let agreed = ends.par_chunk_by(|a, b| a.0 == b.0).filter(|ends| {
+            ends.iter().all(|a| ends.iter().all(|b| a.1.zip(b.1).is_some_and(|(a, b)| a.accepts(b))))
+        });
         let kept = agreed.filter_map(|ends| Some((ends[0].0, ends[0].1?))).collect();
         let mut hosts = HashMap::new();
         for (&host, share) in old {
@@ -409,6 +414,16 @@ impl<'a> FleetKeys<'a> {
 
     fn of_hosts(&self, a: HostId, b: HostId) -> LinkKeys {
         self.hosts[&[a.min(b), a.max(b)]]
+    }
+}
+
+/// Leaves a host at its `own` step of a rotation. The keys do not show which of two steps is the later, and no node goes back.
+fn keep_steps<Id: Ord>(fleets: &mut Keyring<Id>, own: &Keyring<Id>) {
+    for (end, others) in fleets {
+        for (other, keys) in others {
+            let own = own.get(end).and_then(|others| others.get(other));
+            *keys = *own.filter(|own| own.accepts(keys) && keys.accepts(own)).unwrap_or(keys);
+        }
     }
 }
 

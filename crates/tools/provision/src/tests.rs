@@ -32,10 +32,6 @@ fn rotate(dir: &Path) -> Result<RotationStep> {
     Ok(rotation.step)
 }
 
-fn accepts(receiver: &LinkKeys, sender: &LinkKeys) -> bool {
-    receiver.current == sender.current || receiver.also_accepted == Some(sender.current)
-}
-
 #[test]
 fn a_bundle_tells_of_its_own_buses_and_their_neighbours_only() {
     let dir = tempfile::tempdir().unwrap();
@@ -120,7 +116,7 @@ fn a_fleet_in_memory_is_changed_like_one_on_disk_and_repeats_itself() {
 fn each_link_has_a_key_of_its_own() {
     let dir = tempfile::tempdir().unwrap();
     let ends = ends(&provision(dir.path()));
-    assert!(ends.iter().all(|(&(bus, other), keys)| accepts(&ends[&(other, bus)], keys)));
+    assert!(ends.iter().all(|(&(bus, other), keys)| ends[&(other, bus)].accepts(keys)));
     assert_eq!(ends.values().map(|keys| keys.current.0).collect::<BTreeSet<_>>().len(), 39);
 }
 
@@ -135,10 +131,10 @@ fn ends_that_are_one_step_of_a_rotation_apart_understand_each_other() {
         let after = ends(&bundles);
         for (&(bus, other), ahead) in &after {
             let (behind, level) = (&before[&(other, bus)], &after[&(other, bus)]);
-            assert!(accepts(ahead, behind) && accepts(behind, ahead) && accepts(ahead, level), "{step:?}");
+            assert!(ahead.accepts(behind) && behind.accepts(ahead) && ahead.accepts(level), "{step:?}");
         }
     }
-    assert!(ends(&bundles).iter().all(|(link, keys)| !accepts(keys, &original[link])));
+    assert!(ends(&bundles).iter().all(|(link, keys)| !keys.accepts(&original[link])));
 }
 
 #[test]
@@ -157,8 +153,21 @@ fn a_rotation_begins_anew_if_its_progress_is_from_a_backup_and_its_keys_are_not(
         let lost = ends(&bundles);
         while rotate(dir.path()).unwrap() != RotationStep::Retire {}
         for (link, keys) in ends(&bundles) {
-            assert!(!accepts(&lost[&link], &keys), "{steps_before} steps, and {steps_since} since");
+            assert!(!lost[&link].accepts(&keys), "{steps_before} steps, and {steps_since} since");
         }
+    }
+}
+
+#[test]
+fn a_change_leaves_each_host_at_its_own_step_of_a_rotation() {
+    for (steps, behind) in (0..3).flat_map(|steps| (0..3).map(move |behind| (steps, behind))) {
+        let dir = tempfile::tempdir().unwrap();
+        let bundles = provision(dir.path());
+        (0..steps).for_each(|_| _ = rotate(dir.path()).unwrap());
+        let earlier = Keys::read(&bundles[behind].dir).unwrap();
+        rotate(dir.path()).unwrap();
+        earlier.write(&bundles[behind].dir).unwrap();
+        assert_eq!(change_to(&case(), dir.path()), 0, "host {behind} is still at step {steps}");
     }
 }
 

@@ -8,10 +8,10 @@ use crate::regroup::{refill, vacate};
 use crate::replan::{self, Grouping, NextGroups};
 use crate::share::{Share, Shares, last_by_bus};
 use crate::{
-    BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register,
+    BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, Inquiry, Past, REGISTER_FILE, Register, backup,
     hosts_in, untimed,
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_grid::transaction::Transaction;
@@ -81,17 +81,11 @@ impl<'a> Update<'a> {
         let Request { placed, grouping, zoned, register, inquiry, .. } = request;
         let mut listed = hosts_in(dir)?;
         replan::set_zones(&mut listed, zoned)?;
-        let read = |(number, host): (usize, &Host)| {
-            let mut share = Share::read(&dir.join(&host.name))?;
-            let running = inquiry.running.get(&host.address).copied();
-            let overtaken_by = running.filter(|&running| running > share.part.newest_revision());
-            let since = inquiry.timers.get(&host.address).filter(|_| overtaken_by.is_some());
-            share.timers.raise(since.copied().unwrap_or_default());
-            Ok((HostId(number as u32), Share { overtaken_by, ..share }))
-        };
+        let read =
+            |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
         let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
-        let old: Shares = present.map(read).collect::<Result<_>>()?;
-        ensure_no_host_is_forgotten(case, &listed, inquiry)?;
+        let mut old: Shares = present.map(read).collect::<Result<_>>()?;
+        backup::catch_up(case, &mut listed, &mut old, request)?;
         replan::ensure_groups_are_newest(&listed, &old, inquiry)?;
         let mut division = Division::following(case, &listed, &old, placed, *grouping)?;
         division.replaced.clone_from(&request.removed);
@@ -312,22 +306,6 @@ impl<'a> Division<'a> {
         let (groups, next_groups) = groups_after(&division, old, grouping)?;
         Ok(Self { next_groups, ..division }.with_groups(groups).keeping_identities(old))
     }
-}
-
-/// A host that has joined since a backup would go on running its buses, beside the hosts that are now given them.
-fn ensure_no_host_is_forgotten(case: &Case, listed: &[Host], inquiry: &Inquiry) -> Result<()> {
-    let Some(forgotten) = inquiry.known_hosts.range(HostId(listed.len() as u32)..).next() else {
-        return Ok(());
-    };
-    let placed = BTreeSet::from_iter(listed.iter().flat_map(|host| &host.buses));
-    let buses = case.sites().iter().map(|site| &site.bus).chain(case.unsupplied());
-    let which =
-        buses.filter(|bus| !placed.contains(bus)).min().map(|bus| format!(", and which may run bus {bus}"));
-    bail!(
-        "the fleet has a host {forgotten} that these bundles lack, as if they were from a backup{}. Restore a later \
-         one, or provision anew",
-        which.unwrap_or_default()
-    )
 }
 
 /// The text of a `node.toml` with another `[devices]`. All else in it is the operator's, and stays as it is.

@@ -72,7 +72,10 @@ impl Staged<'_> {
             bundle.part.fleet == installed.fleet,
             "the bundle is of another fleet, so install it by hand"
         );
-        ensure!(!bundle.part.is_behind(&installed), "the bundle is older than the one that is installed");
+        ensure!(
+            !bundle.part.is_behind(&installed),
+            "the bundle is older than the one that is installed. After a restore, run `change` so that it can ask the hosts"
+        );
         Ok(bundle)
     }
 

@@ -48,6 +48,14 @@ impl Engine {
             bundle_digest: self.bundle_digest.clone(),
             group_seating: self.bundle.part.own_seating(),
             group_hosts: self.bundle.part.failover.as_ref().map(|plan| plan.peers()),
+            own_buses: Some(self.bundle.part.home_buses()),
+            shard_revisions: self
+                .bundle
+                .part
+                .failover
+                .iter()
+                .flat_map(|plan| plan.revisions.clone())
+                .collect(),
             longest_timers: Some(self.bundle.longest_timers()),
             uptime_s: (clock::now() - self.started).as_secs_f64(),
             ready: host.is_ready && !buses.iter().any(|bus| bus.is_joining),

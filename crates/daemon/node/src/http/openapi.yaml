@@ -414,6 +414,11 @@ components:
           description: The version of its own shard's group. A later one has more refills, or as many and more vacant seats.
           properties: { refills: { type: integer }, vacant: { type: integer } }
         group_hosts: { type: [array, "null"], items: { type: integer }, description: The other members of its groups. }
+        own_buses: { type: array, items: { type: integer }, description: The buses that it is the home of. }
+        shard_revisions:
+          type: object
+          additionalProperties: { type: integer }
+          description: With standbys, the change that last altered each of its shards, by their homes.
         longest_timers:
           type: object
           description: The longest timers that its devices may have been given.

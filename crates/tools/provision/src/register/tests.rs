@@ -606,6 +606,58 @@ fn a_backup_from_before_a_host_has_joined_is_not_changed() {
     assert_refused(fleet.change_after(inquiry), "which may run bus 6");
 }
 
+/// Bus 6 hangs from bus 1, and was given to h4. Returns the fleet with its bundles from before that, and what the hosts say.
+fn restored_from_before_a_new_bus(has_standbys: bool, is_copied_back: bool) -> (Fleet, Inquiry) {
+    let fleet = Fleet::new(has_standbys);
+    let sites = (0..6).filter(|_| !is_copied_back).map(|host| format!("bundles/h{host}/sites.json"));
+    let backup =
+        Vec::from_iter(sites.chain(["bundles/roster.json".to_owned()]).map(|name| (fleet.read(&name), name)));
+    fleet.write("case/buses.csv", &(fleet.read("case/buses.csv") + "6,1,0.01,0.01,1,0.9,1.1\n"));
+    let placed = [(BusId(6), Host::parse("h4").unwrap())].into();
+    fleet.change_by(Request { placed, ..Request::default() }).unwrap();
+    let mut inquiry = Inquiry::default();
+    for (host, part) in fleet.parts().into_iter().enumerate() {
+        inquiry.running.insert(format!("h{host}:7400"), part.newest_revision());
+        inquiry.own_buses.insert(format!("h{host}:7400"), part.home_buses());
+        inquiry.shard_revisions.extend(part.failover.into_iter().flat_map(|plan| plan.revisions));
+    }
+    backup.iter().for_each(|(text, name)| fleet.write(name, text));
+    (fleet, inquiry)
+}
+
+#[test]
+fn a_bus_that_is_newer_than_a_backup_stays_on_its_host() {
+    for (has_standbys, is_copied_back) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (fleet, inquiry) = restored_from_before_a_new_bus(has_standbys, is_copied_back);
+        fleet.change_after(if is_copied_back { Inquiry::default() } else { inquiry }).unwrap();
+        assert_eq!(fleet.parts()[4].home_buses().len(), 2, "{has_standbys}, {is_copied_back}");
+    }
+}
+
+#[test]
+fn a_host_that_is_silent_after_a_restore_loses_no_bus() {
+    let (fleet, mut inquiry) = restored_from_before_a_new_bus(true, false);
+    inquiry.running.remove("h4:7400");
+    inquiry.own_buses.remove("h4:7400");
+    assert_refused(fleet.change_after(inquiry), "lack bus 6. h4 may run it");
+}
+
+/// The new bus is taken out again, so that every shard is as in the backup.
+#[test]
+fn a_change_that_asks_the_hosts_mends_one_of_a_backup_that_could_not() {
+    let (fleet, inquiry) = restored_from_before_a_new_bus(true, false);
+    let running = inquiry.shard_revisions.clone();
+    fleet.edit("case/buses.csv", "6,1,0.01,0.01,1,0.9,1.1\n", "");
+    fleet.edit("case/buses.csv", "\n3,2,0.01,", "\n3,2,0.02,");
+    fleet.change();
+    fleet.change_after(inquiry).unwrap();
+    assert_eq!(running.len(), 2);
+    for (home, revision) in running {
+        let plan = fleet.parts().swap_remove(home.0 as usize).failover.unwrap();
+        assert!(plan.revisions.get(&home) > Some(&revision), "the shard of {home} goes back");
+    }
+}
+
 #[test]
 fn a_client_of_ieee_2030_5_cannot_be_untimed() {
     let fleet = Fleet::unprovisioned();
