@@ -10,7 +10,7 @@ Found by testing on real processes, and by reading the code for what else could 
 
 **Not chosen.** Letting the changeover finish before the stop: a neighbour's lost device can hold it for most of a minute.
 
-**Still open.** A kill followed by a lost disk or a rollback. Nothing in the device tells our 1% from an installer's.
+**Afterwards.** A kill followed by a lost disk needed [a receipt](a-lost-disk-kept-a-borrowed-ramp.md).
 
 **Cost.** A stop in a changeover takes up to 5 s. The battery then drops its power at its own rate, as it would without the ramp.
 

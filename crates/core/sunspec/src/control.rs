@@ -1,7 +1,7 @@
 //! One controlled quantity of one device, real or reactive power, whichever model it comes from.
 
 use crate::Fault;
-use crate::connection::{Connection, Register};
+use crate::connection::{Connection, Register, Snapshot};
 use crate::pinning::Pinning;
 use crate::writer::Writer;
 use feederwide_model::{Device, Levels, tolerance};
@@ -237,6 +237,21 @@ impl Control {
         let is_cap =
             if self.is_limit() || self.is_ceiling { (0..most).contains(&counts) } else { counts == 0 };
         Ok(is_cap.then_some((counts, counts < self.cap.or(self.pinned_counts()).unwrap_or(most))))
+    }
+
+    /// What a limit has been set to since it was `left` so, in counts and in MW, unless its timer has done that.
+    pub async fn overwritten(
+        &self,
+        device: &mut Connection,
+        left: &Snapshot,
+    ) -> Result<Option<(i32, f64)>, Fault> {
+        let (counts, is_on) = (device.read(self.value).await?, device.read(self.enable).await? == self.on);
+        let has_changed = left.iter().any(|&(register, was)| register == self.value && was != counts);
+        let reverted = device.snapshot(self.reversion.map(|[value, _]| value).as_slice()).await?;
+        let has_reverted = reverted.iter().any(|&(_, to)| to == counts);
+        let is_limiting = self.is_limit() && is_on && (0..self.counts_within(f64::MAX)).contains(&counts);
+        Ok((is_limiting && has_changed && !has_reverted)
+            .then(|| (counts, f64::from(counts) * self.levels.step)))
     }
 
     /// Whether it is to keep no cap, and stands at one to which it would revert.

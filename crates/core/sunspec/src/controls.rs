@@ -387,7 +387,7 @@ impl Controls {
     }
 
     /// The control that an operator's cap would have reverting to that.
-    fn keeper_of_cap(&self) -> &Control {
+    pub fn keeper_of_cap(&self) -> &Control {
         let limit = self.separate_cap.as_ref().or(self.spares.limit.as_ref());
         limit.filter(|_| self.is_solar).unwrap_or(&self.real)
     }

@@ -17,7 +17,7 @@ use crate::functions::{
 };
 use crate::models::Models;
 use crate::older::{OlderLimit, OlderRatings};
-use crate::pinning::Pinning;
+use crate::pinning::{ANY_CLAIM, Pinning};
 use crate::ratings::{self, PowerLimit};
 use crate::rivals::Rivals;
 use crate::volt_var::VoltVar;
@@ -182,7 +182,7 @@ async fn older_controls(unit: &mut Connection, models: &Models, device: &Device)
     let is_borrowed = device.q_per_p.is_some();
     let is_on = model.as_ref().is_some_and(|model| i32::from(model.v_ar_pct_ena.to_repr()) != DISABLED);
     let keeper = keeper.filter(|_| device.has_timer() && !(is_borrowed && is_on && vars_timer_s == Some(0)));
-    real.pinning = keeper.map(|keeper| Pinning { keeper, is_borrowed, counts: None });
+    real.pinning = keeper.map(|keeper| Pinning { keeper, is_borrowed, claims: ANY_CLAIM, counts: None });
     let nameplate_w = older.w_rated.unwrap_or(device.s_max_mva * WATTS_PER_MEGAWATT);
     let growth = older.w_max.map_or(1.0, |w_max| (nameplate_w / w_max).max(1.0));
     let cap_problem = add_cap(is_solar.then_some(&mut real), device, growth).err();

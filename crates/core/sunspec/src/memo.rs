@@ -2,7 +2,7 @@
 
 use crate::Fault;
 use crate::connection::{Connection, Register};
-use crate::control::ENABLED;
+use crate::control::{DISABLED, ENABLED};
 use crate::controls::Controls;
 use crate::models::Models;
 use crate::owner::OwnersLimit;
@@ -41,6 +41,9 @@ pub(crate) struct Memo {
     pub ramp: RampMemo,
     #[serde(skip)]
     pub curve: Option<InstalledCurve>,
+    /// Whether it was last found [pinned](crate::pinning).
+    #[serde(skip)]
+    pub is_pinned: bool,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -60,12 +63,13 @@ enum Limit {
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        let (owners_limit, ramp, curve) = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { owners_limit, ramp, curve, ..memo })
+        let (owners_limit, ramp, curve, is_pinned) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { owners_limit, ramp, curve, is_pinned, ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
-        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp, &self.curve)).ok()
+        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp, &self.curve, self.is_pinned))
+            .ok()
     }
 
     /// An operator's cap takes the place of a foreign limit, and so must be no looser than that.
@@ -165,6 +169,21 @@ impl Memo {
             _ => Limit::of(found, now_mw),
         };
         Ok(())
+    }
+
+    /// Someone else has written these `counts` into the limit that the driver uses. If that is only borrowed, it gets them back.
+    pub fn note_lowered(&mut self, device: &Device, counts: i32, to_mw: f64) {
+        self.owners_limit.note_lowered(counts, to_mw);
+        match &mut self.limit {
+            Limit::Foreign { values, mw, is_displaced: true } if to_mw < *mw => {
+                (values[0], *mw) = (counts, to_mw)
+            }
+            Limit::Own if device.fallback_mw.is_none() => {
+                let values = [counts, counts, 0, DISABLED, ENABLED];
+                self.limit = Limit::Foreign { values, mw: to_mw, is_displaced: true }
+            }
+            _ => {}
+        }
     }
 
     /// A foreign limit beside `WSet` is left alone, or is put back once the `controls` have no cap to keep in it.

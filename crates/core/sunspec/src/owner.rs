@@ -104,6 +104,14 @@ impl OwnersLimit {
         }
     }
 
+    pub fn note_lowered(&mut self, counts: i32, mw: f64) {
+        if let Self::Displaced(setting) = self
+            && mw < setting.mw
+        {
+            (setting.values[0], setting.mw) = (counts, mw);
+        }
+    }
+
     pub fn note_restored(&mut self) {
         if let Self::Displaced(setting) = self {
             *self = Self::Restored(setting.clone());

@@ -8,12 +8,16 @@ use crate::connection::{Connection, Register};
 use crate::control::{Control, DISABLED};
 use crate::writer::Writer;
 
+pub(crate) const ANY_CLAIM: (i32, i32) = (1, i32::MAX);
+
 #[derive(Clone, Copy)]
 pub(crate) struct Pinning {
     /// The other timer.
     pub keeper: Register,
     /// Whether that has no other use, so that it is 0 unless it keeps the claim.
     pub is_borrowed: bool,
+    /// The least and the greatest length that is taken for a claim there.
+    pub claims: (i32, i32),
     /// The value at which the orders have it pinned, if any.
     pub counts: Option<i32>,
 }
@@ -21,10 +25,13 @@ pub(crate) struct Pinning {
 impl Control {
     /// Its claim, if it is pinned.
     pub async fn pinned_under(&self, device: &mut Connection) -> Result<Option<i32>, Fault> {
-        let Some((Pinning { keeper, .. }, timer)) = self.pinning.zip(self.timer) else { return Ok(None) };
+        let Some((Pinning { keeper, claims: (least, most), .. }, timer)) = self.pinning.zip(self.timer)
+        else {
+            return Ok(None);
+        };
         let is_unending = device.read(timer).await? == 0 && device.read(self.enable).await? != DISABLED;
         let claim = device.read(keeper).await?;
-        Ok((is_unending && claim > 0).then_some(claim))
+        Ok((is_unending && (least..=most).contains(&claim)).then_some(claim))
     }
 
     pub fn pinned_counts(&self) -> Option<i32> {

@@ -11,6 +11,7 @@ const EXCESS_SHARE: f64 = 0.05;
 const FALL_SHARE: f64 = 0.01;
 const FALL_TIME: Duration = Duration::from_secs(4);
 
+#[derive(Default)]
 pub(crate) struct Quirks {
     pub longest_read: LongestRead,
     /// Whether it takes single registers only by function 6, once it has taken one either way.
@@ -21,6 +22,8 @@ pub(crate) struct Quirks {
     pub takes_pairs: Option<bool>,
     /// Likewise a slow `WRmp`.
     pub takes_ramps: Option<bool>,
+    /// Likewise the [receipt](crate::ramp) for that.
+    pub takes_receipts: Option<bool>,
     pub latch: Latch,
 }
 
@@ -54,25 +57,13 @@ impl LongestRead {
 }
 
 /// Whether a device takes a new limit only when that is switched on.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Latch {
+    #[default]
     Unseen,
     /// It has been above its limit since then, when it gave this many MW.
     Suspected(Instant, f64),
     Seen,
-}
-
-impl Default for Quirks {
-    fn default() -> Self {
-        Self {
-            longest_read: LongestRead::default(),
-            needs_function_6: None,
-            takes_spans: None,
-            takes_pairs: None,
-            takes_ramps: None,
-            latch: Latch::Unseen,
-        }
-    }
 }
 
 impl Latch {

@@ -1,22 +1,30 @@
 //! The ramp of a battery or a load, which a changeover borrows. No other local setting keeps its real power near a setpoint.
 //!
-//! `WRmp` has no switch and no timer. So its own value is kept in the memo, from long before it is overwritten.
+//! `WRmp` has no switch and no timer. So while it is lent, the device keeps a *receipt* with its own value, in the revert timer
+//! of a power factor that is switched off. For a device that takes none there is only the memo.
 
 use crate::Fault;
 use crate::connection::{Connection, Register};
+use crate::control::ENABLED;
 use crate::controls::RELEASED_RAMP;
+use crate::models::Models;
 use crate::writer::Writer;
 use feederwide_model::Instant;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use sunspec::models::model704::Model704;
 
 /// It is given back at the first visit after this time. That outlasts the wait for a neighbour's lost device.
 const LENT_FOR: Duration = Duration::from_secs(50);
+
+/// A receipt is this plus the ramp. As a timer it lasts 34 years, and so means the same as the 0 whose place it takes.
+const RECEIPT: i32 = 1 << 30;
 
 /// What is known of it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct RampMemo {
     own: Option<i32>,
+    pub has_refused_receipt: bool,
     /// The claim under which it was last found with that, unless it has been lent since. Only another holder could have slowed it.
     #[serde(skip)]
     intact_under: Option<i32>,
@@ -29,25 +37,61 @@ pub(crate) struct RampMemo {
 pub(crate) struct SpareRamp {
     register: Register,
     own: i32,
+    /// Where its receipt is, or would go.
+    receipt: Option<Register>,
     /// Whether no changeover needs it, so that it is to be given back if it is slow.
     pub is_due: bool,
 }
 
+/// The register that has a receipt, with the ramp on that, or else one that is free.
+async fn find_receipt(
+    unit: &mut Connection,
+    models: &Models,
+) -> Result<(Option<Register>, Option<i32>), Fault> {
+    let (at, mut free) = (models.at(), None);
+    for (switch, timer) in [
+        (
+            Register::of("PFWInjEna", at, Model704::PFW_INJ_ENA),
+            Register::of("PFWInjRvrtTms", at, Model704::PFW_INJ_RVRT_TMS),
+        ),
+        (
+            Register::of("PFWAbsEna", at, Model704::PFW_ABS_ENA),
+            Register::of("PFWAbsRvrtTms", at, Model704::PFW_ABS_RVRT_TMS),
+        ),
+    ] {
+        match unit.read(timer).await? {
+            0 if unit.read(switch).await? != ENABLED => free = Some(timer),
+            seconds if seconds & !0xffff == RECEIPT => {
+                return Ok((Some(timer), Some((seconds as i16).into())));
+            }
+            _ => {}
+        }
+    }
+    Ok((free, None))
+}
+
 impl RampMemo {
-    /// The device has this claim, and `is_ordered` by an operator.
+    /// The device has this claim, and `is_ordered` by an operator. Unless it `is_settled`, a write may have landed late.
     pub async fn note(
         &mut self,
         unit: &mut Connection,
+        models: &Models,
         register: Register,
         claim: i32,
         is_ordered: bool,
+        is_settled: bool,
     ) -> Result<Option<SpareRamp>, Fault> {
         let (found, now) = (unit.read(register).await?, unit.line.now().instant);
-        if found != RELEASED_RAMP || self.intact_under == Some(claim) {
-            *self = Self { own: Some(found), intact_under: Some(claim), lent_at: None };
+        let (receipt, owed) = find_receipt(unit, models).await?;
+        let is_foreign = (receipt.is_some() && !self.has_refused_receipt) || self.intact_under == Some(claim);
+        if found == RELEASED_RAMP && owed.is_some() {
+            (self.own, self.intact_under) = (owed, None);
+        } else if found != RELEASED_RAMP || (is_foreign && is_settled) {
+            (self.own, self.intact_under, self.lent_at) = (Some(found), Some(claim), None);
         }
         let is_due = is_ordered || self.lent_at.is_none_or(|at| at + LENT_FOR <= now);
-        Ok(self.own.filter(|&own| own != RELEASED_RAMP).map(|own| SpareRamp { register, own, is_due }))
+        let spare = |own| SpareRamp { register, own, receipt, is_due };
+        Ok(self.own.filter(|&own| own != RELEASED_RAMP).map(spare))
     }
 
     pub fn note_lent(&mut self, ramp: &mut SpareRamp, now: Instant) {
@@ -58,37 +102,41 @@ impl RampMemo {
 
 impl SpareRamp {
     pub async fn is_lent(self, device: &mut Connection) -> Result<bool, Fault> {
-        Ok(device.read(self.register).await? != self.own)
+        Ok(!device.holds(&self.as_found()).await?)
+    }
+
+    /// The receipt is torn up last.
+    fn as_found(self) -> Vec<(Register, i32)> {
+        [(self.register, self.own)].into_iter().chain(self.receipt.map(|receipt| (receipt, 0))).collect()
+    }
+
+    async fn leave_receipt(self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        let Some(receipt) = self.receipt else { return Ok(()) };
+        let written = RECEIPT | (self.own & 0xffff);
+        if !writer.offer(receipt, written, |quirks| &mut quirks.takes_receipts).await? {
+            writer.ensure(receipt, 0).await?;
+        }
+        Ok(())
     }
 
     /// A device that refuses keeps its own.
     pub async fn borrow(self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let outcome = match writer.quirks.takes_ramps {
-            Some(false) => return Ok(()),
-            Some(true) => Ok(()),
-            // It must take its own value too.
-            None => writer.set(self.register, self.own).await,
-        };
-        let outcome = match outcome {
-            Ok(()) => writer.ensure(self.register, RELEASED_RAMP).await,
-            failed => failed,
-        };
-        match outcome {
-            Ok(()) => writer.quirks.takes_ramps = Some(true),
+        // It must take its own value too.
+        if writer.quirks.takes_ramps.is_none() {
+            let outcome = writer.set(self.register, self.own).await;
+            writer.note_taken(outcome, |quirks| &mut quirks.takes_ramps)?;
+        }
+        if writer.quirks.takes_ramps == Some(true) {
+            self.leave_receipt(writer).await?;
             // It may have taken the nearest that it has.
-            Err(Fault::ReadBack { .. }) => {
-                writer.quirks.takes_ramps = Some(false);
+            if !writer.offer(self.register, RELEASED_RAMP, |quirks| &mut quirks.takes_ramps).await? {
                 self.give_back(writer).await?;
             }
-            Err(Fault::Modbus { verb: "write", error, .. }) if error.is_final() => {
-                writer.quirks.takes_ramps = Some(false)
-            }
-            Err(fault) => return Err(fault),
         }
         Ok(())
     }
 
     pub async fn give_back(self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        writer.ensure(self.register, self.own).await
+        writer.ensure_all(&self.as_found()).await
     }
 }

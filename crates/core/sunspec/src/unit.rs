@@ -7,14 +7,15 @@ use crate::memo::Memo;
 use crate::models::Models;
 use crate::older::Mirroring;
 use crate::owner::Handling;
+use crate::pinning::ANY_CLAIM;
 use crate::quirks::Quirks;
 use crate::service::KnownPoints;
 use crate::writer::Writer;
 use crate::{Fault, Line, Permission, discovery};
 
 use feederwide_host::Now;
-use feederwide_model::{ControlMode, Curve, Device, DeviceKind, Instant, Site};
-use feederwide_supervisor::{Change, Reading, Request, Restraint, Writes};
+use feederwide_model::{ControlMode, Curve, Device, DeviceKind, DeviceTiming, Instant, Site};
+use feederwide_supervisor::{Change, Claim, Reading, Request, Restraint, Writes};
 use std::time::Duration;
 
 /// The caller gives up a discovery after this time, and likewise all the reads and writes of a request.
@@ -69,11 +70,16 @@ pub struct Unit {
     target: Target,
     /// What an operator has ordered. It counts from the next discovery.
     pub restraint: Option<Restraint>,
+    /// Its host's.
+    pub timing: DeviceTiming,
     /// That under which it has refused to revert to no power. Only renewals then hold it to a cap.
     refused_to_rest_under: Option<Restraint>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
     expected: Snapshot,
+    /// The claim under which it has last been written to, and by when any write that went unanswered has landed.
+    written_under: Option<Claim>,
+    settled_at: Instant,
     quirks: Quirks,
     /// Nothing until it has been recalled, or the device has answered.
     memo: Option<Memo>,
@@ -97,9 +103,12 @@ impl Unit {
         Self {
             target,
             restraint: None,
+            timing: DeviceTiming::default(),
             refused_to_rest_under: None,
             began: now,
             expected: Snapshot::new(),
+            written_under: None,
+            settled_at: Instant::default(),
             memo: None,
             quirks: Quirks::default(),
             mirroring: Mirroring::default(),
@@ -162,6 +171,13 @@ impl Unit {
         if may_rest {
             controls.pin_under(tightened, device);
         }
+        // Another length is an installer's, unless the host that has pinned it had other timers.
+        if let Some(pinning) =
+            controls.real.pinning.as_mut().filter(|_| !memo.is_some_and(|memo| memo.is_pinned))
+        {
+            let revert_s = self.timing.revert.as_secs() as i32;
+            pinning.claims = (2 * revert_s / 3, revert_s);
+        }
         controls.keep_to(tightened, device);
         Ok(controls)
     }
@@ -174,26 +190,35 @@ impl Unit {
         controls: &mut Controls,
     ) -> Result<(), Fault> {
         let (device, restraint) = (self.target.device, self.restraint);
+        let claim = controls.real.read(connection).await?.timer_s;
+        let is_settled = self.settled_at <= self.began.instant;
+        // Whoever sets a limit may also take its timer away.
+        let is_ours = self.written_under.is_some_and(|own| [own.0.cast_signed(), 0].contains(&claim));
+        let overwritten = controls.keeper_of_cap().overwritten(connection, &self.expected).await?;
         let memo = self.memo.get_or_insert_default();
         memo.check_models(models, self.began.instant)?;
+        memo.ramp.has_refused_receipt |= self.quirks.takes_receipts == Some(false);
         let plan = |memo: &Memo| restraint.map(|it| (memo.tighten(it), memo.has_intact_limit()));
         let (before, cap_mw) = (plan(memo), self.target.under(restraint).device.fallback_mw);
         memo.note_limit(connection, models, &device, controls, cap_mw).await?;
         if controls.real.is_limit() {
             memo.owners_limit.note(connection, &controls.real, &device, restraint).await?;
         }
+        if let Some((counts, mw)) = overwritten.filter(|_| is_ours && is_settled) {
+            memo.note_lowered(&device, counts, mw);
+        }
         if plan(memo) != before {
             *controls = self.find_controls(connection, models).await?;
         }
         let (memo, hands_back) = (self.memo.get_or_insert_default(), restraint == Some(Restraint::HandBack));
         memo.respect_limit(models, &device, controls);
-        let claim = controls.real.read(connection).await?.timer_s;
         if let Some(curves) = &controls.spares.curves {
             curves.note_installed(connection, claim, &mut memo.curve).await?;
             controls.spares.installed.clone_from(&memo.curve);
         }
         if let Some(register) = controls.idle_ramp {
-            controls.spares.ramp = memo.ramp.note(connection, register, claim, restraint.is_some()).await?;
+            controls.spares.ramp =
+                memo.ramp.note(connection, models, register, claim, restraint.is_some(), is_settled).await?;
         }
         // A slow one beside a borrowed curve is then a changeover's, and not that of a former `control`.
         controls
@@ -243,6 +268,10 @@ impl Unit {
         let mut measured = Measured::default();
         if let Request::Write { change, holder, until } = request {
             connection.forget();
+            // The caller may give up on this at any step.
+            let settled_at = self.settled_at;
+            self.settled_at = connection.line.now().instant + REQUEST_TIME + self.timing.write_delay;
+            self.written_under = Some(holder);
             let writer = &mut Writer {
                 device: connection,
                 mark: controls.real.timer,
@@ -265,17 +294,23 @@ impl Unit {
                     .for_each(|ramp| memo.ramp.note_lent(ramp, self.began.instant));
             }
             controls.write(writer, change).await.inspect_err(|fault| {
+                if *writer.writes != Writes::InDoubt {
+                    self.settled_at = settled_at;
+                }
                 if controls.real.is_reversion_refused(fault) {
                     self.refused_to_rest_under = self.restraint;
                 }
             })?;
             if matches!(change, Change::Hold(..) | Change::Park(_) | Change::Adjust(_) | Change::Renew) {
+                // That may be under a claim which it has been found with.
+                controls.real.pinning.iter_mut().for_each(|pinning| pinning.claims = ANY_CLAIM);
                 controls.real.pin(writer).await.inspect_err(|fault| {
                     if fault.refused_point().is_some() {
                         self.refused_to_rest_under = self.restraint;
                     }
                 })?;
             }
+            self.settled_at = settled_at;
             if change == Change::Release && controls.owners_limit.is_some() {
                 memo.owners_limit.note_restored();
                 controls.owners_limit = Some(Handling::Leave);
@@ -287,6 +322,8 @@ impl Unit {
         let Measured { terminals, lacks_q_meter, service, soc } = measured;
         let mut reading = controls.read(connection, &mut self.mirroring).await?;
         memo.is_mirror = self.mirroring.is_mirror;
+        memo.is_pinned = controls.real.pinned_under(connection).await?.is_some();
+        memo.ramp.has_refused_receipt |= self.quirks.takes_receipts == Some(false);
         reading.memo = memo.seal();
         // That is about the case's cap. An order that the device cannot keep by itself is shown as not lasting.
         reading.fallback_problem.take_if(|_| {

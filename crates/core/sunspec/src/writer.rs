@@ -7,6 +7,9 @@ use feederwide_host::Now;
 use feederwide_model::{DeviceTiming, Instant};
 use feederwide_supervisor::Writes;
 
+/// Whether a device takes some kind of write, once that has been tried.
+type Quirk = fn(&mut Quirks) -> &mut Option<bool>;
+
 /// Makes the writes of one request.
 pub(crate) struct Writer<'a> {
     pub device: &'a mut Connection,
@@ -56,6 +59,25 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// The same for a value that the driver can do without. Returns whether the device takes it, which this `quirk` remembers.
+    pub async fn offer(&mut self, register: Register, value: i32, quirk: Quirk) -> Result<bool, Fault> {
+        if *quirk(self.quirks) == Some(false) {
+            return Ok(false);
+        }
+        let outcome = self.ensure(register, value).await;
+        self.note_taken(outcome, quirk)
+    }
+
+    pub fn note_taken(&mut self, outcome: Result<(), Fault>, quirk: Quirk) -> Result<bool, Fault> {
+        let is_taken = match outcome {
+            Ok(()) => true,
+            Err(Fault::ReadBack { .. }) => false,
+            Err(Fault::Modbus { verb: "write", error, .. }) if error.is_final() => false,
+            Err(fault) => return Err(fault),
+        };
+        Ok(*quirk(self.quirks).insert(is_taken))
+    }
+
     /// Writes a value, and reads it back.
     pub async fn set(&mut self, register: Register, value: i32) -> Result<(), Fault> {
         self.set_adjacent(&[(register, value)]).await
@@ -84,7 +106,7 @@ impl Writer<'_> {
         &mut self,
         ends @ [first, last]: [Register; 2],
         value: i32,
-        quirk: fn(&mut Quirks) -> &mut Option<bool>,
+        quirk: Quirk,
     ) -> Result<bool, Fault> {
         if *quirk(self.quirks) == Some(false) {
             return Ok(false);

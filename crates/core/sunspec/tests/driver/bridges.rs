@@ -138,7 +138,11 @@ fn changing_over(ramp: i32, takes_ramp: bool) -> Bench {
     let rig = Rig::new();
     rig.put(CONTROLS, Model704::W_RMP, ramp);
     rig.served().rule = Box::new(move |span| takes_ramp || !span.contains(&at(CONTROLS, Model704::W_RMP)));
-    let mut bench = Bench::starting_at(&rig, BATTERY);
+    begin_changeover(&rig)
+}
+
+fn begin_changeover(rig: &Rig) -> Bench {
+    let mut bench = Bench::starting_at(rig, BATTERY);
     bench.apply(told([-5000, 0]));
     rig.served().history.clear();
     bench.supervisor.change_over(Ticket(1), &[Some(told([-4000, 0]))], &[]);
@@ -217,16 +221,56 @@ fn a_ramp_that_is_refused_or_that_an_installer_slows_is_left_alone() {
 }
 
 #[test]
+fn a_ramp_is_given_back_although_the_disk_is_lost_after_any_write_of_a_changeover() {
+    for ramp in [0, 20, 40_000] {
+        let mut bench = changing_over(ramp, true);
+        bench.apply(told([-4000, 0]));
+        for words in std::mem::take(&mut bench.rig.served().history) {
+            let rig = Rig::new();
+            rig.served().words = words;
+            let mut successor = Bench::starting_at(&rig, BATTERY);
+            successor.apply(told([-4000, 0]));
+            successor.run(2.0);
+            let found = [rig.word(Model704::W_RMP), rig.word(Model704::PFW_ABS_RVRT_TMS)];
+            assert_eq!(found, [ramp as u16, 0], "its ramp stays slow");
+        }
+    }
+}
+
+/// It lacks the timers of its power factors, or else refuses them.
+fn changing_over_without_a_receipt(lacks_timers: bool) -> Bench {
+    let (rig, timers) = (Rig::new(), [Model704::PFW_INJ_RVRT_TMS, Model704::PFW_ABS_RVRT_TMS]);
+    let timers = timers.map(|timer| at(CONTROLS, timer));
+    rig.put(CONTROLS, Model704::W_RMP, 20);
+    for timer in timers.into_iter().filter(|_| lacks_timers) {
+        rig.served().words[timer - 1..=timer].fill(ABSENT);
+    }
+    rig.served().rule = Box::new(move |span| !timers.iter().any(|timer| span.contains(timer)));
+    begin_changeover(&rig)
+}
+
+#[test]
+fn the_memo_has_the_ramp_of_a_device_that_takes_no_receipt() {
+    for lacks_timers in [false, true] {
+        let mut former = changing_over_without_a_receipt(lacks_timers);
+        assert_eq!(former.rig.word(Model704::W_RMP), 1);
+        let mut bench = Bench::starting_at(&former.rig, BATTERY);
+        bench.unit.unit.recall(&former.unit.read().unwrap().memo.unwrap());
+        bench.run(1.0);
+        assert_eq!(bench.rig.word(Model704::W_RMP), 20);
+    }
+}
+
+#[test]
 #[should_panic(expected = "its ramp stays slow")]
-fn known_issue_a_disk_that_is_lost_in_a_changeover_leaves_a_battery_s_ramp_slow() {
-    let rig = changing_over(20, true).rig;
+fn known_issue_a_lost_disk_leaves_the_ramp_slow_of_a_battery_that_takes_no_receipt() {
+    let rig = changing_over_without_a_receipt(true).rig;
     Bench::starting_at(&rig, BATTERY).apply(told([-4000, 0]));
     assert_eq!(rig.word(Model704::W_RMP), 20, "its ramp stays slow");
 }
 
 #[test]
-#[should_panic(expected = "it is taken for a changeover's")]
-fn known_issue_a_ramp_that_an_installer_slows_while_the_node_is_down_is_put_back() {
+fn a_ramp_that_an_installer_slows_while_the_node_is_down_stays() {
     let mut bench = changing_over(20, true);
     bench.apply(told([-4000, 0]));
     let (memo, rig) = (bench.unit.read().unwrap().memo.unwrap(), bench.rig);

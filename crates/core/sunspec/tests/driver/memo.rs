@@ -178,6 +178,38 @@ fn an_owner_s_limit_is_never_raised_by_a_cap_and_is_back_after_it() {
     }
 }
 
+#[test]
+fn a_limit_that_is_lowered_while_a_cap_has_its_place_stays_so() {
+    let owned = limited_makes().into_iter().map(|make| (make, cap_only(0.004), Some(Restraint::HandBack)));
+    // `WSet` cannot keep the cap in the first, and the second has had no limit.
+    let installed = [true, false].map(|had_limit| {
+        let (rig, device, limit) = limited_makes().remove(0);
+        rig.put(CONTROLS, Model704::W_SET_ENA_RVRT, if had_limit { ABSENT.into() } else { 0 });
+        (((rig, device, limit), export_cap(0.004), None), had_limit)
+    });
+    let cases = Vec::from_iter(owned.map(|case| (case, true)).chain(installed));
+    for (nth, (((rig, device, limit), order, otherwise), had_limit)) in cases.into_iter().enumerate() {
+        let (mut bench, [switch, value, _]) = (Bench::starting_at(&rig, device), limit);
+        bench.restrain(otherwise);
+        bench.run(10.0);
+        if had_limit {
+            limit.into_iter().zip([1, 70, 0]).for_each(|(address, word)| rig.served().words[address] = word);
+        }
+        bench.run(10.0);
+        bench.restrain(order);
+        for per_cent in [50, 20] {
+            rig.served().words[value] = per_cent;
+            rig.served().history.clear();
+            bench.run(10.0);
+        }
+        bench.restrain(otherwise);
+        let served = rig.served();
+        let is_kept = |words: &Vec<u16>| words[switch] == 1 && words[value] <= 20;
+        assert!(served.history.iter().all(is_kept), "case {nth}");
+        assert_eq!(limit.map(|address| served.words[address]), [1, 20, 0], "case {nth}");
+    }
+}
+
 /// With a limit of this many per cent that never ends.
 fn set_limit(rig: &Rig, per_cent: i32) {
     rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, per_cent);

@@ -162,18 +162,39 @@ fn a_cap_leaves_the_reactive_power_of_a_device_with_a_fixed_power_factor_as_it_w
     }
 }
 
+/// Whether a limit without a timer outlasts the first contact, beside a timer of reactive power of this length.
+fn keeps_an_installer_s_limit(device: Device, other_timer_s: i32) -> bool {
+    let (rig, points @ [switch, value, _]) = older(device);
+    rig.put(Rig::of_model_123().2, Model123::V_AR_PCT_RVRT_TMS, other_timer_s);
+    rig.served().words[switch] = 1;
+    rig.served().words[value] = 70;
+    Bench::starting_at(&rig, device).run(10.0);
+    held(&rig.served().words, points).is_some()
+}
+
+#[test]
+fn an_installer_s_limit_beside_a_timer_of_reactive_power_is_no_pinned_cap() {
+    for device in all_kinds() {
+        assert_eq!([0, 10, 60, 600].map(|timer_s| keeps_an_installer_s_limit(device, timer_s)), [true; 4]);
+    }
+}
+
 /// After a lost disk, a pinned cap that has since been lifted looks just the same, and must end.
 #[test]
 #[should_panic(expected = "its limit is switched off")]
-fn known_issue_an_installer_s_limit_beside_a_timer_of_reactive_power_passes_for_a_pinned_cap() {
-    let is_kept = |other_timer_s| {
-        let (rig, points @ [switch, value, _]) = older(DEVICE);
-        rig.put(Rig::of_model_123().2, Model123::V_AR_PCT_RVRT_TMS, other_timer_s);
-        rig.served().words[switch] = 1;
-        rig.served().words[value] = 70;
-        Bench::starting_at(&rig, DEVICE).run(10.0);
-        held(&rig.served().words, points).is_some()
-    };
-    assert!(is_kept(0));
-    assert!(is_kept(600), "its limit is switched off");
+fn known_issue_an_installer_s_limit_beside_a_timer_as_long_as_a_claim_passes_for_a_pinned_cap() {
+    assert!(keeps_an_installer_s_limit(DEVICE, 30), "its limit is switched off");
+}
+
+#[test]
+fn a_cap_that_was_pinned_under_other_timers_is_known_by_the_memo() {
+    let (rig, points) = older(DEVICE);
+    let mut former = Bench::starting_at(&rig, DEVICE);
+    former.restrain(export_cap(0.0));
+    let mut unit = rig.unit(DEVICE);
+    unit.unit.timing.revert = Duration::from_secs(120);
+    unit.unit.recall(&former.unit.read().unwrap().memo.unwrap());
+    let holder = unit.read().unwrap().contents.holder;
+    unit.answer(Request::Write { change: Change::Fallback, holder, until: Instant::NEVER }).unwrap();
+    assert_eq!(held(&rig.served().words, points), None);
 }

@@ -44,9 +44,13 @@ impl Driver for Bundled {
                 let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
                 let (queue, answers) = (queue_of(device.id), answers.clone());
                 match unit.driver {
-                    UnitDriver::Sunspec => {
-                        tasks.spawn(sunspec.device(Target::of(site, device), unit, queue, answers))
-                    }
+                    UnitDriver::Sunspec => tasks.spawn(sunspec.device(
+                        Target::of(site, device),
+                        self.timing,
+                        unit,
+                        queue,
+                        answers,
+                    )),
                     UnitDriver::Csip => {
                         let csip = self.csip.as_ref().expect("it is there if any unit names it");
                         tasks.spawn(csip.device(device, unit, queue, answers))

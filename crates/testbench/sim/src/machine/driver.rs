@@ -238,6 +238,7 @@ impl Machine {
         };
         if let Some(unit) = &mut visits.unit {
             unit.restraint = process.host.restraint_of(device);
+            unit.timing = self.config.settings.devices.expect("only a host with a driver asks");
         }
         let (permission, port) = (Permission::new(self.world.has_standbys), visits.port.clone());
         let work = Box::pin(visits.answer(request, permission.clone()));

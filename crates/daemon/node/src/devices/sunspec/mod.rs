@@ -25,7 +25,7 @@ pub use probe::probe;
 
 use super::{Answers, Extension};
 use crate::{StepperUnit, SunSpecMeter, SunSpecUnit, clock};
-use feederwide_model::DeviceId;
+use feederwide_model::{DeviceId, DeviceTiming};
 use feederwide_sunspec::{Fault, Opened, REQUEST_TIME, Target, Unit};
 use feederwide_supervisor::{Answer, Failure, Reading, Request, Service, Writes};
 use gateway::{Gateways, Route};
@@ -51,13 +51,15 @@ impl SunSpec {
     pub fn device(
         &self,
         target: Target,
+        timing: DeviceTiming,
         unit: &SunSpecUnit,
         requests: Queue,
         answers: Answers,
     ) -> impl Future<Output = ()> + use<> {
         let (address, number) = unit.place().expect("a checked bundle has each unit's number");
-        let visits = Visits::new(target, self.0.borrow_mut().route(address, number));
-        Visits { serial: unit.serial.clone(), ..visits }.serve(requests, answers)
+        let mut visits = Visits::new(target, self.0.borrow_mut().route(address, number));
+        (visits.serial, visits.unit.timing) = (unit.serial.clone(), timing);
+        visits.serve(requests, answers)
     }
 
     pub fn stepper(
