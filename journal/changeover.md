@@ -75,7 +75,7 @@ The limits held in 3 to 16 of them, and the worst position was 0.053 to 0.130 pu
 
 The sweeps checked neither a bridge's powers nor its age. Writing that check (`watch/bridges.rs`) showed that the 60 s were not kept. The host ended a bridge only at its next visit, and renewed it until then.
 So a device that was lost after 32 s on its bridge still had it at 60 s, and by arithmetic for up to 90 s. A bridge is now renewed only if its timer would still end it in time, which leaves it over 48 s. The wait for a neighbour's lost device is 44 s at most.
-A timer of over 57 s cannot do that, since its length is also the mark. A lost device then keeps its bridge for one timer, and the check allows that.
+A timer of over 57 s could not do that, until bridges got [timers of their own](bugs/a-bridge-outlasted-a-minute-under-a-long-timer.md).
 None of 990 new seeds from 815000000 on failed, of which 240 ran the SunSpec driver and 190 had standbys.
 
 ## A slow ramp for batteries and loads

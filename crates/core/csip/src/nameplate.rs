@@ -236,7 +236,7 @@ impl Nameplate {
         let (capability, half_circle) =
             capability.with_rates(device, rates_va.map(|rate| least(&[rate.filter(|&va| va > 0.0)])));
         let factors = [limit(|it| it.further.least_factors[0]), limit(|it| it.further.least_factors[1])];
-        let cone = Cone::of_factors(factors.map(|factor| factor.map(f64::from))).filter(|_| is_solar);
+        let cone = Cone::of_factors(factors.map(|factor| factor.map(f64::from)));
         Ok(Dialect { real, reactive, capability, cone, half_circle, nominal_v })
     }
 }

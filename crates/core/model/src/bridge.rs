@@ -2,6 +2,7 @@
 
 use crate::{Corner, Curve, Device, DeviceKind, Setpoint};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Less reactive power than this share of the rating is not worth a write.
 const LEAST_REACTIVE_SHARE: f64 = 0.01;
@@ -18,6 +19,9 @@ pub struct Bridge {
 }
 
 impl Bridge {
+    /// The longest revert timer that one runs under. That ends it within a minute, also by a slow clock.
+    pub const LONGEST_TIMER: Duration = Duration::from_secs(55);
+
     /// For `device`, on its way from the `old` setpoint to the `new`.
     pub fn between(device: &Device, old: Setpoint, new: Setpoint) -> Self {
         let q = 0_f64.clamp(old.q.min(new.q), old.q.max(new.q));

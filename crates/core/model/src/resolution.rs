@@ -179,10 +179,14 @@ impl Resolution {
         let Some(cone) = self.cone.filter(|_| device.q_per_p.is_none()) else {
             return able.confine(device, range);
         };
-        let (least, most) = cone.q_range(range.p_max);
-        let able =
-            Capability { p_min: 0.0, q_min: able.q_min.max(least), q_max: able.q_max.min(most), ..able };
-        able.confine(Device { cone: Some(cone), ..device }, range)
+        // One that may draw power has a cone each way, and the two are not convex. It gets what all of its range allows.
+        let may_draw = device.kind != DeviceKind::Solar && range.p_min.max(able.p_min) < 0.0;
+        let (least, most) = cone.q_range(if may_draw { -range.p_max.min(able.p_max) } else { range.p_max });
+        let able = Capability { q_min: able.q_min.max(least), q_max: able.q_max.min(most), ..able };
+        if may_draw {
+            return able.confine(device, range);
+        }
+        Capability { p_min: 0.0, ..able }.confine(Device { cone: Some(cone), ..device }, range)
     }
 
     /// A `range` that lies between two levels, widened to the one nearer to 0. No setpoint could keep it, and without one the

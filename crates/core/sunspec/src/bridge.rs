@@ -21,6 +21,11 @@ use feederwide_model::Bridge;
 /// A cap this little below a step is on it, but for floating-point error.
 const ROUNDING_COUNTS: f64 = 1e-6;
 
+/// The length of a bridge's timers, under this claim.
+pub(crate) fn timer_under(claim_s: i32) -> i32 {
+    claim_s.min(Bridge::LONGEST_TIMER.as_secs() as i32)
+}
+
 /// The functions that a bridge may borrow.
 #[derive(Default)]
 pub(crate) struct Spares {
@@ -89,7 +94,7 @@ impl Controls {
                 if found.is_in_force && found.is_set_up {
                     limit.set_value(writer, counts).await?;
                 }
-                limit.prepare(writer, counts).await?
+                limit.prepare_for(writer, counts, timer_under(writer.timer_s)).await?
             }
             None => {}
         }

@@ -134,7 +134,12 @@ impl Control {
 
     /// Sets everything but the switch. The timer goes first, so that no value of ours is ever in force without it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
-        self.time_for(writer, counts).await?;
+        self.prepare_for(writer, counts, writer.timer_s).await
+    }
+
+    /// The same with a timer of these `seconds`, in place of the claim's.
+    pub async fn prepare_for(&self, writer: &mut Writer<'_>, counts: i32, seconds: i32) -> Result<(), Fault> {
+        self.time_for(writer, counts, seconds).await?;
         for &(register, setting) in &self.settings {
             writer.ensure(register, setting).await?;
         }
@@ -167,6 +172,20 @@ impl Control {
 
     pub async fn enable(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         writer.set(self.enable, self.on).await
+    }
+
+    /// Has a setpoint keep its value as its timer switches it off. A renewal that lands just after that then brings back no other.
+    pub async fn outlast_timer(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        let Some([reverted, afterwards]) =
+            self.reversion.filter(|_| self.cap.is_none() && writer.timer_s > 0)
+        else {
+            return Ok(());
+        };
+        if writer.device.holds(&[(afterwards, DISABLED)]).await? {
+            let counts = writer.device.read(self.value).await?;
+            writer.offer(reverted, counts, |quirks| &mut quirks.takes_revert_values).await?;
+        }
+        Ok(())
     }
 
     pub async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
@@ -214,7 +233,9 @@ impl Control {
     pub async fn rests_at_other_cap(&self, device: &mut Connection) -> Result<bool, Fault> {
         let Some(&(reverted, cap)) = self.cap.and(self.settings.first()) else { return Ok(false) };
         let counts = device.read(self.value).await?;
-        Ok(counts != cap && device.holds(&[(reverted, counts), (self.enable, ENABLED)]).await?)
+        let switches = self.reversion.map(|[_, afterwards]| afterwards).into_iter().chain([self.enable]);
+        let resting = Vec::from_iter(switches.map(|switch| (switch, ENABLED)).chain([(reverted, counts)]));
+        Ok(counts != cap && device.holds(&resting).await?)
     }
 
     /// Between two writes it would seem to hold a setpoint, which no timer ends. So this makes one, if the device takes that.

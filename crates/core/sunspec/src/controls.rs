@@ -333,6 +333,7 @@ impl Controls {
             controls().flat_map(|control| [control.timer, Some(control.value), control.opposite]).flatten();
         let settings = controls().flat_map(|control| &control.settings).map(|&(register, _)| register);
         let others = self.rivals.switches.iter().map(|&(register, _)| register);
+        let values = values.chain(self.real.reversion.map(|[reverted, _]| reverted));
         values.chain(settings).chain(controls().map(|control| control.enable)).chain(others).collect()
     }
 

@@ -1,6 +1,7 @@
 //! What the driver knows of a device, and could not read from it again. It is kept in the device's record.
 
 use crate::Fault;
+use crate::bridge;
 use crate::connection::{Connection, Register};
 use crate::control::{DISABLED, ENABLED};
 use crate::controls::Controls;
@@ -140,7 +141,8 @@ impl Memo {
         let found @ [_, _, timer_s, afterwards, _] = std::array::from_fn(|nth| snapshot[nth].1);
         // The driver gives it a claim as its timer, and two claims differ by less than half.
         let claim_s = controls.real.read(unit).await?.timer_s;
-        let has_claim = timer_s > 0 && timer_s.abs_diff(claim_s) <= claim_s.unsigned_abs() / 2;
+        let is_near = |own_s: i32| timer_s.abs_diff(own_s) <= own_s.unsigned_abs() / 2;
+        let has_claim = timer_s > 0 && (is_near(claim_s) || timer_s == bridge::timer_under(claim_s));
         let now_mw = limit.now(unit).await?;
         let reverts_to_on = afterwards == ENABLED;
         self.limit = match self.limit {

@@ -45,8 +45,6 @@ impl OlderRatings {
             Quantity::signed(set, Set::V_AR_MAX_Q2, Set::V_AR_MAX_SF),
             Quantity::signed(set, Set::V_AR_MAX_Q3, Set::V_AR_MAX_SF),
             Quantity::signed(set, Set::V_AR_MAX_Q4, Set::V_AR_MAX_SF),
-            Quantity::signed(set, Set::PF_MIN_Q1, Set::PF_MIN_SF),
-            Quantity::signed(set, Set::PF_MIN_Q4, Set::PF_MIN_SF),
         ];
         let nameplate = [
             Quantity::unsigned(plate, Plate::W_RTG, Plate::W_RTG_SF),
@@ -57,22 +55,10 @@ impl OlderRatings {
             Quantity::unsigned(plate, Plate::MAX_DIS_CHA_RTE, Plate::MAX_DIS_CHA_RTE_SF),
             Quantity::signed(plate, Plate::V_AR_RTG_Q2, Plate::V_AR_RTG_SF),
             Quantity::signed(plate, Plate::V_AR_RTG_Q3, Plate::V_AR_RTG_SF),
-            Quantity::signed(plate, Plate::PF_RTG_Q1, Plate::PF_RTG_SF),
-            Quantity::signed(plate, Plate::PF_RTG_Q4, Plate::PF_RTG_SF),
         ];
-        let [w_max, va_max, q1, q2, q3, q4, pf_q1, pf_q4] = quantity::read(unit, settings).await?;
-        let [
-            w_rated,
-            va_rated,
-            q1_rated,
-            q4_rated,
-            charge,
-            discharge,
-            q2_rated,
-            q3_rated,
-            pf_q1_rated,
-            pf_q4_rated,
-        ] = quantity::read(unit, nameplate).await?;
+        let [w_max, va_max, q1, q2, q3, q4] = quantity::read(unit, settings).await?;
+        let [w_rated, va_rated, q1_rated, q4_rated, charge, discharge, q2_rated, q3_rated] =
+            quantity::read(unit, nameplate).await?;
         let (w_max, is_solar) = (w_max.filter(|&watts| watts > 0.0), device.kind == DeviceKind::Solar);
         // The second and the third quadrant are those of consumption.
         let [q2, q3, q2_rated, q3_rated] =
@@ -94,11 +80,27 @@ impl OlderRatings {
             able.p_min = able.p_min.max(-most_in.min(least([charge])));
             able.p_max = able.p_max.min(most_out.min(least([discharge])));
         }
-        let factors = [(pf_q1, pf_q1_rated), (pf_q4, pf_q4_rated)];
-        let factors = factors.map(|(setting, rated)| setting.filter(|&factor| factor != 0.0).or(rated));
-        let cone = Cone::of_factors(factors).filter(|_| is_solar);
+        let cone = cone(unit, models, is_solar).await?;
         Ok(Self { capability: able, cone, charge_mva, w_max, w_rated: w_rated.filter(|&watts| watts > 0.0) })
     }
+}
+
+/// Of the least power factors. A battery or a load keeps to the higher of those at which it gives and takes real power.
+async fn cone(unit: &mut Connection, models: &Models, is_solar: bool) -> Result<Option<Cone>, Fault> {
+    use {Model120 as Plate, Model121 as Set};
+    let settings = [Set::PF_MIN_Q1, Set::PF_MIN_Q2, Set::PF_MIN_Q3, Set::PF_MIN_Q4];
+    let settings =
+        quantity::read(unit, settings.map(|it| Quantity::signed(models.at(), it, Set::PF_MIN_SF))).await?;
+    let rated = [Plate::PF_RTG_Q1, Plate::PF_RTG_Q2, Plate::PF_RTG_Q3, Plate::PF_RTG_Q4];
+    let rated =
+        quantity::read(unit, rated.map(|it| Quantity::signed(models.at(), it, Plate::PF_RTG_SF))).await?;
+    let of = |quadrant: usize| {
+        let factor = settings[quadrant - 1].filter(|&factor| factor != 0.0).or(rated[quadrant - 1]);
+        factor.map(f64::abs).filter(|&factor| factor <= 1.0)
+    };
+    let both =
+        |(giving, taking)| of(giving).into_iter().chain(of(taking).filter(|_| !is_solar)).reduce(f64::max);
+    Ok(Cone::of_factors([(1, 2), (4, 3)].map(both)))
 }
 
 /// The most that a battery or a load charges and discharges, in MW, and the first in MVA.

@@ -53,10 +53,10 @@ impl Control {
     }
 
     /// Sets its timer, unless it is to stay pinned with these `counts`. One that was pinned starts at once.
-    pub async fn time_for(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
+    pub async fn time_for(&self, writer: &mut Writer<'_>, counts: i32, seconds: i32) -> Result<(), Fault> {
         let is_pinned = self.pinned_under(writer.device).await?.is_some();
         if !is_pinned || self.pinned_counts() != Some(counts) {
-            self.set_timer(writer, writer.timer_s).await?;
+            self.set_timer(writer, seconds).await?;
             if is_pinned {
                 self.enable(writer).await?;
                 self.give_keeper_back(writer).await?;

@@ -24,6 +24,8 @@ pub(crate) struct Quirks {
     pub takes_ramps: Option<bool>,
     /// Likewise the [receipt](crate::ramp) for that.
     pub takes_receipts: Option<bool>,
+    /// Likewise a setpoint as the value to revert to.
+    pub takes_revert_values: Option<bool>,
     pub latch: Latch,
 }
 

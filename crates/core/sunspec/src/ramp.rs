@@ -25,11 +25,24 @@ const RECEIPT: i32 = 1 << 30;
 pub(crate) struct RampMemo {
     own: Option<i32>,
     pub has_refused_receipt: bool,
-    /// The claim under which it was last found with that, unless it has been lent since. Only another holder could have slowed it.
+    /// The claim under which it was last found with that, and until when a write under a former one may still land.
     #[serde(skip)]
-    intact_under: Option<i32>,
+    watched: Option<(i32, Option<Instant>)>,
+    /// Whether it may have been slowed since, by any holder.
+    #[serde(skip)]
+    is_owed: bool,
     #[serde(skip)]
     lent_at: Option<Instant>,
+}
+
+/// What a visit knows besides.
+pub(crate) struct Circumstances {
+    pub claim: i32,
+    /// Whether an operator's order holds for the device.
+    pub is_ordered: bool,
+    /// Whether no write of this driver may have landed late.
+    pub is_settled: bool,
+    pub write_delay: Duration,
 }
 
 /// One that is faster than a changeover needs.
@@ -71,23 +84,26 @@ async fn find_receipt(
 }
 
 impl RampMemo {
-    /// The device has this claim, and `is_ordered` by an operator. Unless it `is_settled`, a write may have landed late.
     pub async fn note(
         &mut self,
         unit: &mut Connection,
         models: &Models,
         register: Register,
-        claim: i32,
-        is_ordered: bool,
-        is_settled: bool,
+        Circumstances { claim, is_ordered, is_settled, write_delay }: Circumstances,
     ) -> Result<Option<SpareRamp>, Fault> {
         let (found, now) = (unit.read(register).await?, unit.line.now().instant);
         let (receipt, owed) = find_receipt(unit, models).await?;
-        let is_foreign = (receipt.is_some() && !self.has_refused_receipt) || self.intact_under == Some(claim);
-        if found == RELEASED_RAMP && owed.is_some() {
-            (self.own, self.intact_under) = (owed, None);
-        } else if found != RELEASED_RAMP || (is_foreign && is_settled) {
-            (self.own, self.intact_under, self.lent_at) = (Some(found), Some(claim), None);
+        let watched = self.watched.filter(|&(under, _)| under == claim);
+        if found != RELEASED_RAMP {
+            (self.own, self.is_owed, self.lent_at) = (Some(found), false, None);
+            let until =
+                watched.map_or(Some(now + write_delay), |(_, until)| until.filter(|&until| now < until));
+            self.watched = Some((claim, until));
+        } else {
+            let may_be_late = !is_settled || self.watched.is_some_and(|(_, until)| until.is_some());
+            let may_lack_receipt = watched.is_none() && (receipt.is_none() || self.has_refused_receipt);
+            self.is_owed |= owed.is_some() || may_be_late || may_lack_receipt;
+            self.own = if self.is_owed { owed.or(self.own) } else { Some(found) };
         }
         let is_due = is_ordered || self.lent_at.is_none_or(|at| at + LENT_FOR <= now);
         let spare = |own| SpareRamp { register, own, receipt, is_due };
@@ -95,7 +111,7 @@ impl RampMemo {
     }
 
     pub fn note_lent(&mut self, ramp: &mut SpareRamp, now: Instant) {
-        self.intact_under = None;
+        self.is_owed = true;
         ramp.is_due = *self.lent_at.get_or_insert(now) + LENT_FOR <= now;
     }
 }

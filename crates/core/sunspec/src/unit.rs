@@ -9,6 +9,7 @@ use crate::older::Mirroring;
 use crate::owner::Handling;
 use crate::pinning::ANY_CLAIM;
 use crate::quirks::Quirks;
+use crate::ramp::Circumstances;
 use crate::service::KnownPoints;
 use crate::writer::Writer;
 use crate::{Fault, Line, Permission, discovery};
@@ -79,7 +80,7 @@ pub struct Unit {
     expected: Snapshot,
     /// The claim under which it has last been written to, and by when any write that went unanswered has landed.
     written_under: Option<Claim>,
-    settled_at: Instant,
+    in_doubt_until: Option<Instant>,
     quirks: Quirks,
     /// Nothing until it has been recalled, or the device has answered.
     memo: Option<Memo>,
@@ -108,7 +109,7 @@ impl Unit {
             began: now,
             expected: Snapshot::new(),
             written_under: None,
-            settled_at: Instant::default(),
+            in_doubt_until: None,
             memo: None,
             quirks: Quirks::default(),
             mirroring: Mirroring::default(),
@@ -191,7 +192,9 @@ impl Unit {
     ) -> Result<(), Fault> {
         let (device, restraint) = (self.target.device, self.restraint);
         let claim = controls.real.read(connection).await?.timer_s;
-        let is_settled = self.settled_at <= self.began.instant;
+        // A write that has landed just in time shows only at the next visit.
+        let is_settled = self.in_doubt_until.is_none();
+        self.in_doubt_until.take_if(|until| *until <= self.began.instant);
         // Whoever sets a limit may also take its timer away.
         let is_ours = self.written_under.is_some_and(|own| [own.0.cast_signed(), 0].contains(&claim));
         let overwritten = controls.keeper_of_cap().overwritten(connection, &self.expected).await?;
@@ -217,8 +220,9 @@ impl Unit {
             controls.spares.installed.clone_from(&memo.curve);
         }
         if let Some(register) = controls.idle_ramp {
-            controls.spares.ramp =
-                memo.ramp.note(connection, models, register, claim, restraint.is_some(), is_settled).await?;
+            let (is_ordered, write_delay) = (restraint.is_some(), self.timing.write_delay);
+            let circumstances = Circumstances { claim, is_ordered, is_settled, write_delay };
+            controls.spares.ramp = memo.ramp.note(connection, models, register, circumstances).await?;
         }
         // A slow one beside a borrowed curve is then a changeover's, and not that of a former `control`.
         controls
@@ -269,8 +273,8 @@ impl Unit {
         if let Request::Write { change, holder, until } = request {
             connection.forget();
             // The caller may give up on this at any step.
-            let settled_at = self.settled_at;
-            self.settled_at = connection.line.now().instant + REQUEST_TIME + self.timing.write_delay;
+            let landed_by = connection.line.now().instant + REQUEST_TIME + self.timing.write_delay;
+            let former_doubt = self.in_doubt_until.replace(landed_by);
             self.written_under = Some(holder);
             let writer = &mut Writer {
                 device: connection,
@@ -295,7 +299,7 @@ impl Unit {
             }
             controls.write(writer, change).await.inspect_err(|fault| {
                 if *writer.writes != Writes::InDoubt {
-                    self.settled_at = settled_at;
+                    self.in_doubt_until = former_doubt;
                 }
                 if controls.real.is_reversion_refused(fault) {
                     self.refused_to_rest_under = self.restraint;
@@ -310,7 +314,10 @@ impl Unit {
                     }
                 })?;
             }
-            self.settled_at = settled_at;
+            if matches!(change, Change::Hold(..) | Change::Park(_) | Change::Adjust(_)) {
+                controls.real.outlast_timer(writer).await?;
+            }
+            self.in_doubt_until = former_doubt;
             if change == Change::Release && controls.owners_limit.is_some() {
                 memo.owners_limit.note_restored();
                 controls.owners_limit = Some(Handling::Leave);

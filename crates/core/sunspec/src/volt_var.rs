@@ -5,6 +5,7 @@
 //! curve 2, and the fallback is kept in curve 3. The function stays on for as long as the case gives the device a curve.
 
 use crate::Fault;
+use crate::bridge::timer_under;
 use crate::connection::{Connection, Register, Snapshot};
 use crate::control::{DISABLED, ENABLED, Found, per_cent};
 use crate::writer::Writer;
@@ -54,7 +55,7 @@ impl VoltVar {
         installed: &mut Option<InstalledCurve>,
     ) -> Result<(), Fault> {
         let (timer_s, reverts_to) = (device.read(self.timer).await?, device.read(self.reversion().0).await?);
-        let is_lent = timer_s > 0 && (reverts_to == i32::from(FALLBACK) || timer_s == claim_s);
+        let is_lent = timer_s > 0 && (reverts_to == i32::from(FALLBACK) || timer_s == timer_under(claim_s));
         if !is_lent && device.read(self.enable_switch()).await? == DISABLED {
             let found = device.snapshot(&self.all_of(ACTIVE).concat()).await?;
             let mut values = Vec::from_iter(found.into_iter().map(|(_, value)| value));
@@ -207,6 +208,7 @@ impl VoltVar {
 
     /// Stores a session's curve, and prepares the way back from it.
     pub async fn prepare(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
+        writer.ensure(self.timer, writer.timer_s).await?;
         self.prepare_with(writer, self.with_limited_ends(curve), CURVE_RESPONSE_S).await
     }
 
@@ -216,7 +218,6 @@ impl VoltVar {
         curve: Curve,
         response_s: f64,
     ) -> Result<(), Fault> {
-        writer.ensure(self.timer, writer.timer_s).await?;
         self.store_fallback(writer).await?;
         self.store(writer, SESSION, curve, response_s).await
     }
@@ -228,6 +229,7 @@ impl VoltVar {
 
     /// Puts the curve of `bridge` in force. It has the fallback's response time, which no session's curve has.
     pub async fn bridge(&self, writer: &mut Writer<'_>, bridge: Bridge) -> Result<(), Fault> {
+        writer.ensure(self.timer, timer_under(writer.timer_s)).await?;
         self.prepare_with(writer, bridge.curve(self.fallback), FALLBACK_RESPONSE_S).await?;
         self.hold_with(writer, bridge.curve(self.fallback), FALLBACK_RESPONSE_S).await
     }

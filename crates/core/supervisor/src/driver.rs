@@ -62,7 +62,8 @@ pub enum Change {
     Renew,
     /// Go back to local control.
     Release,
-    /// The same, under as much of this bridge as the device has local settings for. That [lasts](Contents::lasts) from now.
+    /// The same, under as much of this bridge as the device has local settings for. That [lasts](Contents::lasts) from now,
+    /// but no longer than [`Bridge::LONGEST_TIMER`].
     Bridge(Bridge),
     /// Put its fallback cap and curve in force.
     Fallback,

@@ -1195,8 +1195,7 @@ fn a_bridge_is_gone_within_a_minute_whenever_its_device_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "it is gone within a minute")]
-fn known_issue_a_lost_device_keeps_its_bridge_for_all_of_a_long_timer() {
+fn a_bridge_is_gone_within_a_minute_under_a_long_timer_too() {
     let timing = DeviceTiming { revert: Duration::from_secs(120), ..DeviceTiming::default() };
     let supervisor = Supervisor::new(&[INVERTER], &[], timing, Instant::default());
     let (mut bench, mut own) = (Bench::default(), Incarnation { supervisor, ..Incarnation::new() });

@@ -125,7 +125,9 @@ impl Registers {
             Change::Park(power) => return self.write(now, Change::Hold(Session(0), power.into(), None)),
             Change::Renew => (self.bridge, self.expiry) = (None, restarted),
             Change::Release => (self.bridge, self.expiry) = (None, None),
-            Change::Bridge(bridge) => (self.bridge, self.expiry) = (Some(bridge), restarted),
+            Change::Bridge(bridge) => {
+                (self.bridge, self.expiry) = (Some(bridge), restarted.min(Some(now + Bridge::LONGEST_TIMER)))
+            }
             Change::Rehearse(setpoint) if self.expiry.is_none() => {
                 (self.written.1, self.shed_mw) = (setpoint, None)
             }

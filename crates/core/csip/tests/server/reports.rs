@@ -161,8 +161,7 @@ fn known_issue_an_old_disk_that_has_missed_no_commit_brings_an_old_rating_back()
 }
 
 #[test]
-#[should_panic(expected = "its least power factor is ignored")]
-fn known_issue_a_battery_is_not_kept_to_its_least_power_factor() {
+fn a_battery_s_least_power_factor_is_reported() {
     let factor = "<setMinPFUnderExcited><displacement>8</displacement><multiplier>-1</multiplier></setMinPFUnderExcited>";
     let resolution = client(Battery, "", factor).reading().resolution;
     assert!(

@@ -110,7 +110,7 @@ fn setpoint(device: &Device, Reading { resolution, terminals, soc, .. }: &Readin
         levels.map_or(0.0, |Levels { step, least, most }| (wanted.clamp(least, most) / step).round() * step)
     };
     let p = on_a_step(p.min(able.p_max).max(able.p_min), resolution.p);
-    let most_absorbed = resolution.cone.map_or(step, |cone| step.min(cone.absorbing * p));
+    let most_absorbed = resolution.cone.map_or(step, |cone| step.min(cone.absorbing * p.abs()));
     Power { p, q: on_a_step(able.q_min.max(-most_absorbed), resolution.q) }
 }
 

@@ -1,10 +1,12 @@
 //! From one setpoint to the next over a bridge, judged after every write.
 
 use crate::supervised::Bench;
-use crate::{ABSENT, ACTIVE_CURVE, BATTERY, CONTROLS, CURVED, DEVICE, Rig, VOLT_VAR, Visits, at};
+use crate::{
+    ABSENT, ACTIVE_CURVE, BATTERY, CONTROLS, CURVED, Call, CallError, DEVICE, Rig, VOLT_VAR, Visits, at,
+};
 use feederwide_controller::Ticket;
-use feederwide_model::{Bridge, Device, Power, Session, Setpoint};
-use feederwide_supervisor::Change;
+use feederwide_model::{Bridge, Device, Instant, Power, Session, Setpoint};
+use feederwide_supervisor::{Change, Claim, Request};
 use sunspec::Group;
 use sunspec::models::model704::Model704;
 use sunspec::models::model705::{Crv, Model705, Pt};
@@ -92,6 +94,45 @@ fn a_bridge_counts_as_in_force_and_a_release_ends_it() {
         assert!(!unit.visit(Change::Release).contents.is_in_force);
         assert_eq!(output(&rig.served().words), [fallback_w, 0]);
     }
+}
+
+/// The lengths of the timers of the limit and of the curve, on a bridge and under the next setpoint, with a claim of 120 s.
+fn timers_under_a_long_claim(rig: &Rig, device: Device, power: [i16; 2]) -> [[u16; 2]; 2] {
+    let (mut unit, holder) = (rig.unit(device), Claim(120));
+    rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 120);
+    let next = Change::Hold(Session(2), told(power), None);
+    let [.., on_bridge, afterwards] =
+        [Change::Fallback, next, between(device, power, power), next].map(|change| {
+            unit.read().unwrap();
+            let found = unit.answer(Request::Write { change, holder, until: Instant::NEVER }).unwrap();
+            assert_eq!((found.contents.holder, found.contents.is_whole), (holder, change == next));
+            assert_eq!(unit.capability().p_max, 0.01);
+            let curve_s = rig.served().words[at(VOLT_VAR, Model705::RVRT_TMS)];
+            [rig.word(Model704::W_MAX_LIM_PCT_RVRT_TMS), curve_s]
+        });
+    [on_bridge, afterwards]
+}
+
+#[test]
+fn a_bridge_has_shorter_timers_than_a_long_claim() {
+    for (device, afterwards) in
+        [(DEVICE, [55, 55]), (capped(DEVICE), [120, 55]), (capped(CURVED), [120, 120])]
+    {
+        let rig = Rig::new();
+        assert_eq!(timers_under_a_long_claim(&rig, device, [5000, -2000]), [[55, 55], afterwards]);
+        assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA) == 1, device.fallback_mw.is_some());
+    }
+}
+
+/// That timer is the claim.
+#[test]
+#[should_panic(expected = "it outlasts a minute")]
+fn known_issue_a_limit_that_carries_the_setpoints_stays_lifted_for_all_of_a_long_timer() {
+    let rig = Rig::new();
+    rig.put(CONTROLS, Model704::W_SET_ENA, ABSENT.into());
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 120);
+    let [[limit_s, _], _] = timers_under_a_long_claim(&rig, capped(DEVICE), [10_000, 0]);
+    assert!(limit_s <= 55, "it outlasts a minute");
 }
 
 #[test]
@@ -234,6 +275,33 @@ fn a_ramp_is_given_back_although_the_disk_is_lost_after_any_write_of_a_changeove
             let found = [rig.word(Model704::W_RMP), rig.word(Model704::PFW_ABS_RVRT_TMS)];
             assert_eq!(found, [ramp as u16, 0], "its ramp stays slow");
         }
+    }
+}
+
+#[test]
+fn a_ramp_that_is_slowed_by_a_late_write_is_given_back() {
+    for (is_restarted, late_s) in
+        [false, true].into_iter().flat_map(|it| [1.0, 5.0, 9.5].map(|late_s| (it, late_s)))
+    {
+        let (rig, ramp) = (Rig::new(), at(CONTROLS, Model704::W_RMP));
+        rig.put(CONTROLS, Model704::W_RMP, 20);
+        let mut bench = Bench::starting_at(&rig, BATTERY);
+        bench.apply(told([-5000, 0]));
+        bench.run(60.0);
+        rig.served().objection = Box::new(move |call| {
+            let slows = matches!(call, Call::WriteMany { address, words } if usize::from(*address) == ramp && words == &[1]);
+            slows.then_some(CallError::Timeout)
+        });
+        bench.supervisor.change_over(Ticket(1), &[Some(told([-4000, 0]))], &[]);
+        bench.run(0.1);
+        if is_restarted {
+            bench = Bench::starting_at(&rig, BATTERY);
+        }
+        bench.run(late_s);
+        rig.put(CONTROLS, Model704::W_RMP, 1);
+        bench.apply(told([-4000, 0]));
+        bench.run(20.0);
+        assert_eq!(rig.word(Model704::W_RMP), 20, "{is_restarted}, {late_s}");
     }
 }
 

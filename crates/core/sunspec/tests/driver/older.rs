@@ -57,6 +57,26 @@ fn the_least_power_factor_is_reported() {
 }
 
 #[test]
+fn a_battery_keeps_to_its_least_power_factor_wherever_in_its_range_it_is_told_to_go() {
+    let (rig, settings) = (storage().0, Rig::of_model_123().1);
+    rig.put(settings, Model121::V_AR_MAX_Q1, 10_000);
+    rig.put(settings, Model121::V_AR_MAX_Q4, -10_000);
+    rig.put(settings, Model121::PF_MIN_Q1, 6);
+    rig.put(settings, Model121::PF_MIN_Q2, -8);
+    rig.put(settings, Model121::PF_MIN_SF, -1);
+    let resolution = rig.unit(BATTERY).read().unwrap().resolution;
+    for (ends_kw, at_kw, most_kvar) in
+        [([-8, 8], 0, 0.0), ([0, 8], 4, 3.0), ([0, 8], 0, 0.0), ([-8, -2], -2, 1.5)]
+    {
+        let [p_min, p_max] = ends_kw.map(|kw| f64::from(kw) / 1e3);
+        let range = feederwide_model::DeviceRange { p_ref: p_min, p_min, p_max };
+        let (device, confined) = resolution.confine(BATTERY, range).unwrap();
+        let nearest = device.nearest(confined, Power { p: f64::from(at_kw) / 1e3, q: 0.005 });
+        assert_eq!((confined, kw(nearest.q)), (range, most_kvar), "{ends_kw:?}");
+    }
+}
+
+#[test]
 fn a_limit_in_model_123_counts_even_while_the_setpoint_is_just_that() {
     let rig = Rig::new();
     let (controls, mut unit) = (rig.add(123, 24), rig.unit(DEVICE));

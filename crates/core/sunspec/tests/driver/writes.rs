@@ -187,18 +187,57 @@ fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_reactiv
     }
 }
 
-/// Modbus has no conditional write. The next reading shows it, and the supervisor then writes the setpoint again.
+/// The real power that is in force once a renewal has landed just after its timer has run out.
+fn after_a_late_renewal(rig: &Rig, mut unit: Visits, [switch, value, reverted]: [usize; 3]) -> f64 {
+    rig.served().objection = Box::new(move |call| {
+        matches!(call, Call::WriteMany { address, .. } if usize::from(*address) == switch)
+            .then_some(CallError::Timeout)
+    });
+    unit.read().unwrap();
+    assert_eq!(unit.write(Change::Renew).unwrap_err().writes, Writes::InDoubt);
+    rig.served().words.copy_within(reverted..=reverted, value);
+    unit.read().unwrap().contents.values.p
+}
+
+/// Modbus has no conditional write, so only the value that it reverts to can help.
 #[test]
-#[should_panic(expected = "its revert value is in force")]
-fn known_issue_a_renewal_that_lands_as_the_timer_runs_out_switches_the_revert_value_on() {
+fn a_renewal_that_lands_as_the_timer_runs_out_switches_the_same_setpoint_on() {
+    let set = [
+        at(CONTROLS, Model704::W_SET_ENA),
+        at(CONTROLS, Model704::W_SET),
+        at(CONTROLS, Model704::W_SET_RVRT),
+    ];
+    let limit = [
+        at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA),
+        at(CONTROLS, Model704::W_MAX_LIM_PCT),
+        at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT),
+    ];
+    for (device, points) in [(DEVICE, set), (BATTERY, set), (DEVICE, limit)] {
+        for shed_mw in [None, Some(0.0005)] {
+            let rig = crate::orders::make(points == set);
+            rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 30);
+            rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 30);
+            let mut unit = rig.unit(device);
+            let changes = [hold()]
+                .into_iter()
+                .chain(shed_mw.into_iter().flat_map(|mw| [Change::Renew, Change::Adjust(mw)]));
+            let held = changes.map(|change| unit.visit(change)).last().unwrap().contents;
+            assert_eq!(
+                after_a_late_renewal(&rig, unit, points),
+                held.values.p,
+                "its revert value is in force"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_device_that_refuses_its_setpoint_as_a_revert_value_is_renewed_all_the_same() {
     let rig = Rig::new();
-    let mut unit = rig.unit(Device { q_per_p: Some(0.0), ..DEVICE });
-    let held = unit.visit(hold()).contents;
-    // What the timer does to the value, between the check and the write of the switch.
-    rig.served().history.clear();
-    rig.served().overwrite = Some((1, at(CONTROLS, Model704::W_SET)));
-    let renewed = unit.visit(Change::Renew).contents;
-    assert!(!renewed.is_in_force || renewed == held, "its revert value is in force");
+    let mut unit = rig.unit(DEVICE);
+    unit.visit(hold());
+    rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET_RVRT)));
+    assert!(unit.visit(Change::Renew).contents.is_whole);
 }
 
 #[test]

@@ -104,6 +104,13 @@ fn verify(message: &[u8], certificate: &CertificateDer, signed: &DigitallySigned
     is_valid.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
 }
 
+/// Its beginning does not count: the register has named it since, and a host whose clock is behind must still serve caps.
+fn check_date(certificate: &CertificateDer, now: UnixTime) -> Result<(), CertificateError> {
+    let parsed = x509_cert::Certificate::from_der(certificate).map_err(|_| CertificateError::BadEncoding)?;
+    let end = parsed.tbs_certificate.validity.not_after.to_unix_duration();
+    if now.as_secs() > end.as_secs() { Err(CertificateError::Expired) } else { Ok(()) }
+}
+
 impl ClientCertVerifier for Client {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
@@ -111,10 +118,11 @@ impl ClientCertVerifier for Client {
 
     fn verify_client_cert(
         &self,
-        _: &CertificateDer,
+        certificate: &CertificateDer,
         _: &[CertificateDer],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
+        check_date(certificate, now)?;
         Ok(ClientCertVerified::assertion())
     }
 
@@ -148,8 +156,9 @@ impl ServerCertVerifier for Client {
         _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
-        _: UnixTime,
+        now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
+        check_date(certificate, now)?;
         let is_expected = self.0 == Some(lfdi_of(certificate));
         is_expected
             .then(ServerCertVerified::assertion)
@@ -193,15 +202,16 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "an expired certificate is taken")]
-    fn known_issue_a_client_s_certificate_outlasts_its_date() {
-        let mut draft = rcgen::CertificateParams::default();
-        draft.not_after = rcgen::date_time_ymd(2000, 1, 1);
-        let expired = draft.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+    fn a_client_s_certificate_works_until_its_date() {
         let now = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_800_000_000));
-        assert!(
-            Client(None).verify_client_cert(expired.der(), &[], now).is_err(),
-            "an expired certificate is taken"
-        );
+        let taken = [2000, 2030, 9999].map(|year| {
+            let mut draft = rcgen::CertificateParams::default();
+            draft.not_after = rcgen::date_time_ymd(year, 12, 31);
+            let certificate = draft.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+            let (der, name) = (certificate.der(), ServerName::try_from("client").unwrap());
+            let as_server = Client(Some(lfdi_of(der))).verify_server_cert(der, &[], &name, &[], now);
+            [Client(None).verify_client_cert(der, &[], now).is_ok(), as_server.is_ok()]
+        });
+        assert_eq!(taken, [[false; 2], [true; 2], [true; 2]], "an expired certificate is taken");
     }
 }
