@@ -344,6 +344,7 @@ impl EndDevice {
             Change::Hold(session, setpoint, shed_mw) => {
                 let power = expressed(setpoint, shed_mw, dialect)?;
                 self.schedule.publish(Purpose::Setpoint(session, setpoint), power, end_s, now);
+                self.answers_from = self.answers_from.map(|from| from.min(now.instant));
             }
             Change::Park(power) => {
                 self.schedule.publish(Purpose::Parking, expressed(power.into(), None, dialect)?, end_s, now)
@@ -446,6 +447,7 @@ impl EndDevice {
             rests_idle: !is_solar && cap_mw.is_some(),
             owes_fallback: self.is_default_in_doubt || self.fetched_default_mw != Some(self.default_mw),
             held_mw: schedule.followed(now).map(|offer| offer.power.p).or_else(by_default),
+            has_unfetched_renewal: matches!(self.handover, Handover::Done) && schedule.has_unsent(),
             unconfirmed_mw: schedule.unconfirmed(now).map(|offer| offer.power.p).collect(),
             may_follow_session: schedule.may_follow_session(now),
             terminals: measured.map(|(terminals, _)| plausible(terminals, &self.setup.device)),
@@ -463,7 +465,7 @@ impl EndDevice {
     /// The client asks for its controls. Returns when to answer.
     ///
     /// It may drop a former server's control that it does not find in the list. So its first request waits until the
-    /// supervisor has had time to repeat the setpoint.
+    /// supervisor has repeated the setpoint, or has had time to. Ask again meanwhile.
     pub fn answer_at(&mut self, now: Instant) -> Instant {
         self.attendance.note_poll(now);
         self.fetched_default_mw = self.sent_default_mw;

@@ -184,6 +184,10 @@ impl Schedule {
         offers
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.controls.iter().any(|control| control.progress == Progress::Unsent)
+    }
+
     pub fn note_sent(&mut self, id: u64) {
         for control in &mut self.controls {
             if control.offer.id == id && control.progress == Progress::Unsent {

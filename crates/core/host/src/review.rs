@@ -111,7 +111,9 @@ impl<T: Tap> Host<T> {
             self.failover.set_found_revert(found.max().unwrap_or_default());
         }
         let is_settled = |&place: &usize| {
-            self.buses[place].running.as_ref().is_some_and(|own| own.controller.is_settled(now))
+            let bus = &self.buses[place];
+            bus.running.as_ref().is_some_and(|own| own.controller.is_settled(now))
+                && bus.supervising.as_ref().is_none_or(|own| !own.supervisor.owes_client(now))
         };
         let is_marking = |&place: &usize| {
             self.buses[place].supervising.as_ref().is_some_and(|own| own.supervisor.is_marking())

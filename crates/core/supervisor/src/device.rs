@@ -210,6 +210,7 @@ pub(crate) struct DeviceVisits {
     /// Whether a probe has come since the last poll.
     is_probed: bool,
     polled_at: Instant,
+    started_at: Instant,
 }
 
 impl DeviceVisits {
@@ -270,6 +271,7 @@ impl DeviceVisits {
             has_lost_cap: false,
             is_probed: false,
             polled_at: now,
+            started_at: now,
         }
     }
 
@@ -421,6 +423,11 @@ impl DeviceVisits {
     pub fn awaits_client(&self) -> bool {
         let is_free = matches!(self.reporter.status.state, DeviceState::Released | DeviceState::Lapsed);
         self.found.is_polled && !is_free
+    }
+
+    pub fn owes_client(&self, now: Instant) -> bool {
+        let is_owed = matches!(self.goal(), Goal::Hold(..)) && !self.found.is_following;
+        self.found.is_polled && is_owed && now < self.started_at + self.timing.revert
     }
 
     pub fn awaits_lease(&self) -> bool {

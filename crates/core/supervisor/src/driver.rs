@@ -152,6 +152,9 @@ pub struct Reading {
     /// The change that such a device has yet to fetch or to confirm. Meanwhile the contents are in force, with the old values.
     #[serde(default)]
     pub pending: Option<Change>,
+    /// Whether such a device has yet to fetch its last renewal, whose time runs meanwhile. Another would take that one's place.
+    #[serde(default)]
+    pub has_unfetched_renewal: bool,
     /// The real power of each control that such a device may have begun to follow since its last report.
     #[serde(default)]
     pub unconfirmed_mw: Vec<f64>,

@@ -352,6 +352,11 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::awaits_client)
     }
 
+    /// Whether such a device may still live on a former holder's setpoint. It could miss its last chance in another handover.
+    pub fn owes_client(&self, now: Instant) -> bool {
+        self.devices.iter().any(|device| device.owes_client(now))
+    }
+
     /// Those that have yet to be marked, with or without a problem.
     pub fn unclaimed(&self) -> impl Iterator<Item = DeviceId> {
         self.devices.iter().filter(|device| device.lacks_mark()).map(DeviceVisits::id)

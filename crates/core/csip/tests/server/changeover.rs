@@ -92,6 +92,31 @@ fn a_successor_has_repeated_the_setpoint_before_it_answers_the_first_poll() {
     assert_eq!(all(&rig.poll(), "value"), ["0", "5000"]);
 }
 
+/// One poll finds no server, and the next is held until the successor has repeated the setpoint.
+#[test]
+fn a_control_outlasts_one_missed_poll_and_a_successor_s_first_answer() {
+    let bare = Rig::following();
+    let mut rig = Rig::start(Setup { timing: DeviceTiming::default(), ..bare.setup }, bare.memo, bare.now);
+    rig.apply(0.005, 0.0);
+    for poll in 0..40 {
+        let (polled_s, list) = (rig.unix_s(), rig.obey());
+        let number = |name| all(&list, name).last().unwrap().parse::<i64>().unwrap();
+        assert!(
+            poll == 0 || polled_s - number("start") <= 3,
+            "it has run for {} s",
+            polled_s - number("start")
+        );
+        rig.run(7);
+    }
+    let mut successor = Rig::start(rig.setup, rig.memo, rig.now);
+    successor.apply(0.005, 0.0);
+    assert!(successor.supervisor.owes_client(successor.now.instant));
+    let asked = successor.now.instant;
+    successor.obey();
+    assert!(successor.now.instant - asked <= seconds(2 + 3));
+    assert!(!successor.supervisor.owes_client(successor.now.instant));
+}
+
 #[test]
 #[should_panic(expected = "it has fallen back")]
 fn known_issue_a_restarted_node_that_lacks_the_commit_lets_a_client_s_setpoint_run_out() {

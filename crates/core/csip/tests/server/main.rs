@@ -115,8 +115,9 @@ impl Rig {
     fn ask(&mut self, method: &str, path: &str, body: &str) -> (u16, String) {
         let request =
             http::Request::builder().method(method).uri(format!("/edev/0{path}")).body(body).unwrap();
-        let wait = self.server.answer_at(&request, self.now.instant) - self.now.instant;
-        self.run(wait.as_secs());
+        while self.server.answer_at(&request, self.now.instant) - self.now.instant >= seconds(1) {
+            self.run(1);
+        }
         let answer = self.server.answer(&request, CLIENT, self.now.instant);
         (answer.status().as_u16(), answer.into_body())
     }

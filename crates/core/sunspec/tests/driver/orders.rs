@@ -4,7 +4,7 @@ use crate::supervised::Bench;
 use crate::*;
 use feederwide_controller::{Order, Ticket};
 use feederwide_model::Overload;
-use feederwide_supervisor::{Cap, DeviceState, Restraint, Terms};
+use feederwide_supervisor::{Cap, Compliance, DeviceState, Restraint, Terms};
 
 pub fn export_cap(mw: f64) -> Option<Restraint> {
     Some(Restraint::Cap(Cap { export_mw: Some(mw), import_mw: None }))
@@ -373,6 +373,29 @@ fn a_restarted_host_loosens_no_cap_without_the_lease_and_keeps_no_parking() {
         assert_eq!(
             [rig.word(Model704::W_MAX_LIM_PCT_ENA_RVRT), rig.word(Model704::W_MAX_LIM_PCT_RVRT)],
             [1, 50]
+        );
+    }
+}
+
+#[test]
+fn a_hand_back_waits_for_a_write_that_may_yet_land() {
+    for device in [BATTERY, Device { control: ControlMode::Untimed, ..BATTERY }] {
+        let (rig, switch) = (make(true), at(CONTROLS, Model704::W_SET_ENA));
+        let mut bench = Bench::starting_at(&rig, Device { q_per_p: Some(0.0), ..device });
+        bench.run(60.0);
+        rig.served().objection = Box::new(move |call| {
+            let is_on = matches!(call, Call::WriteMany { address, words } if usize::from(*address) == switch && words == &[1]);
+            is_on.then_some(CallError::Timeout)
+        });
+        bench.apply(Power { p: 0.004, q: 0.0 });
+        bench.restrain(Some(Restraint::HandBack));
+        bench.run(6.0);
+        assert_eq!(bench.status().order.unwrap().compliance, Compliance::Pending);
+        rig.put(CONTROLS, Model704::W_SET_ENA, 1);
+        bench.run(4.0);
+        assert_eq!(
+            (bench.status().order.unwrap().compliance, rig.word(Model704::W_SET_ENA)),
+            (Compliance::Complied, 0)
         );
     }
 }

@@ -56,6 +56,7 @@ impl DeviceVisits {
             }
         }
         self.recognise(reading, turn);
+        self.note_handed_back(reading, asked, turn.terms);
         self.note_finished(reading, change);
         self.bridged_at.take_if(|_| contents.is_whole || !is_driven);
         self.reporter.status.drops_idle_connections = reading.drops_idle;

@@ -198,10 +198,6 @@ impl DeviceVisits {
 
     /// Notes whether a reading shows the order.
     pub(super) fn note_compliance(&mut self, reading: &Reading) {
-        if self.restrained.hands_back() && !self.needs_reading {
-            self.reporter.record.is_handed_back |=
-                !reading.contents.is_in_force && !reading.lacks_fallback && !reading.owes_fallback;
-        }
         if !reading.lacks_cap {
             self.restrained.own_limit_mw = reading.limit_mw;
         }
@@ -214,6 +210,15 @@ impl DeviceVisits {
         } else {
             is_limited || is_set
         };
+    }
+
+    /// All that is in a device from then on is its owner's. So no write may be under way as the reading is `asked` for.
+    pub(super) fn note_handed_back(&mut self, reading: &Reading, asked: Instant, terms: Terms) {
+        let settled_at = self.lapse.settled_at(terms).unwrap_or(self.doubted_at + self.timing.write_delay);
+        let is_clear = !reading.contents.is_in_force && !reading.lacks_fallback && !reading.owes_fallback;
+        if self.restrained.hands_back() && !self.needs_reading && is_clear && settled_at <= asked {
+            (self.reporter.record.is_handed_back, self.restrained.is_read_back) = (true, true);
+        }
     }
 
     /// Whether the orders leave room for a change that the goal needs.

@@ -71,6 +71,7 @@ impl DeviceVisits {
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = self.renew_own_until(now, terms);
         let may_renew = now < renew_until && self.renewals.allow(self.timer(), terms);
+        let is_renewal_due = self.renewals.due(terms) <= now || reading.has_unfetched_renewal;
         let renewal = Right::Renewal(renew_until);
         Some(match needed.or_else(|| self.needed_adjustment(reading, done, turn)) {
             // One that has had no effect is not made again, but reported.
@@ -82,7 +83,7 @@ impl DeviceVisits {
             _ if !follows && done != Some(Change::Release) && self.may_release_half(reading, turn) => {
                 (Change::Release, Right::Renewal(self.renew_until(now, terms)))
             }
-            _ if follows && done != Some(Change::Renew) && self.renewals.due(terms) <= now && may_renew => {
+            _ if follows && done != Some(Change::Renew) && is_renewal_due && may_renew => {
                 (Change::Renew, renewal)
             }
             _ => return None,

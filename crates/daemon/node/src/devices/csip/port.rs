@@ -15,10 +15,14 @@ use hyper_util::rt::TokioIo;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+
+/// How often a poll that is held back looks whether it may be answered.
+const HOLD_STEP: Duration = Duration::from_millis(50);
 
 /// Opens ports and connections with the certificate of one bundle.
 pub(super) struct Ports {
@@ -100,7 +104,9 @@ async fn greet(
 
 /// Nothing unless the client is served here, from the start of the request to its end.
 async fn answer(request: Request, lfdi: Lfdi, from: IpAddr, clients: &Clients) -> Option<Response<String>> {
-    let answer_at = lock(&*clients.get(lfdi)?).answer_at(&request, clock::now());
+    while lock(&*clients.get(lfdi)?).answer_at(&request, clock::now()) > clock::now() {
+        sleep(HOLD_STEP).await;
+    }
     let (head, body) = request.into_parts();
     let (mut pieces, mut body) = (body.into_data_stream(), Vec::new());
     while body.len() <= BODY_BYTES_MAX
@@ -108,7 +114,6 @@ async fn answer(request: Request, lfdi: Lfdi, from: IpAddr, clients: &Clients) -
     {
         body.extend(piece);
     }
-    sleep(answer_at - clock::now()).await;
     Some(carry_out(&clients.get(lfdi)?, &Request::from_parts(head, body), from, clients).await)
 }
 
@@ -130,7 +135,6 @@ mod tests {
     use feederwide_model::{Device, DeviceId, DeviceKind};
     use feederwide_supervisor::{Cause, Request as Visit};
     use futures_util::FutureExt;
-    use std::time::Duration;
 
     #[tokio::test]
     async fn ratings_are_confirmed_only_once_they_are_on_the_disk() {
