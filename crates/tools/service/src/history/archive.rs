@@ -164,6 +164,15 @@ impl Archive {
         Ok(query.query_row([host], |row| Ok(row.get(0)?..row.get(1)?)).optional()?)
     }
 
+    /// Each host that it has met, with the first hour that it lacks of that.
+    pub fn open_hours(&self) -> Result<BTreeMap<String, i64>> {
+        if !self.0.table_exists(None, "closed")? {
+            return Ok(BTreeMap::new());
+        }
+        let mut query = self.0.prepare("SELECT host, until_s FROM closed")?;
+        Ok(query.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
+    }
+
     /// Leaves a gap for hours that the `host` has dropped, unless later ones are closed by now.
     fn pass_over(&self, host: &str, gap: Range<i64>) -> Result<()> {
         let skip = "INSERT INTO closed VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE SET since_s = ?2, until_s = ?2 WHERE until_s < ?2";

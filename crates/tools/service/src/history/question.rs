@@ -67,6 +67,10 @@ struct Inquiry<'a, H> {
     hosts: &'a H,
     archive: Option<Archive>,
     sources: BTreeMap<String, Source>,
+    /// The hosts that have left the fleet, each with the hour that went with it.
+    departed: BTreeMap<String, i64>,
+    /// The wanted devices of the fleet, and any others that are named.
+    devices: BTreeSet<DeviceId>,
     totals: Totals,
 }
 
@@ -84,7 +88,11 @@ impl Question {
             None
         });
         let mut places = archive.as_ref().map(Archive::places).transpose()?.unwrap_or_default();
+        let mut departed = archive.as_ref().map(Archive::open_hours).transpose()?.unwrap_or_default();
+        let mut devices = self.devices.clone();
         for (place, (name, own)) in hosts.list().into_iter().enumerate() {
+            departed.remove(name);
+            devices.extend(own.iter().filter(|&&device| self.wants(device)));
             sources.entry(name.to_owned()).or_default().place = Some(place);
             places.extend(own.into_iter().map(|device| (device, name.to_owned())));
         }
@@ -94,7 +102,7 @@ impl Question {
             unknown.remove(&device);
         }
         let length_s = hosts.window_s(if self.filters() == [None] { sources.len() } else { 1 });
-        let mut inquiry = Inquiry { question: self, hosts, archive, sources, totals };
+        let mut inquiry = Inquiry { question: self, hosts, archive, sources, departed, devices, totals };
 
         let mut table = csv::WriterBuilder::new().has_headers(false).from_writer(out);
         table.write_record(["time"].into_iter().chain(ACCOUNT_COLUMNS.split(',')).chain(["host"]))?;
@@ -190,9 +198,17 @@ impl<H: Hosts> Inquiry<'_, H> {
         for (row, _) in &rows {
             *seconds.entry((row.unix_s, row.device)).or_default() += i64::from(row.seconds.unwrap_or(0));
         }
-        rows.retain(|(row, _)| {
-            row.why != UNRECORDED || seconds[&(row.unix_s, row.device)] < self.question.step_s
-        });
+        let step_s = self.question.step_s;
+        let is_short = |unix_s, device| seconds.get(&(unix_s, device)).is_none_or(|&own| own < step_s);
+        rows.retain(|(row, _)| row.why != UNRECORDED || is_short(row.unix_s, row.device));
+        for (name, &hour_s) in &self.departed {
+            let lost = hour_s.max(span.start)..(hour_s + HOUR_S).min(span.end).min(self.hosts.now_s());
+            let mut steps = lost.step_by(step_s as usize);
+            if steps.any(|unix_s| self.devices.iter().any(|&device| is_short(unix_s, device))) {
+                let why = "it has left the fleet, and its last hour was not archived";
+                self.totals.missing.insert(name.clone(), why.to_owned());
+            }
+        }
         rows.sort_by_key(|(row, _)| (row.unix_s, row.device, row.session));
         Ok(rows)
     }

@@ -317,6 +317,34 @@ fn a_lost_disk_is_named_for_a_device_that_it_had_only_just_begun_to_drive_and_in
 }
 
 #[test]
+fn the_last_hour_of_a_retired_host_is_named_if_it_may_have_driven_the_device() {
+    for has_stood_in in [true, false] {
+        let mut scene = Scene::new();
+        scene.run(5);
+        if has_stood_in {
+            (scene.hosts[0].device, scene.hosts[1].device) = (None, Some(1));
+        }
+        scene.pass(1);
+        scene.hosts[0].device = Some(1);
+        scene.hosts.pop();
+        scene.run(8);
+        let named = [0..1, 1..2, 2..3].map(|hours| scene.ask(hours).1.len());
+        assert_eq!(named, [0, has_stood_in.into(), 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the other plant's past")]
+fn known_issue_a_renumbered_device_gets_the_past_of_its_number() {
+    let mut scene = Scene::new();
+    scene.hosts[0].device = None;
+    scene.hosts[1].device = Some(1);
+    scene.run(5);
+    (scene.hosts[0].device, scene.hosts[1].device) = (Some(1), Some(2));
+    assert_ne!(scene.ask(0..1), (4.0, vec![]), "the other plant's past");
+}
+
+#[test]
 fn a_new_host_has_lost_nothing() {
     let mut scene = Scene::new();
     scene.now_s += 2 * STEP_S;
