@@ -98,7 +98,7 @@ pub fn remarks_on_hosts(update: &Update, inquiry: &Inquiry) -> Vec<String> {
     let overtaken = list(&mut update.overtaken()).map(|names| {
         format!(
             "warning: these bundles are older than those that are running, as if from a backup. So all buses of these hosts \
-             count as changed: {names}. See that the case is as the network is."
+             count as changed: {names}. See that the case and any register are as the network is."
         )
     });
     let lagging = list(&mut update.lagging(inquiry))

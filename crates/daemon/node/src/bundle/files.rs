@@ -42,10 +42,16 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, BundleError> {
     serde_json::from_str(&read_text(path)?).map_err(|error| BundleError::new(path, error))
 }
 
+/// Reads a PEM file without the byte-order marks of the files that it was joined from. Each would hide the section after it.
+pub(crate) fn read_pem(path: &Path) -> Result<Vec<u8>, BundleError> {
+    let bytes = fs::read(path).map_err(|error| BundleError::new(path, error))?;
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into_bytes())
+}
+
 /// Reads a PEM file of one or more certificates to trust.
 pub fn read_certificates(path: &Path) -> Result<Trust, BundleError> {
     let (mut trust, mut is_empty) = (Trust::default(), true);
-    for certificate in CertificateDer::pem_slice_iter(read_text(path)?.as_bytes()) {
+    for certificate in CertificateDer::pem_slice_iter(&read_pem(path)?) {
         let certificate = certificate.map_err(|error| BundleError::new(path, error))?;
         trust.add(certificate).map_err(|error| BundleError::new(path, error))?;
         is_empty = false;
@@ -112,4 +118,20 @@ pub fn write_text(path: &Path, text: &str, mode: u32) -> Result<(), BundleError>
     file.and_then(|mut file| file.write_all(text.as_bytes()))
         .and_then(|()| fs::rename(&draft, path))
         .map_err(|error| BundleError::new(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_byte_order_mark_hides_no_certificate_or_key() {
+        let (dir, own) = (tempfile::tempdir().unwrap(), rcgen::generate_simple_self_signed([]).unwrap());
+        let [chain, key] = ["chain.pem", "key.pem"].map(|name| dir.path().join(name));
+        let saved = |text: String| format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        fs::write(&chain, saved(own.cert.pem()).repeat(2)).unwrap();
+        fs::write(&key, saved(own.signing_key.serialize_pem())).unwrap();
+        assert_eq!(crate::http::read_identity(&chain, &key).unwrap().0.len(), 2);
+        assert!(read_certificates(&chain).is_ok());
+    }
 }

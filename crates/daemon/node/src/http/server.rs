@@ -2,6 +2,7 @@
 
 use super::connections::{Authenticated, Connection, Connections};
 use super::summaries::Streaming;
+use crate::files::read_pem;
 use crate::{Bundle, BundleError};
 use axum::{Extension, Router};
 use hyper::Request;
@@ -42,10 +43,14 @@ pub(crate) fn read_identity(
     chain_path: &Path,
     key_path: &Path,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), BundleError> {
-    let chain = CertificateDer::pem_file_iter(chain_path)
-        .and_then(Iterator::collect)
+    let chain = CertificateDer::pem_slice_iter(&read_pem(chain_path)?)
+        .collect::<Result<_, _>>()
         .map_err(|error| BundleError::new(chain_path, error))?;
-    Ok((chain, PrivateKeyDer::from_pem_file(key_path).map_err(|error| BundleError::new(key_path, error))?))
+    Ok((
+        chain,
+        PrivateKeyDer::from_pem_slice(&read_pem(key_path)?)
+            .map_err(|error| BundleError::new(key_path, error))?,
+    ))
 }
 
 pub(crate) fn tls_acceptor(bundle: &Bundle) -> Result<Option<TlsAcceptor>, BundleError> {
