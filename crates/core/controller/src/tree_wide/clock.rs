@@ -248,14 +248,15 @@ impl TreeClock {
 
     /// Counts back from the tree's time to the boot. That comes out too late if the monotonic clock has stood still for
     /// long, or if too few clocks let one that is ahead prevail. Too late is safe, so an earlier result replaces it only
-    /// if more clocks vouch for that, or the host's own agrees with them.
+    /// if more clocks vouch for that, or the host's own agrees with them. One that a change has left alone agrees with itself.
     pub(super) fn stamp_boot(&mut self) {
         let Some((own, sample)) = self.own.zip(self.sample(None)) else { return };
         let clocks = sample.len();
         let Some(correction) = self.median(sample) else { return };
         let stamp = own.after_last_jump.plus(correction).reading(self.booted_at);
-        let is_better = |(before, fewer): (UnixTime, usize)| {
-            before - stamp >= NOTICEABLE.span() && (clocks > fewer || correction == Offset(0))
+        let is_better = |(before, former_clocks): (UnixTime, usize)| {
+            let is_borne_out = correction == Offset(0) && clocks >= former_clocks.min(3);
+            before - stamp >= NOTICEABLE.span() && (clocks > former_clocks || is_borne_out)
         };
         if self.booted.is_none_or(is_better) {
             (self.booted, self.paused_before_stamp) = (Some((stamp, clocks)), self.paused);
