@@ -164,7 +164,7 @@ With `--mixed --orders --further-orders`, 23 of 700 from 2340000000 failed, befo
 Sweeps still draw no drain, replaced device, offer or published limit that drifts, and devices measure nothing true without weather.
 
 With the narrower check of ranges, about one seed in 350 fails with `--caps`, such as 3600000029, 3600000309, 3500000316 and 3500000675. Each has a restart or a stopped clock beside a silent device that may still hold a setpoint, and the range is then its whole rating.
-A bus cannot tell an intact disk from an old one by itself, so part of that may be beyond any design. We have not shown which part, so these seeds are listed and not excused.
+[One cause is mended, and the commonest cannot be.](bugs/a-restart-before-a-release-widened-a-range.md)
 
 ## An overstated mark, traced
 In seed 57006727, bus 21 votes with narrow ranges, and is reloaded twice within half a second. It then gives both of its silent inverters wide ranges, and casts no new vote. Its former vote stands, and one that no range moves goes with any other.

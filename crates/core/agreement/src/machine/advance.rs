@@ -9,7 +9,7 @@ use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, SessionId, UnixTime};
+use feederwide_model::{Instant, Session, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -70,6 +70,7 @@ impl<P: Payload> Agreement<P> {
         self.start = self.outer_peers().filter_map(|peer| peer.start).chain(self.own_start).min();
         let Some(start) = self.start else { return };
         self.open_sessions.backdate(self.session, start);
+        self.has_dated_first |= self.session.number() <= Session(1);
         if let Recovery::CaughtUp(watermark) = &mut self.recovery {
             watermark.anchor(self.session);
         }
@@ -93,8 +94,8 @@ impl<P: Payload> Agreement<P> {
             Receipt::Released(None) => self.switch.on_released(SessionId(0)),
             Receipt::Released(Some(commit)) => {
                 self.switch.on_released(commit.session);
-                if self.unreleased.0 <= commit.session {
-                    self.unreleased = Default::default();
+                if self.outcomes.committed() == commit.session {
+                    self.commit_record.earlier = None;
                 }
                 self.open_sessions.close(commit.session);
                 let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);

@@ -95,8 +95,8 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
-    /// A commit that the bus has yet to release for, and all the earlier orders that its devices can still be following.
-    unreleased: (SessionId, Vec<P::Setpoints>),
+    /// Whether it has known the age of a session that the client has numbered as its first.
+    has_dated_first: bool,
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,
@@ -190,7 +190,7 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
-            unreleased: Default::default(),
+            has_dated_first: false,
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,

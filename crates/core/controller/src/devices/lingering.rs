@@ -6,9 +6,9 @@
 
 use super::{Devices, Driving};
 use crate::Lingering;
-use crate::voting::Dispatch;
+use crate::voting::{Dispatch, Plan};
 use feederwide_agreement::{Agreement, Stance};
-use feederwide_model::{Device, DeviceKind, DeviceRange, Power, SessionId, Setpoint};
+use feederwide_model::{Device, DeviceKind, DeviceRange, Power, Setpoint};
 
 /// What the setpoints tell a device that it may still hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,9 +53,8 @@ impl Devices {
         let before = (self.stance(), self.awaits_orders);
         self.awaits_orders = may_linger && !agreement.is_caught_up();
         let has_other_ranges = may_linger && !self.awaits_orders && {
-            let orders =
-                agreement.may_hold().map(|plans| Vec::from_iter(plans.map(|plan| &plan.setpoints[..])));
-            self.note_orders(orders.as_deref(), agreement.committed() > SessionId(0))
+            let orders = agreement.may_hold().map(Vec::from_iter);
+            self.note_orders(orders.as_deref(), agreement.orders_of_new_tree().map(Vec::from_iter).as_deref())
         };
         agreement.set_lingering(self.is_lingering());
         self.is_buffer = agreement.is_buffer();
@@ -68,19 +67,15 @@ impl Devices {
         self.states.iter_mut().for_each(|state| state.lingered = state.lingering);
     }
 
-    /// Takes all the `orders` that the devices can still be following, if those are known, and whether the tree
-    /// `has_committed` anything yet. Returns whether that changes the problem.
-    fn note_orders(&mut self, orders: Option<&[&[Option<Setpoint>]]>, has_committed: bool) -> bool {
+    /// Takes all the `orders` that the devices can still be following, if those are known, and likewise those `of_new_tree`.
+    /// Returns whether that changes the problem.
+    fn note_orders(&mut self, orders: Option<&[&Plan]>, of_new_tree: Option<&[&Plan]>) -> bool {
         let mut is_news = false;
         for (place, state) in self.states.iter_mut().enumerate() {
+            let orders = orders.or(of_new_tree.filter(|_| !state.outlasts_wait));
             let held = state.lingered.and_then(|lingering| match (lingering, orders) {
                 (Lingering::Ordered | Lingering::OrderedOrBridged, Some(orders)) => {
-                    Held::of(orders.iter().filter_map(|one| *one.get(place)?))
-                }
-                (Lingering::Ordered | Lingering::OrderedOrBridged, None)
-                    if !has_committed && !state.outlasts_wait =>
-                {
-                    None
+                    Held::of(orders.iter().filter_map(|plan| *plan.setpoints.get(place)?))
                 }
                 _ => Some(Held::Anything),
             });
@@ -121,7 +116,8 @@ mod tests {
                 DeviceFacts { cap_mw: Some(0.008), lingering: Some(lingering), ..lost.into() },
             );
             devices.set_condition(0, lost);
-            devices.note_orders(Some(&[&[Some(Power { p: 0.03, q: -0.01 }.into())]]), true);
+            let setpoints = vec![Some(Power { p: 0.03, q: -0.01 }.into())];
+            devices.note_orders(Some(&[&Plan { setpoints, ..Plan::default() }]), None);
             let range = devices.problem(&site, &forecast).left_out[0].range;
             [(0.03, -0.002), (0.02, 0.0)].map(|(p, q)| range.contains(Power { p, q }))
         };
@@ -129,21 +125,5 @@ mod tests {
             [Lingering::Ordered, Lingering::OrderedOrBridged].map(holds_bridge),
             [[false; 2], [true; 2]]
         );
-    }
-
-    /// Every disk of the tree has just been lost, and the battery has been silent since.
-    #[test]
-    #[should_panic(expected = "it is taken to hold nothing")]
-    fn known_issue_a_tree_without_a_commit_keeps_no_room_for_a_setpoint_that_soon_ends() {
-        let site = Site {
-            devices: vec![Device::new(DeviceId(0), DeviceKind::Battery, 0.04)],
-            ..Site::new(BusId(1))
-        };
-        let mut devices = Devices::new(&site, false);
-        devices.set_bounds(
-            0,
-            DeviceFacts { lingering: Some(Lingering::Ordered), ..DeviceCondition::OutOfReach.into() },
-        );
-        assert!(devices.note_orders(None, false), "it is taken to hold nothing");
     }
 }

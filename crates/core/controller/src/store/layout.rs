@@ -29,7 +29,7 @@ tagged! {
 
     // 5 and 6 are retired.
     struct CommitRecord<(Premises, Summary), Plan, Objection> {
-        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 7 failure,
+        0 commit, 1 tree, 2 chosen, 3 applied, 4 revision, 7 failure, 8 earlier else None, 9 is_first,
     };
 
     // 3 is retired.

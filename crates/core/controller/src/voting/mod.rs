@@ -40,6 +40,7 @@ const SOLVING_AGAIN: Duration = Duration::from_secs(3);
 
 /// What one bus votes for.
 #[derive(Clone, Debug, PartialEq)]
+#[cfg_attr(test, derive(Default))]
 pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
     pub setpoints: Vec<Option<Setpoint>>,
