@@ -11,6 +11,7 @@ const HOLDER: HostId = HostId(u32::MAX - 2);
 const UNCLAIMED: HostId = HostId(u32::MAX - 3);
 const UNCLAIMED_DEVICE: HostId = HostId(u32::MAX - 4);
 const RECORDS: HostId = HostId(u32::MAX - 5);
+const TO_RELEASE: HostId = HostId(u32::MAX - 6);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Remark {
@@ -20,6 +21,8 @@ pub(crate) enum Remark {
     Unclaimed { shard: HostId, count: u64, committed_ms: u64 },
     /// This is one of them.
     UnclaimedDevice(HostId, DeviceId),
+    /// This is one whose setpoint must end.
+    ToRelease(HostId, DeviceId),
     /// The sender has records of this shard's devices, which a receiver that has just started may lack.
     Records(HostId),
     /// The sender hears this holder of this shard, and the receiver seems not to.
@@ -46,6 +49,7 @@ impl Remark {
                 (UNCLAIMED, vec![shard.0.into(), count, committed_ms])
             }
             Self::UnclaimedDevice(shard, device) => (UNCLAIMED_DEVICE, vec![shard.0.into(), device.0]),
+            Self::ToRelease(shard, device) => (TO_RELEASE, vec![shard.0.into(), device.0]),
             Self::Holder(shard, holder) => (HOLDER, vec![shard.0.into(), holder.0.into()]),
             Self::Records(shard) => (RECORDS, vec![shard.0.into()]),
             Self::Drained => (DRAINED, vec![0]),
@@ -74,6 +78,10 @@ impl Remark {
             .chain(
                 words_of(UNCLAIMED_DEVICE, entries)
                     .map(move |[shard, device]| Self::UnclaimedDevice(host(shard), DeviceId(device))),
+            )
+            .chain(
+                words_of(TO_RELEASE, entries)
+                    .map(move |[shard, device]| Self::ToRelease(host(shard), DeviceId(device))),
             )
             .chain(
                 words_of(HOLDER, entries).map(move |[shard, holder]| Self::Holder(host(shard), host(holder))),

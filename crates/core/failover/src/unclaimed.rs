@@ -15,7 +15,9 @@ pub struct Unclaimed {
     pub count: u64,
     /// Which, as far as that is known.
     pub named: BTreeSet<DeviceId>,
-    /// The time of issue of the newest commit at their buses. Older setpoints are of no more use, and none is if one must be released.
+    /// Those whose setpoints must end. If they are too many for one message, all setpoints must.
+    pub to_release: BTreeSet<DeviceId>,
+    /// The time of issue of the newest commit at their buses. Older setpoints are of no more use.
     pub committed_ms: u64,
 }
 
@@ -25,15 +27,23 @@ impl Unclaimed {
         (self.named.len() as u64) < self.count || self.named.contains(&device)
     }
 
+    /// Whether a former holder is to keep its setpoint up, unless that is older than their commit.
+    pub fn wants_kept(&self, device: DeviceId) -> bool {
+        self.may_include(device) && !self.to_release.contains(&device)
+    }
+
     /// What a message tells of them. It names some if it has a `turn`, which must rise by one with each.
     pub(crate) fn remarks(&self, shard: HostId, turn: Option<usize>) -> impl Iterator<Item = Remark> {
-        let &Self { count, committed_ms, .. } = self;
+        let (count, fits) = (self.count, self.to_release.len() <= NAMED_AT_ONCE);
+        let committed_ms = if fits { self.committed_ms } else { u64::MAX };
+        let to_release = self.to_release.iter().filter(move |_| fits);
         let page = turn.and_then(|turn| turn.checked_rem(self.named.len().div_ceil(NAMED_AT_ONCE)));
         let named = page
             .into_iter()
             .flat_map(|page| self.named.iter().skip(page * NAMED_AT_ONCE).take(NAMED_AT_ONCE));
         named
             .map(move |&device| Remark::UnclaimedDevice(shard, device))
+            .chain(to_release.map(move |&device| Remark::ToRelease(shard, device)))
             .chain((count > 0).then_some(Remark::Unclaimed { shard, count, committed_ms }))
     }
 
@@ -46,6 +56,7 @@ impl Unclaimed {
                     (self.count, self.committed_ms) = (count, committed_ms)
                 }
                 Remark::UnclaimedDevice(shard, device) if shard == home => _ = self.named.insert(device),
+                Remark::ToRelease(shard, device) if shard == home => _ = self.to_release.insert(device),
                 _ => {}
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
 //! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
-//! mark. A successor ends that by marking the device, or by being heard once it has marked them all or must release one that it cannot.
+//! mark. A successor ends that by marking the device, or by being heard once it has marked them all or must release the rest.
 //! One that has neither been told of the end nor marked it must wait it out before it takes the device to be at its fallback,
 //! and so it has an end.
 
@@ -62,21 +62,24 @@ impl<T: Tap> Host<T> {
         let mut all = Unclaimed::default();
         for bus in shard.places.iter().map(|&place| &self.buses[place]) {
             let Some(own) = &bus.supervising else { continue };
-            all.named.extend(own.supervisor.unclaimed());
+            let silent = own.supervisor.unmarked().filter(|&(_, answers)| !answers);
+            all.named.extend(own.supervisor.unclaimed().chain(silent.map(|(device, _)| device)));
             let committed_ms = match own.supervisor.unclaimed().next() {
                 // No session commits while a removed device may be held over.
                 _ if own.supervisor.may_be_held_over() => u64::MAX,
                 None => 0,
-                Some(_) if bus.must_let_lapse || own.supervisor.must_release_unclaimed() => u64::MAX,
                 Some(_) => bus.committed_ms(),
             };
+            if bus.must_let_lapse || own.supervisor.must_release_unclaimed() {
+                all.to_release.extend(own.supervisor.unclaimed());
+            }
             all.committed_ms = all.committed_ms.max(committed_ms);
         }
         Unclaimed { count: all.named.len() as u64, ..all }
     }
 
     /// Has each holdover watch the devices that its successor has failed at, since they may have died, and leave the others.
-    /// Those have the successor's mark, or are not in its bundle.
+    /// Those have the successor's mark, or are not in its bundle. It leaves those that the successor has to release too.
     pub(crate) fn watch_missed_devices(&mut self, now: Instant) {
         for shard in self.shards.iter_mut().filter(|shard| shard.is_holding_over()) {
             shard.note_reached(&self.buses, now);
@@ -87,7 +90,7 @@ impl<T: Tap> Host<T> {
             };
             for &place in &shard.places {
                 if let Some(own) = &mut self.buses[place].supervising {
-                    own.supervisor.hold_over_only(|device| theirs.may_include(device));
+                    own.supervisor.hold_over_only(|device| theirs.wants_kept(device));
                     if own.supervisor.set_missed(|device| theirs.named.contains(&device)) {
                         self.schedule.mark(Task::Supervisor(place));
                     }
@@ -101,7 +104,7 @@ impl<T: Tap> Host<T> {
         let shard = &mut self.shards[index];
         let both = shard.left.as_ref().zip(self.failover.rival_unclaimed(shard.home));
         let missed = both.filter(|(own, theirs)| own.reaches_any(theirs));
-        let is_needed = missed.is_some_and(|(own, theirs)| theirs.committed_ms <= own.committed_ms);
+        let is_needed = missed.is_some_and(|(own, theirs)| own.has_use_for(theirs));
         if shard.holdover.is_none() && missed.is_none() {
             shard.left.take_if(|left| !left.has_round());
         }

@@ -22,8 +22,10 @@ const MOST_FAILURES: u8 = 3;
 pub(crate) struct Left {
     /// Those that it reaches, each with the rounds in which it has failed since.
     reached: BTreeMap<DeviceId, u8>,
+    /// Its steppers and its devices without a timer, for which no holdover is needed.
+    unmarked: BTreeSet<DeviceId>,
     /// The time of issue of its newest commit.
-    pub committed_ms: u64,
+    committed_ms: u64,
     /// While a round has the shard's driver: those that have yet to answer.
     round: Option<BTreeSet<DeviceId>>,
     round_due: Instant,
@@ -33,6 +35,12 @@ impl Left {
     /// Whether it reaches one of a successor's.
     pub fn reaches_any(&self, theirs: &Unclaimed) -> bool {
         self.reached.keys().any(|&device| theirs.may_include(device))
+    }
+
+    /// Whether it has a setpoint to keep up in one of those.
+    pub fn has_use_for(&self, theirs: &Unclaimed) -> bool {
+        let mut devices = self.reached.keys().filter(|device| !self.unmarked.contains(device));
+        theirs.committed_ms <= self.committed_ms && devices.any(|&device| theirs.wants_kept(device))
     }
 
     pub fn has_round(&self) -> bool {
@@ -66,9 +74,12 @@ impl Shard {
     /// Takes that from its supervisors.
     pub fn note_reached(&mut self, buses: &[Bus], now: Instant) {
         let supervising = self.places.iter().flat_map(|&place| &buses[place].supervising);
-        let reached = supervising.flat_map(|own| own.supervisor.reached(now));
+        let reached = supervising.clone().flat_map(|own| own.supervisor.reached(now));
+        let unmarked = BTreeMap::from_iter(supervising.flat_map(|own| own.supervisor.unmarked()));
+        let answering = unmarked.iter().filter_map(|(&device, &answers)| answers.then_some(device));
         if let Some(left) = &mut self.left {
-            left.reached = reached.map(|device| (device, 0)).collect();
+            left.reached = reached.chain(answering).map(|device| (device, 0)).collect();
+            left.unmarked = unmarked.into_keys().collect();
         }
     }
 }
@@ -78,9 +89,9 @@ impl<T: Tap> Host<T> {
     pub(crate) fn hear_left_device(&mut self, Asker { bus, position, .. }: Asker, answer: &Answer) {
         let Some(bus) = self.place_of(bus).map(|place| &self.buses[place]) else { return };
         if let Some((left, device)) =
-            self.shards[bus.shard].left.as_mut().zip(bus.config.site.devices.get(position))
+            self.shards[bus.shard].left.as_mut().zip(bus.config.site.equipment().nth(position))
         {
-            left.hear(device.id, answer);
+            left.hear(device, answer);
         }
     }
 
@@ -101,7 +112,7 @@ impl<T: Tap> Host<T> {
         }
         let mut round = BTreeSet::new();
         for site in shard.places.iter().map(|&place| &self.buses[place].config.site) {
-            for (position, device) in site.devices.iter().map(|device| device.id).enumerate() {
+            for (position, device) in site.equipment().enumerate() {
                 if left.reached.contains_key(&device) && theirs.named.contains(&device) {
                     let asker = Asker { bus: site.bus, position, epoch: Asker::OF_FIRST_CAPPING };
                     out.push(Output::Request { asker, device, request: Request::Read });

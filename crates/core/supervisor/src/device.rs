@@ -390,6 +390,14 @@ impl DeviceVisits {
         self.mark == Some(self.holder) && self.device.has_timer()
     }
 
+    pub fn has_timer(&self) -> bool {
+        self.device.has_timer()
+    }
+
+    pub fn is_answering(&self) -> bool {
+        !self.is_unread && !self.is_failing
+    }
+
     pub fn is_probing(&self) -> bool {
         self.reporter.told.is_none() && !self.is_failing
     }

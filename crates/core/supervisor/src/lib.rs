@@ -377,6 +377,14 @@ impl Supervisor {
         self.devices.iter().filter(move |device| device.is_reached(now)).map(DeviceVisits::id)
     }
 
+    /// The steppers and the devices without a timer, which take no mark. Each has whether it answered at its last visit.
+    pub fn unmarked(&self) -> impl Iterator<Item = (DeviceId, bool)> {
+        let statuses = self.steppers.iter().map(|own| &own.reporter.status);
+        let untimed =
+            self.devices.iter().filter(|own| !own.has_timer()).map(|own| (own.id(), own.is_answering()));
+        untimed.chain(statuses.map(|status| (status.device, status.position.is_some())))
+    }
+
     /// Says which devices a successor has failed at. A holdover goes on reading those. Returns whether that is news.
     pub fn set_missed(&mut self, is_missed: impl Fn(DeviceId) -> bool) -> bool {
         self.devices

@@ -8,7 +8,7 @@ use feederwide_record::{Allowances, FaultTimes, PositionRow, Record, verify};
 use feederwide_sim::Verdict::{self, Applied, Failed};
 use feederwide_sim::{Options, small_failover_scenario, small_scenario};
 
-const REGULATOR: Stepper = Stepper {
+pub const REGULATOR: Stepper = Stepper {
     id: DeviceId(900),
     kind: StepperKind::Regulator,
     connection: Connection::Wye,
@@ -25,7 +25,7 @@ fn feeder(stepper: Stepper, turns: f64, sessions: usize) -> Case {
     with_stepper(sunny(30, 8, 1).unbalanced(2), stepper, turns, sessions)
 }
 
-fn with_stepper(case: Case, stepper: Stepper, turns: f64, sessions: usize) -> Case {
+pub fn with_stepper(case: Case, stepper: Stepper, turns: f64, sessions: usize) -> Case {
     let (network, conditions) = case.into_parts();
     let head = network.sites()[1].bus;
     Case::new(network, vec![conditions[0].clone(); sessions]).with_each_bus(|spec| {

@@ -189,6 +189,11 @@ impl Fleet {
         self.devices.get_mut(&device).unwrap().0 = bus;
     }
 
+    /// Lets a stepper of the case be lost with the devices of its bus.
+    pub fn add_stepper(&mut self, stepper: DeviceId, bus: usize) {
+        self.devices.insert(stepper, (bus, None));
+    }
+
     fn ask_device(&mut self, bus: usize, request: Request) -> Claim {
         let (&device, _) = self.devices.iter().find(|(_, (at, _))| *at == bus).unwrap();
         self.rig.ask_device(device, request).unwrap().unwrap().contents.holder

@@ -334,3 +334,12 @@ fn nor_is_one_whose_bus_it_has_rewired() {
     };
     assert_eq!(hear_a_successor_after(|case| case.with_each_bus(rewire), 2..3).held([2]), [None]);
 }
+
+#[test]
+fn a_change_at_one_bus_ends_no_holdover_at_another() {
+    let rewire = |spec: &mut BusSpec| {
+        spec.feed.iter_mut().filter(|_| spec.bus == BusId(2)).for_each(|(parent, _)| *parent = BusId(0))
+    };
+    let fleet = hear_a_successor_after(|case| case.with_each_bus(rewire), 2..4);
+    assert_eq!((fleet.held([2]), fleet.held([3])), (vec![None], vec![Some(1)]));
+}

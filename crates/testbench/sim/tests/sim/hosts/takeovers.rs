@@ -234,6 +234,42 @@ fn a_host_is_needed_for_its_device_although_its_standby_reaches_another() {
 }
 
 #[test]
+fn a_host_is_needed_for_a_regulator_that_only_it_reaches() {
+    use crate::steppers::{REGULATOR, with_stepper};
+    for dies in [false, true] {
+        let case = with_stepper(chains_without(&[5], Some(1)).unbalanced(2), REGULATOR, 1.0, 2);
+        let mut fleet = Fleet::new(case, &[0, 1, 2, 3, 4], true);
+        fleet.add_stepper(REGULATOR.id, 1);
+        [0, 2, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].missed_buses.insert(1));
+        fleet.run_session(1);
+        for _ in 0..90 {
+            assert!(!fleet.rig.drain(1), "only it reaches the regulator");
+            fleet.run_for(1);
+        }
+        fleet.machines.iter_mut().for_each(|own| own.missed_buses = dies.then_some(1).into_iter().collect());
+        fleet.run_for(45);
+        assert!(fleet.rig.drain(1), "it is still needed: {dies}");
+    }
+}
+
+#[test]
+fn so_is_one_for_a_device_without_a_timer() {
+    let case = chains(&[5]).with_each_bus(|spec| {
+        spec.devices.iter_mut().for_each(|device| device.control = ControlMode::Untimed);
+    });
+    let mut fleet = Fleet::new(case, &[0, 1, 2, 3, 4], true);
+    fleet.run_session(1);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].missed_buses.insert(2));
+    for _ in 0..90 {
+        assert!(!fleet.rig.drain(2), "only it reaches the device");
+        fleet.run_for(1);
+    }
+    fleet.machines.iter_mut().for_each(|own| own.missed_buses.clear());
+    fleet.run_for(20);
+    assert!(fleet.rig.drain(2));
+}
+
+#[test]
 fn a_device_that_dies_after_the_holdover_holds_up_no_drain() {
     let mut fleet = with_a_lonely_site(30);
     fleet.rig.drain(2);
