@@ -15,15 +15,11 @@ macro_rules! still_fails {
 }
 
 still_fails! {
-    known_issue_a_wiped_bus_takes_a_former_copy_s_word_that_a_committed_session_failed:
-        5400000180_u64, "--curves --caps" => "bus 1 reported a committed session as failed";
     known_issue_an_unproved_commit_costs_more_than_the_fallbacks:
         2200000047_u64, "--curves --strained" => "over that of the fallbacks";
     known_issue_a_silent_untimed_device_that_is_moved_is_not_waited_for:
         1300600126_u64, "--orders --untimed --caps --device-request-ms 20" => "gave orders next to devices that apply session 1";
     known_issue_a_setpoint_that_equals_the_parking_ends_with_the_order:
-        2340000260_u64, "--mixed --bounds --orders --further-orders" => "fell back at";
-    known_issue_another_setpoint_that_equals_the_parking_ends_with_the_order:
         2340000309_u64, "--mixed --bounds --orders --further-orders" => "fell back at";
     known_issue_the_cost_of_a_calm_strained_session_is_not_proved:
         643000040_u64, "--unbalanced --strained --bare" => "calm, yet the cost is not proved";
@@ -33,8 +29,6 @@ still_fails! {
         2100004398_u64, "--mixed" => "calm, yet the iteration has not converged";
     known_issue_a_calm_session_with_polling_clients_does_not_converge:
         2310030094_u64, "--orders --further-orders --caps --poll-s 5" => "calm, yet the iteration has not converged";
-    known_issue_a_bus_solves_on_its_provisional_forecast_without_need:
-        1300102179_u64, "" => "solved on its provisional forecast, although the real one was not held up";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
 }

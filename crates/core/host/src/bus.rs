@@ -59,6 +59,9 @@ pub(crate) struct Running {
     pub controller: Box<Controller>,
     pub epoch: Epoch,
     pub is_caught_up: bool,
+    /// Whether a neighbour has restarted since then, and may have forgotten a second copy that this host knows of. Nothing
+    /// tells what that copy has done, so this one must not answer as a survivor.
+    pub must_start_anew: bool,
     pub doubts: Doubts,
     /// The slots that it has booted from, and that have yet to be copied.
     pub uncopied: BTreeSet<Slot>,
@@ -228,6 +231,7 @@ impl Bus {
             controller: Box::new(controller),
             epoch,
             is_caught_up: false,
+            must_start_anew: false,
             doubts: Doubts::default(),
         });
         self.give_held(settings, now, tap);

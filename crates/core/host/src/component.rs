@@ -17,6 +17,9 @@ use std::time::Duration;
 /// What buses that no other host has a say in grant themselves.
 pub(crate) const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
 
+/// A controller sends a silent neighbour a hello every two seconds.
+const ALL_COPIES_HEARD_WITHIN: Duration = Duration::from_millis(2500);
+
 #[derive(Default)]
 pub(crate) struct Component {
     /// Without standbys, the hosts of the buses next to it.
@@ -150,6 +153,8 @@ impl<T: Tap> Host<T> {
     /// Epochs come from wall clocks, so that one may be its successor, if it has been cut off since its start. So the rule for
     /// [outbidding](crate::shard::Shard::start_if_due) holds here too: once it is no longer young, it needs a witness's grant.
     /// A witness that has granted to another copy soon says so. One that only sends an outage notice says nothing at all.
+    ///
+    /// A bus that has lost its disk waits too. It no longer knows which copy of the neighbour is the newest, and hears them all out.
     pub(crate) fn deference(&self, place: usize, neighbour: BusId, now: Instant) -> Duration {
         let bus = &self.buses[place];
         let shard = &self.shards[bus.shard];
@@ -159,7 +164,11 @@ impl<T: Tap> Host<T> {
             || bus.since.is_none_or(|since| now < since + YOUTH)
             || self.is_in_shard(neighbour, bus.shard)
             || shard.components[bus.component].adjacent.iter().any(grants);
+        let has_forgotten = shard.guard == Guard::Witnesses
+            && !self.is_in_shard(neighbour, bus.shard)
+            && !bus.followed.0.contains_key(&neighbour);
         match (has_right, self.has_seen_second_copy) {
+            (true, _) if has_forgotten => ALL_COPIES_HEARD_WITHIN,
             (true, _) => Duration::ZERO,
             (false, false) => YOUTH,
             (false, true) => Duration::MAX,

@@ -19,6 +19,9 @@ impl<T: Tap> Host<T> {
             self.newly_followed.insert(bus.config.site.bus);
             self.review_due = now;
             let shard = &mut self.shards[bus.shard];
+            if let Some(running) = bus.running.as_mut().filter(|_| self.has_seen_second_copy) {
+                running.must_start_anew |= running.is_caught_up;
+            }
             if shard.components[bus.component].meet_restart(now) {
                 // One may have a successor's mark, so the neighbour's answer waits for them.
                 bus.running.iter_mut().for_each(|running| running.doubts.note_restart(port, now));

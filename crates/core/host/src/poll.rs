@@ -35,7 +35,7 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
         bus.give_early(&self.settings, now, &mut self.tap, &mut self.disk, out);
-        let Running { controller, is_caught_up, doubts, .. } = bus.running.as_mut()?;
+        let Running { controller, is_caught_up, must_start_anew, doubts, .. } = bus.running.as_mut()?;
         if let Some((session, since)) = controller.misled_since() {
             self.start_afresh(place, session, since, now.instant, out);
             return None;
@@ -43,6 +43,10 @@ impl<T: Tap> Host<T> {
         if let Some(rival) = controller.rival() {
             let had_caught_up = *is_caught_up;
             self.give_way(place, rival, had_caught_up, now.instant, out);
+            return None;
+        }
+        if *must_start_anew {
+            self.start_anew(place, now.instant, out);
             return None;
         }
         let component = &shard.components[bus.component];

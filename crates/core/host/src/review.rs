@@ -52,18 +52,27 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) {
         let bus = &self.buses[place];
-        let shard = &mut self.shards[bus.shard];
+        let shard = &self.shards[bus.shard];
         if shard.guard == Guard::Standbys {
             self.failover.outbid(shard.home, rival, now);
         } else if bus.running.as_ref().is_some_and(|running| rival < running.epoch) {
-            shard.raise_epoch();
-            shard.places.iter().for_each(|&place| self.buses[place].stop());
-            (self.has_seen_second_copy, self.has_boots_pending) = (true, true);
+            self.has_seen_second_copy = true;
+            self.start_anew(place, now, out);
         } else {
             self.has_seen_second_copy |= had_caught_up;
             self.displace(place, rival, had_caught_up, now, out);
         }
         self.review_due = now;
+    }
+
+    /// Without standbys: restarts the shard of the bus at `place`, which then speaks for nothing that it may have missed.
+    pub(crate) fn start_anew(&mut self, place: usize, now: Instant, out: &mut Vec<Output>) {
+        let shard = &mut self.shards[self.buses[place].shard];
+        shard.raise_epoch();
+        shard.places.iter().for_each(|&place| self.buses[place].stop());
+        out.extend([Output::Stopped(shard.home), Output::LeftDevices(shard.home)]);
+        out.extend(shard.epoch().map(|epoch| Output::Started(shard.home, epoch)));
+        (self.review_due, self.has_boots_pending) = (now, true);
     }
 
     /// Without standbys: stops the shard of the bus at `place`, until it may outbid the `rival`.

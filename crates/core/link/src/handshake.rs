@@ -69,9 +69,10 @@ pub(crate) struct Handshake {
     rival: Option<Epoch>,
     /// Whether the accepted incarnation has been asked after, and has not answered.
     pub is_unanswered: bool,
-    /// For how long it leaves the neighbour to a lower incarnation of this bus, and when it first heard of one.
+    /// For how long it leaves the neighbour to a lower incarnation of this bus.
     pub deference: Duration,
-    deferring_since: Option<Instant>,
+    /// When it first heard of one, and the highest incarnation of the neighbour that has told of one.
+    deferring: Option<(Instant, Incarnation)>,
     /// An incarnation above this is not accepted, since no successor could outrank it.
     pub highest_credible: Epoch,
     attempt: u32,
@@ -139,7 +140,7 @@ impl Handshake {
             rival: None,
             is_unanswered: false,
             deference: Duration::ZERO,
-            deferring_since: None,
+            deferring: None,
             highest_credible: Epoch(u64::MAX),
             attempt: 0,
             retry: FIRST_RETRY,
@@ -213,7 +214,7 @@ impl Handshake {
             self.own.reply_to(host, now);
             return None;
         }
-        if other.is_some() && now - *self.deferring_since.get_or_insert(now) < self.deference {
+        if other.is_some() && self.defers_to(incarnation, now) {
             // Without this end's key the neighbour cannot accept it. The next join brings another hello.
             return None;
         }
@@ -232,6 +233,14 @@ impl Handshake {
             self.own.reply_to(host, now);
         }
         accepted
+    }
+
+    /// Whether a `neighbour` that follows another incarnation of this bus is not to be joined yet. One that is outranked by
+    /// any that was heard meanwhile waits twice as long, and no longer, since that may have been a replay.
+    fn defers_to(&mut self, neighbour: Incarnation, now: Instant) -> bool {
+        let (since, highest) = self.deferring.get_or_insert((now, neighbour));
+        *highest = neighbour.max(*highest);
+        now - *since < self.deference.saturating_mul(if neighbour < *highest { 2 } else { 1 })
     }
 
     /// The accepted incarnation has shown that it accepts this one.

@@ -66,6 +66,35 @@ fn known_issue_a_former_copy_that_finds_no_mark_is_believed_by_a_wiped_neighbour
     meet_a_former_copy_after_a_wipe(false);
 }
 
+/// Bus 0 has no device to show a successor's mark. Its host is cut off and replaced, and the neighbour is killed after
+/// session 2, with its disk. Returns when that session was issued.
+fn wipe_the_neighbour_of_two_copies() -> (Fleet, UnixTime) {
+    let mut fleet = Fleet::new(chains_without(&[2], Some(0)), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[0].is_cut = true;
+    fleet.copy(0);
+    fleet.run_for(30);
+    let issued = fleet.wall();
+    fleet.run_session(2);
+    fleet.wipe(1);
+    fleet.run_for(10);
+    (fleet, issued)
+}
+
+#[test]
+fn a_wiped_bus_hears_both_copies_of_its_neighbour_before_it_believes_one() {
+    for phase in 0..20 {
+        let (mut fleet, issued) = wipe_the_neighbour_of_two_copies();
+        (0..13 * phase).for_each(|_| fleet.step());
+        fleet.start(1);
+        fleet.machines[0].is_cut = false;
+        fleet.give(1, ForecastKind::Real, 2, issued, false);
+        fleet.run_for(70);
+        let mut own = fleet.reports.iter().filter(|(bus, _)| *bus == BusId(1));
+        assert!(own.all(|(_, event)| event.kind != EventKind::Failed), "{phase}");
+    }
+}
+
 fn commit_beside_a_former_copy_that_is_cut_off(reaches_its_device: bool) {
     let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
     fleet.machines[1].is_cut = true;

@@ -235,3 +235,16 @@ fn the_mark_of_a_moved_device_s_former_host_displaces_nobody() {
     options.devices.request_time = Duration::from_millis(20);
     assert_recovers("marked-by-its-former-host", options);
 }
+
+/// Both hosts lose their disks just after a commit. The one whose clock is behind is then alone for a minute.
+#[test]
+fn a_clock_that_a_switch_leaves_alone_does_not_stamp_a_boot_earlier() {
+    assert_recovers("wiped-and-left-alone", with_witnesses(300, Profile::Bursty, 2, 6600001928));
+}
+
+/// A host loses its disk in a session, and a device is then moved to one of its buses.
+#[test]
+#[should_panic(expected = "solved on its provisional forecast, although the real one was not held up")]
+fn known_issue_a_bus_solves_on_its_provisional_forecast_without_need() {
+    assert_passes("provisional-after-a-move", with_witnesses(70, Profile::Bursty, 2, 3));
+}

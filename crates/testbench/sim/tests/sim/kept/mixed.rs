@@ -46,8 +46,7 @@ fn a_load_that_rests_at_a_lifted_cap_goes_straight_to_its_setpoint() {
 }
 
 #[test]
-#[should_panic(expected = "reported nothing by the deadline")]
-fn known_issue_a_bus_reports_nothing_of_one_of_several_quick_sessions() {
+fn each_of_several_quick_sessions_is_reported_beside_two_replaced_hosts() {
     let options = with_registers(under_a_cap(2, Profile::Lan, 2_100_000_874, 21));
     assert_passes(
         "no-report-with-skewed-clocks",
@@ -102,8 +101,7 @@ fn known_issue_a_latching_device_is_free_for_one_write_as_a_tighter_order_arrive
 }
 
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_silent_untimed_device_has_its_whole_rating_as_its_range_after_a_restart() {
+fn a_silent_untimed_device_keeps_its_range_through_a_restart_before_the_release() {
     let seed = 2_325_000_205;
     let (case, options) = small_scenario(seed);
     let case = case.with_untimed_devices(seed).with_solar_fallback(0.0);
@@ -124,7 +122,24 @@ fn a_capped_load_is_not_left_out_a_minute_after_its_host_has_lost_its_disk() {
 }
 
 #[test]
-#[should_panic(expected = "is wider than what it may be doing")]
-fn known_issue_a_silent_inverter_has_all_its_reactive_power_as_its_range_after_a_restart() {
+fn a_silent_inverter_keeps_its_range_through_a_restart_before_the_release() {
     check_with_curves_caps_and_orders(7796);
+}
+
+fn check_with_caps(seed: u64) {
+    let (case, options) = small_scenario(seed);
+    let case = case.with_solar_fallback(0.001 * (seed % 5) as f64);
+    checked(&case, &as_shipped(&case, options));
+}
+
+#[test]
+fn so_does_one_whose_bus_restarts_in_the_first_changeover() {
+    check_with_caps(3_600_000_309);
+}
+
+/// Its hosts see what they would if their disks were old, and a later commit had given it any setpoint.
+#[test]
+#[should_panic(expected = "is wider than what it may be doing")]
+fn known_issue_a_silent_device_has_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
+    check_with_caps(3_600_000_029);
 }

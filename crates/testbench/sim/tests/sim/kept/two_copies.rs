@@ -50,6 +50,13 @@ fn a_former_copy_lets_no_wiped_centre_commit_a_session_again() {
     assert_recovers("former-copy-outlives-its-successor", with_witnesses(300, Profile::Field, 2, 571008397));
 }
 
+/// Neither replaced host has a device. Each former copy has heard of its successor before it meets a wiped neighbour.
+#[test]
+fn a_copy_that_knows_of_another_does_not_speak_for_a_restarted_neighbour() {
+    assert_recovers("former-copy-that-has-been-told", with_witnesses(70, Profile::Bursty, 2, 5400000180));
+    assert_recovers("former-copy-between-wiped-hosts", with_witnesses(2, Profile::Field, 3, 2321000023));
+}
+
 /// Every host comes back with an old disk, a second after the replacement. The successor is paused, and has marked no device.
 #[test]
 #[should_panic(expected = "took in an iterate that a newer one had replaced")]
@@ -59,8 +66,7 @@ fn known_issue_a_former_copy_is_believed_while_its_successor_is_paused() {
 
 /// The replaced host has only the source bus, so no mark can show it a successor.
 #[test]
-#[should_panic(expected = "released its devices with no newer commit")]
-fn known_issue_a_host_without_devices_releases_beside_its_former_copy() {
+fn a_host_without_devices_releases_nothing_beside_its_former_copy() {
     let options = with_witnesses(70, Profile::Radio, 2, 3400002321);
     assert_recovers(
         "former-copy-without-devices",
