@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 /// Each device's kind and make. An order caps the last.
 const DEVICES: [(&str, &str); 3] =
@@ -185,4 +186,26 @@ fn nothing_is_lost_with_standbys() {
 #[test]
 fn nothing_is_lost_without_standbys() {
     upgrade_and_roll_back("--links lan");
+}
+
+/// After 35 s the release assumes a silent device, and commits no vote that keeps room for it.
+#[test]
+fn a_late_session_with_a_silent_device_is_applied_by_a_half_upgraded_fleet() {
+    let fleet = Fleet::of_the_release("--links lan");
+    let [first, second, upgraded] = &fleet.hosts[..] else { unreachable!() };
+    fleet.replace(upgraded, 1, Host::start);
+    fleet.inverters.set_mood(0, "gone");
+    let give = |host: &Host| {
+        let forecast = host.forecast(2).replacen('{', r#"{"edition":"00000000000000aa","#, 1);
+        let (status, answer) = host.post("", "application/json", &forecast);
+        assert_eq!(status, 200, "{answer}");
+    };
+    [first, upgraded].into_iter().for_each(give);
+    std::thread::sleep(Duration::from_secs(36));
+    give(second);
+    wait_until("all have applied it", || {
+        let all = buses(&fleet.hosts);
+        assert!(all.iter().all(|bus| bus["phase"] != "failed"), "{all:?}");
+        all.iter().all(|bus| bus["applied"]["session"] == 2)
+    });
 }

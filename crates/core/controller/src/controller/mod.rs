@@ -452,10 +452,11 @@ impl Controller {
         let has_last_resort = self.tree_wide.settings().policy > Policy::Strict;
         let last_call_at = has_last_resort.then(|| self.voting.last_call_at(&self.links)).flatten();
         self.iteration.set_last_call(last_call_at.is_some_and(|at| at <= now));
-        let may_assume = self.site.softness.is_best_effort;
-        let assuming_at = may_assume
-            .then(|| self.voting.assuming_at(&self.links, self.iteration.postponed(RANGE_PATIENCE)))
-            .flatten();
+        let patience = match self.tree_wide.has_host_that_assumes() {
+            true => Some(RANGE_PATIENCE),
+            false => self.site.softness.is_best_effort.then(|| self.iteration.postponed(RANGE_PATIENCE)),
+        };
+        let assuming_at = patience.and_then(|patience| self.voting.assuming_at(&self.links, patience));
         self.iteration.set_assuming(&self.site, assuming_at.is_some_and(|at| at <= now));
         let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.urgency(), now);
         if stepped {
