@@ -171,7 +171,7 @@ In seed 57006727, bus 21 votes with narrow ranges, and is reloaded twice within 
 Its parent votes on the wide ranges, and declares 0.07 pu. So the commit has that mark, but not the ranges behind it.
 
 The guess was that a reload forgets the device. A build that kept the records of removed devices failed in the same way, as did 671002782, 2321000057 and 57202026.
-A restarted bus could take its vote back once its ranges have grown. That was not built: here it would probably lose a session that is safe.
+Its parent now [waits for a new vote](bugs/a-mark-was-for-ranges-that-the-commit-lacked.md).
 
 ## Seeds that pass untraced
 These failed on an earlier build and pass now: 1300100366, 1300900070, 1300900091, 2100000086, 2100003359, 2300000139, 2310020069 and 2340000189. We did not find which change did that, so it may only have moved their timing.

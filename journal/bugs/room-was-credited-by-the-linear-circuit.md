@@ -12,6 +12,6 @@ Found by sweeps, and by holding small random cases against a separate optimum th
 
 **Cost.** Iterates with ranges are up to 130 bytes longer.
 
-**Still open.** It is an estimate, and no bound. The ranges of several unbalanced buses still travel as boxes. A rating whose room needs a greater current pays for a lesser one.
+**What was left** is in [the exact corners](a-swing-was-credited-by-a-guess-at-the-loads.md), which replaced that estimate.
 
 **Tests.** In `room`: `a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more`, `a_bound_on_export_is_not_credited_with_what_the_lines_would_lose`, `a_rating_keeps_room_for_the_voltage_that_a_range_lowers` and `one_unbalanced_range_is_not_credited_as_a_box`. The check has `an_optimum_is_found_where_the_room_leaves_no_interior`.

@@ -22,6 +22,8 @@ pub const BALANCED_SPREADS: f64 = 1.25;
 pub const UNBALANCED_SPREADS: f64 = 1.6;
 /// ...or of a current or a flow.
 pub const DISC_SPREADS: f64 = 2.0;
+/// A balanced bus that finds no voltage for such a disc tries these.
+pub const NARROW_DISC_SPREADS: [f64; 3] = [1.4, 1.0, 0.4];
 /// A phasor's spread is narrow up to this. Beyond that its region [grows faster](crate::Tactics::spreads_per_pu).
 pub const NARROW_SPREAD_PU: f64 = 0.05;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.

@@ -13,8 +13,10 @@
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
+mod inexact;
 mod peer;
 mod ranges;
+mod settling;
 mod shortfall;
 mod sweep;
 mod waiting;
@@ -33,8 +35,10 @@ use feederwide_agreement::Agreement;
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver, Spreads};
+use inexact::Inexact;
 use peer::IteratePeer;
 pub(crate) use ranges::RANGE_PATIENCE;
+use settling::Settling;
 use shortfall::Shortfall;
 use std::borrow::Cow;
 use std::time::Duration;
@@ -89,7 +93,9 @@ pub(crate) struct Iteration {
     /// What the forecast and the devices' conditions make together.
     problem: Option<Problem>,
     spreads: Spreads,
+    swings: Settling,
     shortfall: Shortfall,
+    inexact: Inexact,
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<SessionId>,
     peers: Vec<IteratePeer>,
@@ -149,7 +155,9 @@ impl Iteration {
             devices: Devices::new(site, has_changed),
             problem: None,
             spreads: Spreads::new(site),
+            swings: Settling::default(),
             shortfall: Shortfall::new(now),
+            inexact: Inexact::default(),
             resumed: None,
             peers: links.iter_mut().map(|link| IteratePeer::new(link, now)).collect(),
             stepping: Stepping::Alone,
@@ -277,7 +285,7 @@ impl Iteration {
         let problem = self.problem.insert(self.devices.problem(site, &forecast));
         self.solver.set_forecast(&problem.narrowed_forecast(), now);
         self.time_scaler.set_forecast(now);
-        self.shortfall = Shortfall::new(now);
+        (self.shortfall, self.inexact) = (Shortfall::new(now), Inexact::default());
         self.spreads.set_forecast();
         (self.forecast, self.time_scale, self.has_switched) = (Some(forecast), 1, false);
         self.resume(now);
@@ -306,7 +314,7 @@ impl Iteration {
             && *theirs == self.session
         {
             *is_taken = true;
-            self.shortfall.hear(port, spread.shortfall);
+            self.shortfall.hear(port, self.inexact.hear(spread.shortfall));
             self.spreads.hear(port, spread);
             if self.has_switched && sample.is_some() {
                 return;
@@ -385,6 +393,7 @@ impl Iteration {
         let waiting_at = self.review_waiting(urgency, now);
         let review_at = self.review_ranges_if_due(site, urgency, now);
         self.needs_step |= urgency == Urgency::SessionOpen && self.shortfall.step_if_due(now);
+        self.needs_step |= self.swings.rest_if_due(self.crossing, now) | self.inexact.conclude_if_due(now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(site, links, urgency, now);
@@ -433,6 +442,7 @@ impl Iteration {
             .chain(second_try_at)
             .chain(waiting_at)
             .chain(review_at)
+            .chain(self.swings.due(self.crossing))
             .chain(softening_at)
             .filter(|due| *due > now);
         (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())
@@ -491,6 +501,9 @@ impl Iteration {
             _ => self.time_scaler.time_scale(links.iter().map(link_state), urgency, now),
         };
         self.update_spread(site);
+        if urgency == Urgency::SessionOpen && self.solver.spread().is_insistent {
+            self.swings.follow(self.solver.spread(), now);
+        }
         self.tell_of_waiting(now);
         let problem = self.problem.as_ref().expect("that is checked above");
         self.solver.step_at_time_scale(problem.narrowed_site(), self.time_scale, now);
@@ -527,7 +540,7 @@ impl Iteration {
             IterateMessage::Iterate(tag, said, sample, spread) if *tag == session => {
                 // A neighbour that has switched waits to hear that this bus has chosen too.
                 let has_chosen = sample.is_some() && self.scenarios.sampling_until().is_none();
-                let other_news = self.spreads.message(port).news(spread).max(f64::from(has_chosen));
+                let other_news = self.spreads.news(port, spread).max(f64::from(has_chosen));
                 let news = self.solver.news(port, said).max(other_news);
                 let crossing = self.crossing.filter(|_| other_news < 1.0).unwrap_or_default();
                 // The next session does not start from the iterate of one without a solution.

@@ -22,28 +22,34 @@ mod allowance;
 mod corners;
 mod message;
 mod path;
-mod sole;
+mod steps;
+mod swings;
 mod withdrawals;
 
 pub use message::SpreadMessage;
 pub use withdrawals::Withdrawals;
 
 use allowance::{farthest, given_away, moves};
-use corners::{Below, Corners};
-use feederwide_model::padded::{self, Matrix};
+use corners::{Change, Corners};
+use feederwide_model::padded::{self, Matrix, Vector};
 use feederwide_model::{
-    Complex, InjectionRange, Leg, Legs, MOST_PHASES, Phasors, Port, Power, Site, Spread, Swing, Tie, Zonotope,
+    Complex, Consumption, Forecast, InjectionRange, Leg, Legs, MOST_PHASES, Phasors, Port, Power, Site,
+    Spread, Swing, Tie, Zonotope,
 };
 use message::{Numbers, Staleness};
 use nalgebra::DMatrix;
 use path::Path;
-use sole::Sole;
+use steps::Steps;
+use swings::Swings;
 use withdrawals::Ledger;
 
 /// The proof of a bound on the real power that arrives needs about this share of its swing to spare...
 const FLOW_ALLOWANCE_SHARE: f64 = 0.08;
 /// ...and for each further unit of caution, this share of the whole way that the currents can go.
 const FLOW_CAUTION_SHARE: f64 = 0.03;
+
+/// Ranges that move their own voltages farther than this leave no room within any usual limits.
+pub const WIDE_PU: f64 = 0.1;
 
 /// No load moves a voltage phasor by this share of itself.
 const PLAUSIBLE_SHARE: f64 = 0.5;
@@ -88,6 +94,8 @@ impl OperatingPoint {
 pub struct Spreads {
     heard: Vec<SpreadMessage>,
     to_tell: Vec<SpreadMessage>,
+    /// For each port, how many phases its line has at the parent's end.
+    phases: Vec<usize>,
     own: Spread,
     ledger: Ledger,
 }
@@ -97,7 +105,18 @@ impl Spreads {
     pub fn new(site: &Site) -> Self {
         let unknown =
             vec![SpreadMessage { is_partial: true, ..SpreadMessage::default() }; site.neighbours.len()];
-        Self { heard: unknown.clone(), to_tell: unknown, own: Spread::default(), ledger: Ledger::new(site) }
+        let of_wiring = |wiring: &feederwide_model::Wiring| {
+            let above = wiring.branch.iter().map(|branch| &branch.parent_phases);
+            above.chain(wiring.children.iter().map(|tie| &tie.phases)).map(|phases| phases.count()).collect()
+        };
+        let phases = site.wiring.as_deref().map_or_else(|| vec![1; unknown.len()], of_wiring);
+        Self {
+            heard: unknown.clone(),
+            to_tell: unknown,
+            phases,
+            own: Spread::default(),
+            ledger: Ledger::new(site),
+        }
     }
 
     /// All that has been heard so far is of an earlier forecast. It still steers the search, but [earns no credit](Spread::up_to_date).
@@ -112,9 +131,20 @@ impl Spreads {
         }
     }
 
+    /// Whether that tells of any range.
+    pub fn has_heard_of_ranges(&self, port: Port) -> bool {
+        self.heard[port].has_ranges()
+    }
+
     /// What the neighbour on `port` should be told.
     pub fn message(&self, port: Port) -> &SpreadMessage {
         &self.to_tell[port]
+    }
+
+    /// How much that has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
+    pub fn news(&self, port: Port, last_sent: &SpreadMessage) -> f64 {
+        let message = &self.to_tell[port];
+        message.news(last_sent).max(corners::are_news(message, last_sent, self.phases[port]).into())
     }
 
     /// Adds a [shortfall](Spread::shortfall) to that, until the next update.
@@ -132,21 +162,24 @@ impl Spreads {
         &self.own
     }
 
-    /// Works out the sums again, for the `ranges` of the bus's own devices. More `caution` allows the proof more.
+    /// Works out the sums again, for the `ranges` of the bus's own devices, and the forecast and the setpoints that it has `solved` for.
+    /// More `caution` allows the proof more.
     pub fn update(
         &mut self,
         site: &Site,
+        solved: (&Forecast, &[Power]),
         ranges: &[(usize, InjectionRange)],
         caution: f64,
         point: impl FnOnce() -> OperatingPoint,
     ) {
-        self.sum_up(site, ranges, caution, point);
+        self.sum_up(site, solved, ranges, caution, point);
         self.tell_withdrawals(site, ranges);
     }
 
     fn sum_up(
         &mut self,
         site: &Site,
+        (forecast, setpoints): (&Forecast, &[Power]),
         ranges: &[(usize, InjectionRange)],
         caution: f64,
         point: impl FnOnce() -> OperatingPoint,
@@ -157,17 +190,20 @@ impl Spreads {
             return;
         }
         let (circuit, point) = (Circuit::of(site), point().or_unloaded(site));
-        let own = own_currents(site, ranges, point.voltage.as_slice());
+        let legs = legs(site, forecast);
+        let own = own_currents(&legs, ranges, point.voltage.as_slice());
         let currents = self.currents(site, own.clone(), &circuit, point.voltage.as_slice());
-        let below = self.below(site, ranges, &circuit, point.voltage.as_slice());
+        let corners = Corners::new((site, &circuit, &self.heard), &point, (&legs, setpoints), ranges);
+        let (at_devices_pu, exact_mw) =
+            (self.at_devices_pu(site, ranges, &circuit, point.voltage.as_slice()), corners.flow_mw(&point));
         let linear_mw = linear_mw(&currents.any, point.voltage.as_slice());
         let of_caution_mw = (caution - 1.0).max(0.0) * FLOW_CAUTION_SHARE * currents.any.reach().sum();
-        let share = FLOW_ALLOWANCE_SHARE.max(if site.wiring.is_some() { below.voltage_pu } else { 0.0 });
+        let share = FLOW_ALLOWANCE_SHARE.max(if site.wiring.is_some() { at_devices_pu } else { 0.0 });
         self.own = Spread {
-            at_devices_pu: below.voltage_pu,
+            at_devices_pu,
             current_pu: currents.any.reach().max(),
             flow_mw: [0, 1].map(|way| {
-                let (linear, exact) = (linear_mw[way], below.flow_mw[way]);
+                let (linear, exact) = (linear_mw[way], exact_mw[way]);
                 let allowance = caution * share * linear + of_caution_mw + given_away(site, linear, exact);
                 Swing { linear: exact as f32, allowance: allowance as f32, ..Swing::default() }
             }),
@@ -183,23 +219,29 @@ impl Spreads {
         if let Some(path) = &path {
             voltages.any[0] = path.whole;
         }
-        let sole = match site.wiring {
-            Some(_) => Sole::new(&own[0], &self.heard, &circuit, point.parent_voltage.len()),
-            None => Sole::default(),
+        let steps = match site.wiring {
+            Some(_) => Steps::new(&own[0], &self.heard, &circuit, point.parent_voltage.len()),
+            None => Steps::default(),
         };
-        let corners =
-            Corners::new(&self.heard[0], &circuit, &point, (&currents.any, &voltages.any, sole), below);
-        self.tell(site, &circuit, &corners, (&voltages, path.as_ref()), &currents);
+        let swings = Swings {
+            point: &point,
+            currents: &currents.any,
+            voltages: &voltages.any,
+            steps: &steps,
+            corners: &corners,
+        };
+        self.tell(site, &circuit, &swings, (&voltages, path.as_ref()), &currents);
         self.own.up_to_date[..2].fill(voltages.stale.up_to_date());
         self.own.voltage_pu = voltages.any[..MOST_PHASES].iter().map(farthest).fold(0.0, f64::max);
-        // The unbalanced proof makes its errors at the devices, and they move this bus in proportion.
-        let widest_pu = self.own.voltage_pu.max(if site.wiring.is_some() { below.voltage_pu } else { 0.0 });
+        // The errors that a proof makes at the devices move this bus in proportion. A balanced one makes few for narrow ranges.
+        let has_errors = site.wiring.is_some() || at_devices_pu > WIDE_PU;
+        let widest_pu = self.own.voltage_pu.max(if has_errors { at_devices_pu } else { 0.0 });
         for Leg { from, to, .. } in all_legs(point.voltage.len()) {
             let leg = site.wiring.as_ref().map_or(Leg::BALANCED, |wiring| wiring.leg(from, to));
             let any = moves(&leg, &point, voltages.any[leg.place()], &currents.any);
             let when_held = voltages.held.extents_across(&leg, leg.voltage(point.voltage.as_slice()));
             let held = moves(&leg, &point, when_held, &currents.held);
-            let exact = corners.swings(&leg, path.as_ref().map(|path| path.of_others));
+            let exact = swings.of(&leg, path.as_ref().map(|path| path.of_others));
             self.own.towards_limits[leg.place()] = std::array::from_fn(|kind| Swing {
                 linear: exact[kind] as f32,
                 when_held: held[kind].outward as f32,
@@ -208,31 +250,27 @@ impl Spreads {
         }
     }
 
-    /// Of the bus's own `ranges` and its subtrees. Its own voltages count as they were at the last update.
-    fn below(
+    /// As [`Spread::at_devices_pu`]. The bus's own voltages count as they were at the last update.
+    fn at_devices_pu(
         &self,
         site: &Site,
         ranges: &[(usize, InjectionRange)],
         circuit: &Circuit,
         voltage: &[Complex],
-    ) -> Below {
+    ) -> f64 {
         let steps = ranges.iter().flat_map(|(_, range)| range.steps_from(range.expected));
-        let own = steps.map(|step| {
-            (
-                Complex::from(step).norm(),
-                Below { flow_mw: [-step.p, step.p], voltage_pu: self.own.voltage_pu },
-            )
-        });
+        let own = steps.map(|step| (Complex::from(step).norm(), self.own.voltage_pu));
         let children = self.heard[site.child_ports()].iter().zip(&circuit.children);
         let of_children = children.filter(|(heard, _)| heard.has_ranges()).map(|(heard, child)| {
-            let currents = child.currents(site, heard, voltage);
-            let told = Below::told(&heard.for_corners(child.phases)).unwrap_or_else(|| Below {
-                flow_mw: linear_mw(&currents, &child.picked(voltage)),
-                voltage_pu: self.own.voltage_pu,
-            });
-            (currents.reach().sum(), told)
+            let told = heard.aside(child.phases).get(Change::numbers_for(child.phases)).copied();
+            (
+                child.currents(site, heard, voltage).reach().sum(),
+                told.map_or(self.own.voltage_pu, |pu| pu.clamp(0.0, 1.0)),
+            )
         });
-        Below::together(own.chain(of_children))
+        let add = |(sum, whole), (size, pu): (f64, f64)| (sum + size * pu, whole + size);
+        let (sum, whole) = own.chain(of_children).fold((0.0, f64::MIN_POSITIVE), add);
+        sum / whole
     }
 
     /// Those that the bus and its subtrees draw at this `voltage`.
@@ -291,23 +329,31 @@ impl Spreads {
         &mut self,
         site: &Site,
         circuit: &Circuit,
-        corners: &Corners,
+        Swings { point, steps, corners, .. }: &Swings,
         (voltages, path): (&Changes<LegBoxes>, Option<&Path>),
         currents: &Changes<Zonotope>,
     ) {
-        let (voltage, parent_voltage) =
-            (corners.point.voltage.as_slice(), corners.point.parent_voltage.as_slice());
+        let (voltage, parent_voltage) = (point.voltage.as_slice(), point.parent_voltage.as_slice());
+        let aside =
+            |of_corners: Vec<f64>, of_steps| [of_corners, vec![self.own.at_devices_pu], of_steps].concat();
         let [any, held] = [&currents.any, &currents.held].map(|own| own.mapped(&circuit.ratio.transpose()));
         self.to_tell[0] = SpreadMessage {
             any: match site.wiring {
                 Some(_) => Numbers::new(any.boxed(parent_voltage)),
                 None => Numbers::of_phasors(&any.coned()),
             },
-            held: Numbers::of_sum(&held, parent_voltage.len(), &corners.for_parent(circuit)),
+            held: Numbers::of_sum(
+                &held,
+                parent_voltage.len(),
+                &aside(
+                    corners.for_parent(circuit, parent_voltage.len()),
+                    steps.for_parent(circuit, parent_voltage.len()),
+                ),
+            ),
             stale: currents.stale,
             ..SpreadMessage::default()
         };
-        for (port, child) in site.child_ports().zip(&circuit.children) {
+        for (place, (port, child)) in site.child_ports().zip(&circuit.children).enumerate() {
             let boxes = through(&child.selection, &voltages.any, voltage, &child.picked(voltage));
             let of_path = path.iter().flat_map(|path| path.numbers_for(&self.heard[port]));
             self.to_tell[port] = SpreadMessage {
@@ -315,7 +361,7 @@ impl Spreads {
                 held: Numbers::of_sum(
                     &voltages.held.mapped(&child.selection),
                     child.phases,
-                    &corners.for_child(child),
+                    &aside(corners.for_child(child), steps.for_child(place, child)),
                 ),
                 stale: voltages.stale,
                 ..SpreadMessage::default()
@@ -336,13 +382,12 @@ struct Changes<Set> {
 type LegBoxes = [[f64; Zonotope::BOX_NUMBERS]; Leg::PLACES];
 
 /// What a bus's own `ranges` can change of its currents at this `voltage`, and what they do if all hold their setpoints.
-fn own_currents(site: &Site, ranges: &[(usize, InjectionRange)], voltage: &[Complex]) -> [Zonotope; 2] {
+fn own_currents(legs: &Legs, ranges: &[(usize, InjectionRange)], voltage: &[Complex]) -> [Zonotope; 2] {
     if ranges.is_empty() {
         return Default::default();
     }
-    let legs = legs(site);
-    let any = Zonotope::of_devices(&legs, voltage, ranges, |_, range| range.steps_from(range.expected));
-    let held = Zonotope::of_devices(&legs, voltage, ranges, |_, range| {
+    let any = Zonotope::of_devices(legs, voltage, ranges, |_, range| range.steps_from(range.expected));
+    let held = Zonotope::of_devices(legs, voltage, ranges, |_, range| {
         [Power { p: range.held().p - range.expected.p, q: range.held().q - range.expected.q }]
     });
     [any, held]
@@ -388,20 +433,28 @@ fn through(ratio: &Matrix, boxes: &LegBoxes, before: &[Complex], after: &[Comple
     found
 }
 
-/// Those of the bus's devices.
-fn legs(site: &Site) -> Legs {
+/// Those of the bus's devices, and of its loads.
+fn legs(site: &Site, forecast: &Forecast) -> Legs {
     match &site.wiring {
-        Some(wiring) => wiring.legs(&site.devices, &[]),
+        Some(wiring) => wiring.legs(&site.devices, &forecast.phase_loads),
         None => {
-            Legs { all: vec![Leg::BALANCED], loads: Vec::new(), of_device: vec![vec![0]; site.devices.len()] }
+            let mut load = Consumption::default();
+            load.inject(-Complex::from(forecast.load));
+            Legs { all: vec![Leg::BALANCED], loads: vec![load], of_device: vec![vec![0]; site.devices.len()] }
         }
     }
+}
+
+/// The phasors whose coordinates begin with these `numbers`.
+fn vector(numbers: &[f64]) -> Vector {
+    Vector::from_fn(|at, _| numbers.get(at).copied().unwrap_or_default())
 }
 
 /// A bus of either kind of feeder. A source has no ratio and no impedance.
 struct Circuit {
     ratio: Matrix,
     impedance: Matrix,
+    shunt: Matrix,
     children: Vec<Child>,
 }
 
@@ -433,6 +486,7 @@ impl Circuit {
             return Self {
                 ratio: padded::identity(1),
                 impedance: padded::matrix(&DMatrix::repeat(1, 1, z)),
+                shunt: Matrix::zeros(),
                 children: vec![Child { selection: padded::identity(1), phases: 1 }; site.child_ports().len()],
             };
         };
@@ -445,6 +499,11 @@ impl Circuit {
             .as_ref()
             .map(|branch| [padded::matrix(&branch.ratio), padded::matrix(&branch.impedance)]);
         let [ratio, impedance] = branch.unwrap_or([Matrix::zeros(); 2]);
-        Self { ratio, impedance, children: wiring.children.iter().map(child).collect() }
+        Self {
+            ratio,
+            impedance,
+            shunt: padded::matrix(&wiring.shunt),
+            children: wiring.children.iter().map(child).collect(),
+        }
     }
 }

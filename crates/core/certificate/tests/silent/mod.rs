@@ -1,7 +1,7 @@
 //! Devices that may be anywhere in a range, on either kind of feeder.
 
-use feederwide_grid::Network;
-use feederwide_model::{InjectionRange, Power, Site, Spread};
+use feederwide_grid::{Case, Network};
+use feederwide_model::{InjectionRange, Power, Session, Site, Spread};
 use feederwide_solver::{OperatingPoint, Spreads};
 use rand::Rng;
 
@@ -49,13 +49,15 @@ impl Silent {
     /// What the buses estimate, once their news has crossed the tree.
     pub fn spreads(
         &self,
-        network: &Network,
-        sites: &[Site],
+        (case, session): (&Case, Session),
+        (sites, setpoints): (&[Site], &[Power]),
         point: impl Fn(usize) -> OperatingPoint,
     ) -> Vec<Spread> {
+        let network = case.network();
         let (ranges, mut all) = (self.by_bus(network), Vec::from_iter(sites.iter().map(Spreads::new)));
         for bus in (0..sites.len()).rev().chain(0..sites.len()) {
-            all[bus].update(&sites[bus], &ranges[bus], 1.0, || point(bus));
+            let solved = (&case.forecast_at(session, bus), &setpoints[network.devices_at(bus)]);
+            all[bus].update(&sites[bus], solved, &ranges[bus], 1.0, || point(bus));
             for (port, &(neighbour, far_port)) in network.links(bus).iter().enumerate() {
                 let message = all[bus].message(port).clone();
                 all[neighbour].hear(far_port, &message);

@@ -1,6 +1,6 @@
 //! The limits hold for all that devices may do within their ranges, and the proof of that gives little away.
 
-use crate::frozen_tree::FrozenTree;
+use crate::frozen_tree::{FrozenTree, SESSION};
 use crate::silent::Silent;
 use crate::soundness::{TOO_MUCH, audit_every_centre};
 use crate::{for_seeds, random};
@@ -18,7 +18,7 @@ impl FrozenTree {
                 Phasors::repeat(1, Complex::from(self.estimates[bus].inflow).conj() / self.voltage(bus));
             OperatingPoint { parent_voltage: voltage.clone(), voltage, current }
         };
-        self.spreads = silent.spreads(self.case.network(), self.case.sites(), point);
+        self.spreads = silent.spreads((&self.case, SESSION), (self.case.sites(), &self.setpoints), point);
         self.ranges = silent.by_bus(self.case.network());
     }
 

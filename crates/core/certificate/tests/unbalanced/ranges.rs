@@ -1,6 +1,6 @@
 //! The limits hold for all that devices may do within their ranges, and the proof of that gives little away.
 
-use crate::frozen_tree::{FrozenTree, case_of, matrix};
+use crate::frozen_tree::{FrozenTree, SESSION, case_of, matrix};
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
 use feederwide_certificate::{Tactics, widening_pu};
@@ -17,7 +17,7 @@ impl FrozenTree {
             parent_voltage: self.estimates[bus].parent_voltage.clone(),
             current: Phasors::zeros(self.estimates[bus].voltage.len()),
         };
-        self.spreads = silent.spreads(self.case.network(), &self.sites, point);
+        self.spreads = silent.spreads((&self.case, SESSION), (&self.sites, &self.setpoints), point);
         self.ranges = silent.by_bus(self.case.network());
     }
 

@@ -484,8 +484,10 @@ impl Controller {
         };
         let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
         let has_tried = self.voting.failing.is_some();
-        if let Some(origins) = self.voting.failing.take() {
-            self.iteration.set_failing(origins);
+        if let Some(mut failing) = self.voting.failing.take() {
+            // A host of 0.3.0 would take that news for the greatest shortfall.
+            failing.is_inexact &= !self.tree_wide.has_host_that_assumes();
+            self.iteration.set_failing(failing, now);
         }
         let step_at = self.iteration.shortfall_due(self.voting.urgency());
         wake.into_iter().chain(step_at.filter(|&at| has_tried || at > now).map(|at| at.max(now))).min()

@@ -3,7 +3,7 @@
 use super::Iteration;
 use crate::devices::LeftOut;
 use crate::pace::Urgency;
-use crate::voting::{Known, RangeBasis};
+use crate::voting::{Failing, Known, RangeBasis};
 use feederwide_certificate::LATE;
 use feederwide_model::{
     Declaration, Device, InjectionRange, Instant, Limit, Port, Power, Reach, Site, Spread,
@@ -23,6 +23,8 @@ const CAUTIONS: [(Duration, f64); 6] = [
 ];
 /// Until this age, a tree that has time for a second try gives up no room on a guess that its cost cannot be proved.
 const INSISTING: Duration = Duration::from_secs(10);
+/// That ends sooner if the relaxation has been [inexact](super::inexact) for as long in the solver's time, and at least for this long.
+const LEAST_INSISTING: Duration = Duration::from_secs(2);
 /// From this age on, each limit that nearly binds declares the greatest shortfall, in place of caution. Best effort assumes its devices instead.
 pub(crate) const RANGE_PATIENCE: Duration = Duration::from_secs(35);
 /// A tree that news has crossed less often by then may only be slow, and would not come to rest again.
@@ -48,16 +50,24 @@ impl Iteration {
 
     /// Which of the tree's ranges a vote counts on.
     pub fn range_basis(&self) -> RangeBasis {
-        let Spread { exposure, up_to_date, .. } = *self.solver.spread();
+        let Spread { exposure, up_to_date, is_insistent, .. } = *self.solver.spread();
         // The last session's ranges may be gone. A deep tree has no time to wait for that news.
         let is_marked_by_former =
             !self.is_deep && exposure != Declaration::default() && up_to_date.contains(&0.0);
+        let is_unsettled = is_insistent && self.swings.are_moving();
         let known = match self.solver.spread().is_none() {
-            _ if self.spreads.awaits_comparison() || is_marked_by_former => Known::Unsure,
+            _ if self.spreads.awaits_comparison() || is_marked_by_former || is_unsettled => Known::Unsure,
             true => Known::Unmoved,
             false => Known::These(self.spreads.known_withdrawals()),
         };
         RangeBasis { known, made: self.spreads.withdrawn(self.devices.is_assuming) }
+    }
+
+    /// Whether the vote on `port`, which has this `basis`, is from before the ranges that its sender now tells of. This bus would
+    /// be credited and marked for those, in a commit that lacks them.
+    pub fn lacks_told_ranges(&self, port: Port, basis: RangeBasis) -> bool {
+        let counts_on_them = !self.solver.spread().is_none() && self.spreads.has_heard_of_ranges(port);
+        counts_on_them && basis.known == Known::Unmoved && !self.is_deep
     }
 
     /// How far the ranges may move the bus, even if the session is too late to keep room for that.
@@ -76,14 +86,24 @@ impl Iteration {
         self.needs_step |= !self.spreads.own().is_none();
     }
 
-    /// Takes the origins of the conditions that failed the last attempt to vote.
-    pub fn set_failing(&mut self, origins: Vec<Option<Port>>) {
+    /// Takes what has failed the last attempt to vote.
+    pub fn set_failing(&mut self, Failing { origins, is_inexact }: Failing, now: Instant) {
         self.shortfall.set_failing(origins);
+        let crossing = self.crossing.filter(|_| is_inexact && self.solver.spread().is_insistent);
+        let patience = crossing.map(|crossing| {
+            (crossing * CROSSINGS_FOR_CAUTION).max(INSISTING / self.time_scale).max(LEAST_INSISTING)
+        });
+        self.inexact.follow(patience, now);
     }
 
-    /// When it next acts on those.
+    /// When it next acts on that.
     pub fn shortfall_due(&self, urgency: Urgency) -> Option<Instant> {
-        self.shortfall.due().filter(|_| urgency == Urgency::SessionOpen)
+        self.shortfall
+            .due()
+            .into_iter()
+            .chain(self.inexact.due())
+            .min()
+            .filter(|_| urgency == Urgency::SessionOpen)
     }
 
     /// Gives the solver its spread. The neighbours are told of the ranges even once those are given up, for the next session.
@@ -97,18 +117,20 @@ impl Iteration {
             CAUTIONS[0].1
         };
         let ranges = if self.devices.are_too_wide { Vec::new() } else { problem.ranges() };
-        self.spreads.update(&problem.site, &ranges, caution, || self.solver.operating_point());
+        let solved = (&problem.forecast, self.solver.setpoints());
+        self.spreads.update(&problem.site, solved, &ranges, caution, || self.solver.operating_point());
         if !ranges.is_empty() && self.are_ranges_too_wide(site) {
             self.devices.are_too_wide = true;
             self.pose_again(site);
             return self.update_spread(site);
         }
         for port in 0..self.peers.len() {
-            self.spreads.tell_shortfall(port, self.shortfall.steps(Some(port)));
+            self.spreads.tell_shortfall(port, self.inexact.tell(self.shortfall.steps(Some(port))));
         }
         let shortfall =
             if age < RANGE_PATIENCE { self.shortfall.steps(None) } else { Spread::MOST_SHORTFALL };
-        let is_insistent = age < INSISTING && !self.is_deep && self.has_had_time(INSISTING);
+        let is_insistent =
+            age < INSISTING && !self.is_deep && self.has_had_time(INSISTING) && !self.inexact.is_known();
         self.solver.set_spread(if self.devices.is_assuming {
             Spread::default()
         } else {

@@ -1,13 +1,13 @@
 //! Whether a bus has something to vote for.
 
 use super::certificate::{Vote, proposal, says_more_when_late};
-use super::{Dispatch, Hindrance, Objection, Plan, Premises, RangeBasis};
+use super::{Dispatch, Failing, Hindrance, Known, Objection, Plan, Premises, RangeBasis};
 use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
 use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics, widening_pu};
-use feederwide_model::{Limit, Policy, Port, Reach, Site, Softness, tolerance};
+use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
 use std::ops::Range;
 use std::time::Duration;
@@ -146,7 +146,7 @@ pub(super) fn assess(
     basis: Basis,
     request: Request<(Premises, Summary)>,
     certificate: &mut Option<Certificate>,
-    failing: &mut Vec<Option<Port>>,
+    failing: &mut Failing,
 ) -> Assessment<Dispatch> {
     let Basis { iteration, digest, policy, is_provisional, slopes, .. } = basis;
     let Some(problem) = iteration.solved_problem().filter(|_| iteration.session() == request.session) else {
@@ -165,6 +165,9 @@ pub(super) fn assess(
     let solver = iteration.solver();
     if solver.miss().is_some() {
         return Assessment::Blocked(Obstacle::Residual.into());
+    }
+    if request.heard.iter().any(|(port, (theirs, _))| iteration.lacks_told_ranges(*port, theirs.ranges)) {
+        return Assessment::NotReady;
     }
     let bases = request.heard.iter().map(|(_, (theirs, _))| theirs.ranges);
     let ranges = bases.chain([iteration.range_basis()]).try_fold(RangeBasis::default(), RangeBasis::join);
@@ -227,8 +230,9 @@ pub(super) fn assess(
             && own.estimate.declared().of(Limit::Current) == Reach::Kept,
     };
     if matches!(verdict, Err(Obstacle::VoltageHigh | Obstacle::VoltageLow | Obstacle::Current)) {
-        *failing = own.failing_for_ranges(request.towards);
+        failing.origins = own.failing_for_ranges(request.towards);
     }
+    failing.is_inexact = matches!(verdict, Err(Obstacle::Inexact { .. })) && ranges.known != Known::Unmoved;
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
         Err(obstacle) => Objection::from(obstacle),

@@ -2,13 +2,11 @@
 
 use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, Tactics, unbalanced};
 use feederwide_model::{Forecast, InjectionRange, Port, Power, Site, Spread, Violation};
-use feederwide_solver::{Estimate, Solver};
+use feederwide_solver::{Estimate, Solver, WIDE_PU};
 use std::time::Duration;
 
 /// What a vote's message holds beside its summary and any recovery reply is at most this.
 const ROOM_FOR_THE_AGREEMENT: usize = 223;
-/// Ranges that move their own voltages farther than this leave no room within any usual limits.
-const WIDE_PU: f64 = 0.1;
 
 const _: () = assert!(Summary::MAX_BYTES + ROOM_FOR_THE_AGREEMENT <= feederwide_link::MAX_VALUE_BYTES);
 

@@ -60,6 +60,15 @@ pub(crate) struct Plan {
     pub flow: Option<(feederwide_model::FlowLimit, f64)>,
 }
 
+/// How the ranges have failed an attempt to vote.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Failing {
+    /// Where the conditions on them came from that do not hold.
+    pub origins: Vec<Option<Port>>,
+    /// Whether all hold, but the relaxation is inexact with their room.
+    pub is_inexact: bool,
+}
+
 /// What must be the same in all the votes of a commit.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Premises {
@@ -89,8 +98,8 @@ pub(crate) type Record = agreement::Record<(Premises, Summary), Plan, Objection>
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
-    /// Left by each attempt to vote: where the conditions on the ranges came from that failed it.
-    pub failing: Option<Vec<Option<Port>>>,
+    /// Left by each attempt to vote.
+    pub failing: Option<Failing>,
     peers: Vec<VotePeer>,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
@@ -287,7 +296,7 @@ impl Voting {
         }
         let mut outputs = Vec::new();
         let certify = |request: Request<_>| {
-            assess(basis, request, &mut self.certificate, self.failing.insert(Vec::new()))
+            assess(basis, request, &mut self.certificate, self.failing.insert(Failing::default()))
         };
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {

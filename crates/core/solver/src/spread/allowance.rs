@@ -1,6 +1,6 @@
 //! How far one magnitude can move in the linear circuit, and how much more room the proof needs.
 //!
-//! [The exact swing](super::corners) is only estimated, and the proof gives a little away. `journal/ranges.md` has the
+//! [The exact swing](super::swings) is only estimated, and the proof gives a little away. `journal/ranges.md` has the
 //! measurements behind these constants.
 
 use super::OperatingPoint;
@@ -18,7 +18,7 @@ const DOUBLED_PU: f64 = 0.05;
 /// The balanced proof is nearly exact at the expected point. So at first no more of the way counts than this many times its outward part.
 const BALANCED_WAYS: f64 = 2.0;
 /// But a voltage is off by this share of the whole way, times the square of how far the voltages can move.
-const BEND_PER_PU2: f64 = 0.8;
+const BEND_PER_PU2: f64 = 2.0;
 
 /// Merging conditions gives away a greater share of a short way, up to so many tolerances.
 const MERGING_SHARE: f64 = 0.5;

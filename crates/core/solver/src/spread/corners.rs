@@ -1,175 +1,182 @@
-//! What the exact power flow does at the two corners of the ranges: where they draw the most, and where they draw the least.
+//! The exact power flows at the two corners of the ranges: where they draw the most, and where they draw the least.
 //!
-//! The linear circuit holds each current still as its voltage moves. But devices and loads hold their power, so a voltage rises
-//! by less than it says and falls by more, and the losses take a part of an export. The optimum is credited with the room that
-//! it must keep, so that has to be the true one.
+//! The linear circuit holds every other current still as its voltage moves. But each load follows its own law, so a voltage can move
+//! by more than that says or by less, and the losses take a part of an export. The optimum is credited with the room that it must
+//! keep, so that has to be the true one. The messages therefore carry one backward and forward sweep for each corner:
 //!
 //! ```text
-//! V' = V + δV + (D + δV) (conj(V / V') - 1)          D_j = N_j D_parent - Z_j I_j, the whole drop from the source
-//! δP_parent = δP + Re(Jᴴ Z J) - Re(Iᴴ Z I)           J = (I + δI) |V / V'|
+//! ΔI_j = what the legs and the shunt at j draw more at V_j + ΔV_j + Σ over its children c of N_cᵀ ΔI_c
+//! ΔV_j = N_j ΔV_parent - Z_j ΔI_j
 //! ```
 //!
-//! The first is exact if all that causes the drop has voltages which move like the bus's own.
+//! The same changes in the linear circuit travel beside them, so that a bus can [correct](super::swings) its swings by the difference.
 
-use super::sole::Sole;
-use super::{Child, Circuit, LegBoxes, OperatingPoint, PLAUSIBLE_SHARE, SpreadMessage};
-use feederwide_model::padded::{self, Vector};
-use feederwide_model::{Complex, Leg, Zonotope};
+use super::{Child, Circuit, OperatingPoint, PLAUSIBLE_SHARE, SpreadMessage};
+use feederwide_model::padded::{self, Matrix, Vector};
+use feederwide_model::{Complex, Consumption, InjectionRange, Legs, MOST_PHASES, Power, Site, Zonotope};
+use nalgebra::DMatrix;
 
-/// Each gains a factor of about the swing. Near collapse they come to no end.
-const SWEEPS: usize = 8;
-/// No true swing is taken to differ from the linear one by a greater factor.
-const GREATEST_FACTOR: f64 = 1.6;
-/// A change of current belongs to neither corner if less than this share of it carries real power.
+/// Each gains a factor of about the swing in the bus's own line. Near collapse they come to no end.
+const MOST_SWEEPS: usize = 8;
+const SETTLED_PU: f64 = 1e-6;
+/// A step goes to the corner of its reactive power if less than this share of it is real.
 const LEAST_REAL_SHARE: f64 = 0.2;
+/// The two corners, by the sign of the power that they draw more.
+const SIGNS: [f64; 2] = [1.0, -1.0];
 
-/// What the ranges beyond some point do there.
+/// A difference is worth a message once it has changed by this share of the linear change, and by this share of itself.
+const NEWS_OF_LINEAR: f64 = 0.002;
+const NEWS_OF_ITSELF: f64 = 0.02;
+/// No lesser one matters.
+const LEAST_NEWS: f64 = 1e-6;
+
+/// What one corner changes of some phasors.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Below {
-    /// By how much the real power rises and falls at the corners.
-    pub flow_mw: [f64; 2],
-    /// How far the voltages at those devices can move, on average.
-    pub voltage_pu: f64,
+pub(super) struct Change {
+    pub linear: Vector,
+    pub exact: Vector,
 }
 
-impl Below {
-    /// It travels as so many.
-    pub const NUMBERS: usize = 3;
-
-    /// From [a child's numbers](Corners::for_parent).
-    pub fn told(numbers: &[f64]) -> Option<Self> {
-        let &[rise, fall, voltage_pu] = numbers.first_chunk()?;
-        Some(Self { flow_mw: [rise, fall], voltage_pu: voltage_pu.clamp(0.0, 1.0) })
+impl Change {
+    /// The two of a cut of so many `phases` travel as so many.
+    pub fn numbers_for(phases: usize) -> usize {
+        8 * phases
     }
 
-    /// Of some `parts`, each with its size.
-    pub fn together(parts: impl Iterator<Item = (f64, Self)>) -> Self {
-        let (mut sum, mut whole) = (Self::default(), f64::MIN_POSITIVE);
-        for (size, part) in parts {
-            sum.flow_mw = [0, 1].map(|way| sum.flow_mw[way] + part.flow_mw[way].max(0.0));
-            sum.voltage_pu += size * part.voltage_pu;
-            whole += size;
-        }
-        Self { voltage_pu: sum.voltage_pu / whole, ..sum }
+    /// Those that a neighbour has `told` of.
+    fn told(told: &SpreadMessage, phases: usize) -> Option<[Self; 2]> {
+        let numbers = told.aside(phases);
+        let mut all = numbers.get(..Self::numbers_for(phases))?.chunks(2 * phases).map(super::vector);
+        let mut next =
+            || all.next().zip(all.next()).map(|(linear, more)| Self { linear, exact: linear + more });
+        Some([next()?, next()?])
+    }
+
+    fn numbers(both: [Self; 2], phases: usize) -> Vec<f64> {
+        let all = both.into_iter().flat_map(|Self { linear, exact }| [linear, exact - linear]);
+        all.flat_map(|one| one.data.0[0].into_iter().take(2 * phases)).collect()
+    }
+
+    fn mapped(self, linear: &Matrix, exact: &Matrix) -> Self {
+        Self { linear: linear * self.linear, exact: exact * self.exact }
     }
 }
 
-/// One fed bus, with what the linear circuit says of its `currents` and its `voltages`.
-pub(super) struct Corners<'a> {
-    pub point: &'a OperatingPoint,
-    currents: &'a Zonotope,
-    voltages: &'a LegBoxes,
-    /// The same more exactly.
-    sole: Sole,
-    below: Below,
-    /// `D_j`.
-    drop: Vector,
+/// Whether the corners in a `message` have moved noticeably since the one that was `last_sent`.
+pub(super) fn are_news(message: &SpreadMessage, last_sent: &SpreadMessage, phases: usize) -> bool {
+    let Some((new, old)) = Change::told(message, phases).zip(Change::told(last_sent, phases)) else {
+        return false;
+    };
+    new.into_iter().zip(old).any(|(new, old)| {
+        let [more, before] = [new, old].map(|change| change.exact - change.linear);
+        let least = (NEWS_OF_LINEAR * new.linear.norm()).max(NEWS_OF_ITSELF * more.norm());
+        (more - before).norm() > least.max(LEAST_NEWS)
+    })
 }
 
-impl<'a> Corners<'a> {
-    /// For a bus that has heard this from `above`.
+/// One bus at both corners.
+pub(super) struct Corners {
+    pub voltages: [Change; 2],
+    /// Those that arrive.
+    pub currents: [Change; 2],
+    /// A balanced bus takes its own voltage as real. This turns its parent's phasors to fit.
+    turn: Matrix,
+}
+
+impl Corners {
+    /// For a bus whose `legs` have their fixed loads, and whose devices have these `setpoints` and `ranges`.
     pub fn new(
-        above: &SpreadMessage,
-        circuit: &Circuit,
-        point: &'a OperatingPoint,
-        (currents, voltages, sole): (&'a Zonotope, &'a LegBoxes, Sole),
-        below: Below,
+        (site, circuit, heard): (&Site, &Circuit, &[SpreadMessage]),
+        point: &OperatingPoint,
+        (legs, setpoints): (&Legs, &[Power]),
+        ranges: &[(usize, InjectionRange)],
     ) -> Self {
-        let above = above.for_corners(point.parent_voltage.len());
-        let above = Vector::from_fn(|at, _| above.get(at).copied().unwrap_or_default());
-        let drop = circuit.ratio * above - circuit.impedance * padded::vector(point.current.as_slice());
-        Self {
-            point,
-            currents,
-            voltages,
-            sole,
-            below,
-            drop: drop.cap_magnitude(PLAUSIBLE_SHARE * point.voltage.norm()),
-        }
-    }
-
-    /// How far the magnitudes of a `leg` move towards each of [`Limit::ALL`](feederwide_model::Limit::ALL). A balanced bus knows
-    /// the extents that its voltage has by the ranges `of_others`, outside its subtree.
-    pub fn swings(&self, leg: &Leg, of_others: Option<[f64; Zonotope::BOX_NUMBERS]>) -> [f64; 3] {
-        let [up, down] = self.voltage_swings(leg).map(|swing| swing / leg.nominal);
-        [up, down, self.current_swing(leg.from, of_others)]
-    }
-
-    /// The same as `below`, where the line begins.
-    pub fn for_parent(&self, circuit: &Circuit) -> Vec<f64> {
-        let [voltage, current] =
-            [&self.point.voltage, &self.point.current].map(|own| padded::vector(own.as_slice()));
-        let loss_mw = |current: Vector| current.dot(&(circuit.impedance * current));
-        let [rise, fall] = [(0, 1.0), (1, -1.0)].map(|(way, sign)| {
-            let arriving_mw = self.below.flow_mw[way];
-            let change = self.currents().sum_towards(&(sign * voltage), LEAST_REAL_SHARE);
-            let mut moved = current + change * near(1.0, sign * arriving_mw / voltage.dot(&change));
-            for (from, own) in self.point.voltage.iter().enumerate().filter(|_| change != Vector::zeros()) {
-                let fall = sign * self.voltage_swings(&Leg { from, ..Leg::BALANCED })[1 - way] / own.norm();
-                moved.fixed_rows_mut::<2>(2 * from).unscale_mut(1.0 - fall.min(PLAUSIBLE_SHARE));
+        let phasors = point.voltage.as_slice();
+        let [voltage, current] = [phasors, point.current.as_slice()].map(padded::vector);
+        let at_parent = padded::phasors(&(voltage + circuit.impedance * current))[0];
+        let turn = match site.wiring {
+            Some(_) => Matrix::identity(),
+            None => padded::matrix(&DMatrix::repeat(1, 1, Complex::cis(at_parent.arg()))),
+        };
+        let above =
+            site.parent_port().and_then(|port| Change::told(&heard[port], point.parent_voltage.len()));
+        let children = heard[site.child_ports()].iter().zip(&circuit.children);
+        let below = Vec::from_iter(children.map(|(heard, child)| of_child(site, heard, child, phasors)));
+        let drawn = |nets: &[Consumption], voltage: &Vector| {
+            let (at, mut drawn) = (padded::phasors(voltage), [Complex::ZERO; MOST_PHASES]);
+            for (leg, net) in legs.all.iter().zip(nets) {
+                let current = net.current(leg.voltage(&at));
+                drawn[leg.from] += current;
+                leg.to.into_iter().for_each(|to| drawn[to] -= current);
             }
-            near(arriving_mw, arriving_mw + sign * (loss_mw(moved) - loss_mw(current)))
-        });
-        [
-            vec![rise, fall, self.below.voltage_pu],
-            self.sole.for_parent(circuit, self.point.parent_voltage.len()),
-        ]
-        .concat()
+            padded::vector(&drawn) + circuit.shunt * voltage
+        };
+        let expected = drawn(&legs.net_consumption(setpoints), &voltage);
+        let mut corners = Self { voltages: Default::default(), currents: Default::default(), turn };
+        for (way, sign) in SIGNS.into_iter().enumerate() {
+            let moved = legs.net_consumption(&at_corner(setpoints, ranges, sign));
+            let above = above.unwrap_or_default()[way].mapped(&circuit.ratio, &(circuit.ratio * turn));
+            let linear =
+                below.iter().map(|its| its[way].linear).sum::<Vector>() + drawn(&moved, &voltage) - expected;
+            let rest = below.iter().map(|its| its[way].exact).sum::<Vector>() - expected;
+            let shift_by = |more: Vector| {
+                (above.exact - circuit.impedance * more).cap_magnitude(PLAUSIBLE_SHARE * voltage.norm())
+            };
+            let (mut exact, mut shift) = (linear, shift_by(linear));
+            for _ in 0..MOST_SWEEPS {
+                exact = rest + drawn(&moved, &(voltage + shift));
+                if (std::mem::replace(&mut shift, shift_by(exact)) - shift).norm() < SETTLED_PU {
+                    break;
+                }
+            }
+            let linear_shift = above.linear - circuit.impedance * linear;
+            let is_sane = (exact + shift).norm().is_finite();
+            corners.currents[way] = Change { linear, exact: if is_sane { exact } else { linear } };
+            corners.voltages[way] =
+                Change { linear: linear_shift, exact: if is_sane { shift } else { linear_shift } };
+        }
+        corners
     }
 
-    /// The whole drop on the phases of a `child`.
-    pub fn for_child(&self, child: &Child) -> Vec<f64> {
-        [&(child.selection * self.drop).as_slice()[..2 * child.phases], &self.sole.for_child(child)].concat()
-    }
-
-    fn currents(&self) -> &Zonotope {
-        self.sole.currents.as_ref().unwrap_or(self.currents)
-    }
-
-    /// Up, and down.
-    fn voltage_swings(&self, leg: &Leg) -> [f64; 2] {
-        let voltage = leg.voltage(self.point.voltage.as_slice());
-        let exact = self.sole.voltages.as_ref().map(|own| own.extents_across(leg, voltage));
-        let [ahead, back, left, right] = exact.unwrap_or(self.voltages[leg.place()]);
-        let magnitude = voltage.norm();
-        let drop = leg.voltage(&padded::phasors(&self.drop)) * voltage.conj() / magnitude;
-        [ahead, -back].map(|along| {
-            // A box does not say which end has which side. If one end is the expected point, the other has all that does not cancel.
-            let step = Complex::new(along, (left - right) * along.abs() / (ahead + back));
-            let moved = (0..SWEEPS).fold(magnitude + step, |moved, _| {
-                let least = PLAUSIBLE_SHARE * magnitude;
-                let at = if moved.norm_sqr() > least * least { moved } else { least.into() };
-                magnitude - drop + (drop + step) * magnitude / at.conj()
-            });
-            near(along.abs(), along.signum() * (moved.norm() - magnitude))
+    /// By how much the real power that arrives at this `point` rises at the one, and falls at the other.
+    pub fn flow_mw(&self, point: &OperatingPoint) -> [f64; 2] {
+        let [voltage, current] = [&point.voltage, &point.current].map(|own| padded::vector(own.as_slice()));
+        [0, 1].map(|way| {
+            let moved_mw = (voltage + self.voltages[way].exact).dot(&(current + self.currents[way].exact));
+            (SIGNS[way] * (moved_mw - voltage.dot(&current))).max(0.0)
         })
     }
 
-    fn current_swing(&self, phase: usize, of_others: Option<[f64; Zonotope::BOX_NUMBERS]>) -> f64 {
-        let (current, voltage) = (self.point.current[phase], self.point.voltage[phase]);
-        let [up, down] = self.voltage_swings(&Leg { from: phase, ..Leg::BALANCED });
-        let is_sole = self.sole.voltages.is_some() && !self.currents().is_zero();
-        let of_others = of_others.or(is_sole.then_some([0.0; Zonotope::BOX_NUMBERS]));
-        let at_corner = |change: Complex| {
-            let [more_mw, mw] = [change, current].map(|own| (own * voltage.conj()).re);
-            // Its own export raises the voltage, and the others may lower that meanwhile.
-            let rise = match of_others {
-                _ if more_mw > 0.0 => -down,
-                Some([ahead, back, ..]) if more_mw < 0.0 => (up - ahead).max(0.0) - back,
-                Some([_, back, ..]) => -back,
-                None if more_mw == 0.0 && mw > 0.0 => -down,
-                None => 0.0,
-            };
-            (current + change).norm() / (1.0 + rise / voltage.norm()).max(PLAUSIBLE_SHARE)
-        };
-        let corner = |direction: Complex| self.currents().corner(phase, direction);
-        let farthest = |start: Complex| (0..2).fold(corner(start), |change, _| corner(current + change));
-        let corners = [current, voltage, -voltage, Complex::I * voltage, -Complex::I * voltage].map(farthest);
-        corners.map(at_corner).into_iter().fold(current.norm(), f64::max) - current.norm()
+    pub fn for_parent(&self, circuit: &Circuit, phases: usize) -> Vec<f64> {
+        let [linear, exact] = [circuit.ratio, circuit.ratio * self.turn].map(|map| map.transpose());
+        Change::numbers(self.currents.map(|own| own.mapped(&linear, &exact)), phases)
+    }
+
+    pub fn for_child(&self, child: &Child) -> Vec<f64> {
+        Change::numbers(self.voltages.map(|own| own.mapped(&child.selection, &child.selection)), child.phases)
     }
 }
 
-/// The `exact` swing, as far as that is plausible beside the `linear` one.
-fn near(linear: f64, exact: f64) -> f64 {
-    if exact.is_finite() { exact.max(linear / GREATEST_FACTOR).min(linear * GREATEST_FACTOR) } else { linear }
+/// The `setpoints`, with each device in `ranges` at the corner of this `sign`.
+fn at_corner(setpoints: &[Power], ranges: &[(usize, InjectionRange)], sign: f64) -> Vec<Power> {
+    let mut moved = setpoints.to_vec();
+    for (device, range) in ranges {
+        for Power { p, q } in range.steps_from(range.expected) {
+            if sign * (if p.abs() < LEAST_REAL_SHARE * p.hypot(q) { q } else { p }) < 0.0 {
+                moved[*device] = Power { p: moved[*device].p + p, q: moved[*device].q + q };
+            }
+        }
+    }
+    moved
+}
+
+/// What a `child` draws more of a bus with this `voltage`. If it has told of no corners, its boxes stand in.
+fn of_child(site: &Site, heard: &SpreadMessage, child: &Child, voltage: &[Complex]) -> [Change; 2] {
+    let back = child.selection.transpose();
+    let of_boxes = || {
+        let currents: Zonotope = child.currents(site, heard, voltage).mapped(&back);
+        let all = SIGNS.map(|sign| currents.sum_towards(&(sign * padded::vector(voltage)), LEAST_REAL_SHARE));
+        all.map(|linear| Change { linear, exact: linear })
+    };
+    Change::told(heard, child.phases).map_or_else(of_boxes, |both| both.map(|its| its.mapped(&back, &back)))
 }

@@ -21,7 +21,7 @@ const LEAST: f64 = 1e-9;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpreadMessage {
     pub(super) any: Numbers,
-    /// The one change that they make if all hold their setpoints. [`Self::for_corners`] follows it.
+    /// The one change that they make if all hold their setpoints. [`Self::aside`] follows it.
     pub(super) held: Numbers,
     pub(super) stale: Staleness,
     /// Those of the sender's subtree. Away from the source, those that the source had heard of.
@@ -35,7 +35,10 @@ pub struct SpreadMessage {
 impl SpreadMessage {
     /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        !self.has_ranges() && self.withdrawals == Withdrawals::default() && !self.is_partial
+        !self.has_ranges()
+            && self.held.0.is_empty()
+            && self.withdrawals == Withdrawals::default()
+            && !self.is_partial
     }
 
     /// Whether the sender's side waits for a bus that has just started, or has paused.
@@ -47,8 +50,9 @@ impl SpreadMessage {
         !self.any.0.is_empty()
     }
 
-    /// What [the corners](super::corners) need at a cut of so many `phases`. A host of 0.3.0 sends none.
-    pub(super) fn for_corners(&self, phases: usize) -> Vec<f64> {
+    /// At a cut of so many `phases`: [the corners](super::corners), how far the voltages at the devices move, and any [steps](super::steps).
+    /// A host of 0.3.0 sends none.
+    pub(super) fn aside(&self, phases: usize) -> Vec<f64> {
         self.held.all().into_iter().skip(2 * phases).map(|number| number * ASIDE_UNIT).collect()
     }
 
@@ -64,8 +68,8 @@ impl SpreadMessage {
         sides.any(|(old, new)| old * old_share - new * new_share > least)
     }
 
-    /// How much it has changed since `last_sent`. Below 1 it is not worth sending, and it is never urgent.
-    pub fn news(&self, last_sent: &Self) -> f64 {
+    /// As [`Spreads::news`](super::Spreads::news), without the numbers that are aside.
+    pub(super) fn news(&self, last_sent: &Self) -> f64 {
         let least_refreshed =
             if self.stale.0 == 0 { 1.0 } else { (f64::from(last_sent.stale.0) / 2.0).max(LEAST_REFRESHED) };
         let change = self.any.change(&last_sent.any).max(self.held.change(&last_sent.held));

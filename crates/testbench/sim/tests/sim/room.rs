@@ -152,42 +152,51 @@ fn no_room_is_kept_for_a_rise_that_the_next_line_undoes() {
     assert!(of_neighbour.p > 0.0545, "{of_neighbour:?}");
 }
 
-/// Three plants share the end of a lateral, and device 3 is tiny. Returns what the others are told in all when these fall silent.
-/// Each kW is half a percent of the cost, and 57 are safe.
-fn kept_on_a_lateral_mw(silent: &str) -> f64 {
-    let rows = [
-        "1,,1,38,3,,",
-        "2,,1,19,2,,",
-        "2,0,,80,,0,80",
-        "2,1,,80,,0,80",
-        "2,2,,48,,0,48",
-        "1,3,,0.01,,0,0.01",
-    ];
-    let rows = String::from_iter((1..=3).flat_map(|n| rows.map(|row| format!("\n{n},{row}"))));
+/// Three plants share the end of a lateral. The first falls silent, with so many `tiny` ones before it. Each kW of the others is
+/// half a percent of the cost, and 57 are safe.
+fn assert_no_needless_room_on_a_lateral(tiny: u32) {
+    let each_tiny = |row: &dyn Fn(u32) -> String| String::from_iter((3..3 + tiny).map(row));
+    let rows = |n| {
+        let rows = ["1,,1,38,3,,", "2,,1,19,2,,", "2,0,,80,,0,80", "2,1,,80,,0,80", "2,2,,48,,0,48"];
+        rows.map(|row| format!("\n{n},{row}")).concat()
+            + &each_tiny(&|id| format!("\n{n},1,{id},,0.01,,0,0.01"))
+    };
+    let devices = "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+         0,2,1,solar,100,0,-15,10,20\n1,2,1,solar,100,,-15,10,20\n2,2,1,solar,60,,-15,100,20";
     let case = case_of([
         "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg
          0,,1,,,,1.03,1.03,0\n1,0,1,0.173,0.366,0.15,0.95,1.05,\n2,1,1,0.681,0.114,,0.95,1.05,",
-        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
-         0,2,1,solar,100,0,-15,10,20\n1,2,1,solar,100,,-15,10,20\n2,2,1,solar,60,,-15,100,20\n3,1,1,solar,1,0,0,10,0",
+        &(devices.to_owned() + &each_tiny(&|id| format!("\n{id},1,1,solar,1,0,0,10,0"))),
         "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
-        &format!("session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{rows}"),
+        &format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}",
+            [1, 2, 3].map(rows).concat()
+        ),
     ]);
-    let lost = format!("who = {{ devices = [{silent}] }}; session = 1; after_s = 200");
+    let lost = format!(
+        "who = {{ devices = [0{}] }}; session = 1; after_s = 200",
+        each_tiny(&|id| format!(", {id}"))
+    );
     let record = committed(&case, &with_script(&script(&lost, "'unreachable'")));
-    record.setpoints.iter().filter(|row| row.session.0 == 3).map(|row| row.setpoint.p).sum()
+    let kept_mw: f64 =
+        record.setpoints.iter().filter(|row| row.session.0 == 3).map(|row| row.setpoint.p).sum();
+    assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
 }
 
 #[test]
 fn one_unbalanced_range_is_not_credited_as_a_box() {
-    let kept_mw = kept_on_a_lateral_mw("0");
-    assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
+    assert_no_needless_room_on_a_lateral(0);
+}
+
+#[test]
+fn nor_are_the_ranges_of_two_buses() {
+    [1, 9].into_iter().for_each(assert_no_needless_room_on_a_lateral);
 }
 
 #[test]
 #[should_panic(expected = "the room is needless")]
-fn known_issue_the_ranges_of_two_unbalanced_buses_are_credited_as_boxes() {
-    let kept_mw = kept_on_a_lateral_mw("0, 3");
-    assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
+fn known_issue_the_ranges_of_many_unbalanced_devices_are_credited_as_boxes() {
+    assert_no_needless_room_on_a_lateral(10);
 }
 
 /// The silent plant stops, and the voltage falls by 2%. The same power then takes that much more current.
@@ -311,8 +320,7 @@ fn an_optimum_is_found_where_the_room_leaves_no_interior() {
 }
 
 #[test]
-#[should_panic(expected = "over the optimum")]
-fn known_issue_a_fall_of_voltage_is_credited_with_more_than_its_true_swing() {
+fn a_fall_of_voltage_is_credited_with_its_true_swing() {
     commit_with_a_silent_device("dear-fall");
 }
 
@@ -358,11 +366,62 @@ fn a_late_session_keeps_no_room_for_the_allowance_that_it_declares() {
     committed(&case, &losing(0, 2));
 }
 
-/// No limit is exposed, and 0.7% is proved.
+/// Its loads draw less at a lower voltage.
+#[test]
+fn a_swing_that_the_loads_damp_is_credited_with_no_more() {
+    commit_with_a_silent_device("dear-single");
+}
+
+/// The plant is lost in the session, while the battery still charges. The losses then swing by more than they do in the end.
+#[test]
+fn a_swing_at_former_setpoints_is_not_credited() {
+    committed(&with_a_silent_device("stale-swing").0, &losing(0, 2));
+}
+
+/// A plant burns reactive power in the lines, to keep a bound on export.
 #[test]
 #[should_panic(expected = "over the optimum")]
-fn known_issue_room_for_one_unbalanced_range_can_cost_more_than_is_proved() {
-    commit_with_a_silent_device("dear-single");
+fn known_issue_room_at_a_bound_on_export_can_cost_a_little_more_than_is_proved() {
+    let (case, _) = with_a_silent_device("dear-losses");
+    committed(
+        &case,
+        &with_script(&script("who = { devices = [0, 1] }; session = 1; after_s = 200", "'unreachable'")),
+    );
+}
+
+/// Its room would make it pay to lose power.
+#[test]
+fn a_fast_tree_soon_stops_insisting_on_room_that_no_proof_allows() {
+    let (case, _) = with_a_silent_device("inexact-room");
+    let lost = with_script(&script("who = { devices = [1, 2] }; session = 2", "'unreachable'"));
+    let options = Options { links: feederwide_channel::Profile::Lan, ..lost };
+    let sessions = passed(&case, &options).summary.sessions;
+    assert!(sessions.iter().all(|one| one.decided_s.is_some_and(|s| s < 6.0)), "{sessions:?}");
+}
+
+/// The plant can lower its voltage by 0.12 pu. `verify` finds no enclosure of that, and so credits no room.
+#[test]
+#[should_panic(expected = "over the optimum")]
+fn known_issue_the_check_calls_the_room_for_a_very_wide_range_too_dear() {
+    commit_with_a_silent_device("no-enclosure");
+}
+
+#[test]
+fn a_weak_line_is_not_proved_for_more_outflow_than_the_ranges_cause() {
+    commit_with_a_silent_device("weak-trunk");
+}
+
+#[test]
+fn a_balanced_trunk_allows_for_the_errors_of_a_wide_range_beyond_it() {
+    let (case, _) = with_a_silent_device("wide-balanced");
+    committed(&case, &with_script(&script("who = { devices = [0, 1] }; session = 2", "'unreachable'")));
+}
+
+/// The plant can lower its voltage by about 0.3 pu.
+#[test]
+#[should_panic(expected = "has not converged")]
+fn known_issue_no_bound_is_proved_for_the_widest_balanced_ranges() {
+    commit_with_a_silent_device("widest-balanced");
 }
 
 #[test]

@@ -189,8 +189,7 @@ fn known_issue_two_hosts_with_a_stopped_clock_log_no_session() {
 
 /// A host's devices are silent, and an old bundle takes one from it for half a second of a session.
 #[test]
-#[should_panic(expected = "which no left-out device comes near")]
-fn known_issue_a_reload_in_a_session_overstates_an_exposure() {
+fn a_reload_in_a_session_overstates_no_exposure() {
     let (case, mut options) =
         read("exposed-for-a-forgotten-device", with_witnesses(20, Profile::Lan, 7, 57006727));
     // It must come just before the commit, so each run has it a little later.
