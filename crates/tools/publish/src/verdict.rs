@@ -145,10 +145,17 @@ impl Verdict {
         let mut trees = BTreeMap::from_iter(
             fleet.hosts.iter().flat_map(|host| &host.trees).map(|&tree| (tree, unknown.clone())),
         );
-        for wanted in &fleet.buses {
-            let Some((word, tree)) =
-                words.get(&wanted.bus).and_then(|word| Some((word, trees.get_mut(&word.tree?)?)))
-            else {
+        let homes = HashMap::<_, _>::from_iter(
+            fleet.hosts.iter().flat_map(|host| host.own_buses.iter().map(move |&bus| (bus, host))),
+        );
+        for (wanted, word) in fleet.buses.iter().filter_map(|own| Some((own, words.get(&own.bus)?))) {
+            let Some(tree) = word.tree.and_then(|tree| trees.get_mut(&tree)) else {
+                // A change has given it another tree since its vote, so its marks count for each that it may have been in.
+                for tree in homes.get(&wanted.bus).into_iter().flat_map(|home| &home.trees) {
+                    trees
+                        .entry(*tree)
+                        .and_modify(|tree| tree.caveats = tree.caveats.and(word.caveats.unwrap_or_default()));
+                }
                 continue;
             };
             tree.source = tree.source.or(wanted.is_source.then_some(wanted.bus));
@@ -170,9 +177,6 @@ impl Verdict {
         let flows = fleet.buses().filter_map(flow_at).collect();
         let has_committed =
             |tree| trees.get(tree).is_some_and(|tree| tree.outcome >= SessionOutcome::Committed);
-        let homes = HashMap::<_, _>::from_iter(
-            fleet.hosts.iter().flat_map(|host| host.own_buses.iter().map(move |&bus| (bus, host))),
-        );
         let is_unheard = |bus: &BusId| match words.get(bus) {
             Some(word) if word.caveats.is_some() => false,
             Some(Word { tree: Some(tree), .. }) if trees.contains_key(tree) => has_committed(tree),
@@ -292,5 +296,34 @@ impl fmt::Display for Verdict {
             write!(out, "\n  bus {bus} {flow}{caveat}")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn a_bus_that_has_changed_its_tree_since_the_commit_still_shows_its_marks() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = json!({ "name": "a", "address": "a:1", "number": 0, "standbys": [], "own_buses": [0, 1], "buses": [0, 1], "trees": [Fingerprint(1)] });
+        let buses =
+            [0, 1].map(|bus| json!({ "bus": bus, "devices": [], "phases": null, "is_source": bus == 0 }));
+        let roster = json!({ "hosts": [host], "buses": buses, "unsupplied": [] });
+        std::fs::write(dir.path().join("roster.json"), roster.to_string()).unwrap();
+        let word = |tree, exposed_limits| Word {
+            tree,
+            outcome: SessionOutcome::Applied,
+            cause: None,
+            reason: None,
+            flow: None,
+            caveats: Some(Caveats { exposed_limits, ..Caveats::default() }),
+        };
+        for tree in [None, Some(Fingerprint(1)), Some(Fingerprint(2))] {
+            let words = [(BusId(0), word(Some(Fingerprint(1)), 0)), (BusId(1), word(tree, 3))].into();
+            let verdict = Verdict::of(&Fleet::read(dir.path()).unwrap(), &words, &[]);
+            assert_eq!(verdict.trees[0].caveats.exposed_limits, 3, "{tree:?}");
+        }
     }
 }
