@@ -24,6 +24,8 @@ pub struct DeviceFacts {
     pub outlasts_wait: bool,
     /// Whether an order hands it back to its owner. That removes its cap, and waits for no session.
     pub is_handed_back: bool,
+    /// Whether that has been read back, so that it keeps no curve that a node has given it.
+    pub is_cleared: bool,
 }
 
 /// Whose setpoint a device may still hold. Each allows all that those before it do.
@@ -55,6 +57,7 @@ impl From<DeviceCondition> for DeviceFacts {
             lingering: None,
             outlasts_wait: false,
             is_handed_back: false,
+            is_cleared: false,
         }
     }
 }

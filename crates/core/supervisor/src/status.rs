@@ -158,6 +158,7 @@ impl Reporter {
             lingering: self.lingering,
             outlasts_wait: self.outlasts_wait,
             is_handed_back: self.is_handed_back,
+            is_cleared: self.record.is_handed_back,
         }
     }
 

@@ -87,7 +87,7 @@ struct State {
     is_left_out: bool,
     /// The most that it injects without a setpoint, if that has lately been read back.
     cap_mw: Option<f64>,
-    /// Whether it has been ready since its site last changed, and then kept no other fallback curve than that site's.
+    /// Whether it has been ready or handed back since its site last changed, and then kept no other fallback curve than that site's.
     has_answered: bool,
     /// Its published limits, when it last answered.
     capability: Capability,
@@ -186,7 +186,9 @@ impl Devices {
         state.lingered = state.lingered.max(lingering);
         let had_foreign_curve = std::mem::replace(&mut state.has_foreign_curve, facts.has_foreign_curve);
         let rested_idle = std::mem::replace(&mut state.rests_idle, facts.rests_idle && !is_handed_back);
-        before != (cap_mw, state.former_cap_mw, limits, seen)
+        let has_lost_curve = facts.is_cleared && !std::mem::replace(&mut state.has_answered, true);
+        has_lost_curve
+            || before != (cap_mw, state.former_cap_mw, limits, seen)
             || (had_foreign_curve, rested_idle) != (state.has_foreign_curve, state.rests_idle)
     }
 
