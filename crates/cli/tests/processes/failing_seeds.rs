@@ -23,12 +23,8 @@ still_fails! {
         2340000309_u64, "--mixed --bounds --orders --further-orders" => "fell back at";
     known_issue_the_cost_of_a_calm_strained_session_is_not_proved:
         643000040_u64, "--unbalanced --strained --bare" => "calm, yet the cost is not proved";
-    known_issue_a_calm_session_with_drawn_bounds_does_not_converge:
-        2340000089_u64, "--mixed --bounds --orders --further-orders" => "calm, yet the iteration has not converged";
     known_issue_a_calm_session_with_mixed_features_does_not_converge:
         2100004398_u64, "--mixed" => "calm, yet the iteration has not converged";
-    known_issue_a_calm_session_with_polling_clients_does_not_converge:
-        2310030094_u64, "--orders --further-orders --caps --poll-s 5" => "calm, yet the iteration has not converged";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
 }

@@ -64,7 +64,8 @@ impl DeviceVisits {
         self.restrained =
             Restrained { wanted, since: now, is_read_back: false, was_within: None, ..self.restrained };
         (self.needs_reading, self.judge) = (true, Judge::default());
-        self.adjusted.is_due = self.found.is_following;
+        let is_taking_setpoint = matches!(self.stage, Stage::Asking { change: Some(Change::Hold(..)), .. });
+        self.adjusted.is_due = self.found.is_following || is_taking_setpoint;
         if self.restrained.bars_setpoints() != was_barred && self.ordered != Goal::Release {
             // A setpoint that was only found cannot be put back.
             self.assign(

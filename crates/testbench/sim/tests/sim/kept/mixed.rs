@@ -143,3 +143,18 @@ fn so_does_one_whose_bus_restarts_in_the_first_changeover() {
 fn known_issue_a_silent_device_has_its_whole_rating_as_its_range_after_a_restart_of_the_whole_tree() {
     check_with_caps(3_600_000_029);
 }
+
+#[test]
+fn a_cap_that_comes_as_a_setpoint_within_it_is_written_does_not_park_the_device() {
+    let (case, options) = small_scenario(6_100_000_743);
+    let options = Options { orders: true, layout: LinkLayout::Real, ..as_shipped(&case, options) };
+    checked(&case.with_curves(), &with_registers(options));
+}
+
+#[test]
+fn a_change_of_its_bus_gives_a_handed_back_inverter_no_range_for_a_curve() {
+    let (case, mut options) = small_scenario(2_310_030_094);
+    options.devices.set_poll(Duration::from_secs(5));
+    let options = Options { orders: true, further_orders: true, ..as_shipped(&case, options) };
+    checked(&case.with_solar_fallback(0.004), &options);
+}
