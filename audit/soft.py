@@ -34,11 +34,11 @@ def excesses_are_needed(record):
 
 
 def shortfalls_are_shown(record):
-    """Each status has the excesses of its bus's committed vote, and says whether the centre's was unproved."""
+    """Each status has the excesses of its bus's committed vote with the proof's tolerance, and says whether the centre's was unproved."""
     for bus, views in record.views.items():
         for view in (view for view in views if bus in record.chosen.get(view.applied, {})):
             shown = {(bus, one["limit"]): round(one["excess"] / TOLERANCES[one["limit"]]) for one in view.exceeded}
-            declared = {key: count for key, count in record.declared(view.applied).items() if key[0] == bus}
+            declared = {key: count + 1 for key, count in record.declared(view.applied).items() if key[0] == bus}
             if (shown, view.is_unproved) != (declared, record.decision(view.applied).get("is_unproved", False)):
                 yield f"the status of bus {bus} hid or made up an excess or an unproved cost in session {view.applied}"
 

@@ -1,8 +1,11 @@
 """Volt-var curves and uncapped inverters, by docs/operate/devices.md: the further checks, and their doctored records."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from .checks import DEVICE_TOLERANCE_MW
+from .record import FleetRecord
 
 REACTIVE_SHARE, STEEPEST, DEAD_BAND_PU = 0.44, 22, 0.004
 
@@ -22,6 +25,18 @@ def curves_pass_through_the_proved_point(record):
         most_q = max(REACTIVE_SHARE * net.s_max[at], abs(power["q"]))
         if not net.has_curve[at] or not 0 < power["slope"] <= 1.000001 * STEEPEST * net.s_max[at] or power["most_q"] > 1.000001 * most_q:
             yield f"in session {session} device {net.devices[at]} has a curve that is not allowed: {power}"
+
+
+def curves_spare_real_power(record: FleetRecord) -> Iterator[str]:
+    """No curve takes real power's place, except as an inverter absorbs in the upper half of its voltages."""
+    net = record.network
+    for session, at, power in (one for one in voted(record) if one[2]["slope"]):
+        bus = net.index[record.bus_of[net.devices[at]]]
+        is_high = net.is_solar[at] and power["v_pu"] > (net.v_min[bus] + net.v_max[bus]) / 2
+        injected = power.get("most_injected_q") if is_high else None
+        most = power["most_q"] if injected is None else injected
+        if most > 1.000001 * max(np.sqrt(max(net.s_max[at] ** 2 - power["p"] ** 2, 0)), abs(power["q"])) + 1e-12:
+            yield f"in session {session} the curve of device {net.devices[at]} can take real power's place: {power}"
 
 
 def uncapped_inverters_deliver_the_plan(record):
@@ -62,7 +77,7 @@ def is_bridge(record, change):
 
 CHECKS = {
     check.__name__: check
-    for check in (curves_pass_through_the_proved_point, uncapped_inverters_deliver_the_plan, released_inverters_are_calm)
+    for check in (curves_pass_through_the_proved_point, curves_spare_real_power, uncapped_inverters_deliver_the_plan, released_inverters_are_calm)
 }
 
 
@@ -73,6 +88,11 @@ def session_curves(record):
 def shift_the_curves(record):
     for _, _, power in voted(record):
         power["v_pu"] += 0.008
+
+
+def fill_the_ratings(record: FleetRecord) -> None:
+    for _, at, power in voted(record):
+        power["p"] = record.network.s_max[at]
 
 
 def uncap_everything(record):
@@ -100,5 +120,5 @@ def restore_a_curve(record):
 FORGERIES = dict(
     curves_pass_through_the_proved_point=shift_the_curves, uncapped_inverters_deliver_the_plan=uncap_everything,
     released_inverters_are_calm=keep_curves_on_release, registers_hold_a_commit=bend_a_curve,
-    adjacent_devices_agree=restore_a_curve, devices_never_go_back=restore_a_curve,
+    adjacent_devices_agree=restore_a_curve, devices_never_go_back=restore_a_curve, curves_spare_real_power=fill_the_ratings,
 )

@@ -29,7 +29,7 @@ def is_same_power(one, other):
     return math.isclose(one, other, rel_tol=1e-9, abs_tol=1e-13)
 
 
-def holds(change, power, may_shed):
+def holds(change, power, may_shed, rating):
     """Whether all that is in force in a device is of this voted setpoint. A curve's ends may be rounded to a register's step."""
     told = dict(p=power["p"] if power["cap"] is None else power["cap"], q=power["q"])
     if may_shed and change["p"] is not None and change["p"] >= 0:
@@ -39,10 +39,10 @@ def holds(change, power, may_shed):
     if change["q"] is None or not change["curve"]:
         return change["q"] is None or not power["slope"]
     (voltages, qs), most = np.array(change["curve"]), max(power["most_q"], abs(power["q"]))
-    injected = power.get("most_injected_q")
+    injected = most if power.get("most_injected_q") is None else min(power["most_injected_q"], most)
     band = power["v_pu"] + np.array([-1, 1]) * (0.004 + np.array(power.get("widening_pu", 0)))
-    wanted = np.clip(power["q"] - power["slope"] * (voltages - np.clip(voltages, *band)), -most, most if injected is None else injected)
-    return np.allclose(qs, wanted, rtol=0, atol=2e-4 * most) and (not power["slope"] or np.allclose(voltages[1:3], band, rtol=1e-9, atol=0))
+    wanted = np.clip(power["q"] - power["slope"] * (voltages - np.clip(voltages, *band)), -most, injected)
+    return np.allclose(qs, wanted, rtol=0, atol=2e-4 * max(most, 0.44 * rating)) and (not power["slope"] or np.allclose(voltages[1:3], band, rtol=1e-9, atol=0))
 
 
 class FleetRecord(Record):
@@ -236,7 +236,8 @@ class FleetRecord(Record):
         """The committed sessions, decided by then, of which a device in this state holds the setpoint."""
         powers = ((session, voted.get(change["device"])) for session, voted in self.voted.items())
         may_shed = not is_exact and self.may_shed(change["device"])
-        matching = (session for session, power in powers if power and holds(change, power, may_shed))
+        rating = self.network.s_max[self.network.devices.index(change["device"])]
+        matching = (session for session, power in powers if power and holds(change, power, may_shed, rating))
         return {session for session in matching if self.decided(session) <= change["time"]}
 
     def sessions_followed(self, change):
