@@ -109,6 +109,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Many machines](many-machines.md): runs on up to 1,000 real machines, and a whole region with a zone that loses its power.
 - [Proving 0.3.0](releasing-0.3.md): results from one commit, a central solver on the same outages, and what 24,000 new seeds found.
 - [Open faults that two runs show to have no fix](two-runs.md): late writes, stopped and wrong clocks, second copies and switches.
+- [What the checks excuse](excuses.md): why each excuse stays, which have no such reason, and six that a second reading narrowed.
 - [Following failing seeds in the code](failing-seeds.md): the causes in the product and in the test bench, what a switched-out bus keeps, and what is still open.
 - [Measurements](measurements.md) and [the audits](audit.md): past runs, and what each found.
 - [Standard words](words.md): the key to the terms that older passages use.

@@ -193,6 +193,7 @@ impl Rig {
 
     /// Gives a host an operator's order, unless it is dead.
     pub fn order(&mut self, machine: usize, number: u64, order: &StandingOrder) {
+        self.engine.visit(|any, _| any.note_order(order));
         self.at(machine, |own, queue| {
             own.call(queue, |host, now, out| host.on_orders(now, &[(number, order.clone())], out))
         });

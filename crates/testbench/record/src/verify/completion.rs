@@ -9,8 +9,15 @@ pub struct Completion<'a> {
     history: &'a History<'a>,
     session: Session,
     due_s: f64,
-    /// When each bus had applied it, and its devices had been told. Nothing waits for a buffer.
-    done_s: Vec<Option<f64>>,
+    /// Nothing waits for a buffer.
+    waits: Vec<Wait>,
+}
+
+/// For a bus to apply the commit, or for one of its devices to be told.
+struct Wait {
+    bus: usize,
+    device: Option<usize>,
+    over_s: f64,
 }
 
 impl<'a> Completion<'a> {
@@ -26,19 +33,21 @@ impl<'a> Completion<'a> {
         }
         let is_left_out = |device: usize| own.left_out.contains(&(device - tree.devices.start));
         let has_released = |bus: usize| released[bus - tree.buses.start] <= due_s;
-        let done_s = tree.buses.clone().zip(applied).map(|(bus, applied_s)| {
-            let served = history.case.network().devices_at(bus).filter(|&device| !is_left_out(device));
-            let is_awaited =
-                applied_s <= due_s || !is_buffer(history.case.network(), bus, is_left_out, has_released);
-            is_awaited
-                .then(|| served.map(|device| told[device - tree.devices.start]).fold(applied_s, f64::max))
-        });
-        Self { history, session, due_s, done_s: done_s.collect() }
+        let mut waits = Vec::new();
+        for (bus, (index, over_s)) in tree.buses.clone().zip(applied).enumerate() {
+            if over_s <= due_s || !is_buffer(history.case.network(), index, is_left_out, has_released) {
+                waits.push(Wait { bus, device: None, over_s });
+                let served = history.case.network().devices_at(index).filter(|&device| !is_left_out(device));
+                let served = served.map(|device| device - tree.devices.start);
+                waits.extend(served.map(|device| Wait { bus, device: Some(device), over_s: told[device] }));
+            }
+        }
+        Self { history, session, due_s, waits }
     }
 
     /// When it had taken effect everywhere.
     pub fn at_s(&self) -> f64 {
-        self.done_s.iter().flatten().copied().reduce(f64::max).unwrap_or(NEVER)
+        self.waits.iter().map(|wait| wait.over_s).reduce(f64::max).unwrap_or(NEVER)
     }
 
     /// Whether some bus was late, although no fault can have delayed it. A lost device delays only its bus and the adjacent ones.
@@ -48,17 +57,9 @@ impl<'a> Completion<'a> {
         let is_near_a_fault = |bus| {
             self.history.neighbours(bus).chain([bus]).any(|near| faults.hit_devices(near, span_s.clone()))
         };
-        let hands_back = |bus: usize| {
-            let (tree, network) = (self.history.tree, self.history.case.network());
-            network.devices_at(tree.buses.start + bus).any(|device| {
-                let device = device - tree.devices.start;
-                !self.history.sessions[&self.session].left_out.contains(&device)
-                    && super::orders::hand_back(self.history, faults, device, span_s.clone())
-            })
-        };
-        let mut late = (0..self.done_s.len()).filter(|&bus| self.done_s[bus] > Some(self.due_s)).peekable();
-        late.peek().is_some()
-            && !faults.may_delay_tree(&span_s)
-            && !late.all(|bus| is_near_a_fault(bus) || hands_back(bus))
+        let is_handed_back = |device| super::orders::hand_back(self.history, faults, device, span_s.clone());
+        let is_excused = |wait: &Wait| is_near_a_fault(wait.bus) || wait.device.is_some_and(is_handed_back);
+        let mut late = self.waits.iter().filter(|wait| wait.over_s > self.due_s).peekable();
+        late.peek().is_some() && !faults.may_delay_tree(&span_s) && !late.all(is_excused)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::timeline::SessionHistory;
 use super::{Breach, Faults, History, Promise};
-use crate::{Harm, OrderedCap};
+use crate::{AFTERMATH_S, Harm, OrderedCap};
 use feederwide_grid::Conditions;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -20,11 +20,15 @@ pub fn check(history: &History, order: &OrderedCap, faults: &Faults) -> Option<B
         let is_brief = span_s.end - span_s.start <= NOTICED_WITHIN_S;
         let least =
             if is_brief || order.needs_lease_for.contains(id) { Harm::Traffic } else { Harm::Absence };
-        let of_device = faults
-            .allowances
-            .orders()
-            .filter(|other| other.devices.contains(id) && other.given_s <= span_s.end);
-        let waits_for_lease = least == Harm::Traffic && (order.hands_back || of_device.count() > 1);
+        // Without the lease a host hands nothing back, and cannot tell the parking of an order that has ended from another host's.
+        let needs_lease = |other: &OrderedCap| {
+            let from_s = if other.hands_back { other.given_s } else { other.kept_until_s() };
+            (other.hands_back || other != order)
+                && other.devices.contains(id)
+                && from_s <= span_s.end
+                && span_s.start < other.freed_s() + AFTERMATH_S
+        };
+        let waits_for_lease = least == Harm::Traffic && faults.allowances.orders().any(needs_lease);
         let may_lack = |at_s: f64| {
             faults.hide(bus, *id, at_s - (order.due_s - order.given_s)..at_s)
                 || faults.harm_drivers(bus, least, at_s)

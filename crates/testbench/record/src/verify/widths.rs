@@ -81,8 +81,12 @@ fn too_wide(
             // A setpoint may linger for long only behind buffers, and `left_out` sees that those are needed.
             let has_buffers = !history.neighbours(bus).chain([bus]).any(|bus| commanded.contains(&bus));
             let lately_s = span_s.start - AFTERMATH_S;
-            let may_hold =
-                has_buffers || has_started || since_s > lately_s || has_setpoint(history, at, lately_s);
+            // A bus that has not seen it end must allow for a host that is cut off, and keeps it up.
+            let long_ago_s = lately_s - faults.longest_hold_s().unwrap_or(f64::INFINITY);
+            let held_at = |at_s| since_s > at_s || has_setpoint(history, at, at_s);
+            let may_hold = held_at(lately_s)
+                || (has_buffers && held_at(long_ago_s))
+                || (has_started && changed_s[&bus] > long_ago_s);
             let is_uncapped = super::orders::hand_back(history, faults, at, since_s..span_s.end);
             let device = &Device { fallback_mw: device.fallback_mw.filter(|_| !is_uncapped), ..*device };
             let mut known = past.known(device, forecast, span_s.end, may_hold);

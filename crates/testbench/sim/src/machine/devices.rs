@@ -11,7 +11,7 @@ use crate::engine::{EventQueue, Input};
 use crate::log::HostEvent;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
-use feederwide_host::Asker;
+use feederwide_host::{Asker, Demand, StandingOrder};
 use feederwide_lookahead::Offers;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session};
 use feederwide_plant::{Meter, Mode, Readings, Registers, StoreReading};
@@ -227,6 +227,17 @@ impl Machine {
         let (bus, position) = self.atlas.devices[&device];
         let Equipment { devices, maps, .. } = self.equipment(bus);
         maps.get(position).map_or(devices[position].bound_mw(), RegisterMap::bound_mw)
+    }
+
+    /// Tells the registers of its own devices of an operator's `order`, so that they can tell its cap from a setpoint.
+    pub fn note_order(&mut self, order: &StandingOrder) {
+        let Demand::Cap(cap) = order.demand else { return };
+        for Equipment { maps, ids, .. } in self.buses.iter_mut().filter_map(|bus| bus.equipment.as_mut()) {
+            let is_meant = |id| order.scope.devices.as_ref().is_none_or(|devices| devices.contains(id));
+            for (map, _) in maps.iter_mut().zip(&*ids).filter(|&(_, id)| is_meant(id)) {
+                map.ordered_mw.extend(cap.export_mw);
+            }
+        }
     }
 
     pub(super) fn equipment(&mut self, bus: BusId) -> &mut Equipment {

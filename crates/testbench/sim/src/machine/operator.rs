@@ -59,7 +59,10 @@ impl Machine {
         if newer.is_none() || !self.operator.has_ordered() {
             queue.schedule(queue.now + Duration::from_secs(1), Input::Operator(None));
         }
-        self.operator.orders.extend(newer.map(|newer| (newer.0, (newer.1, Delivery::Due))));
+        if let Some((place, order)) = newer.map(|newer| *newer) {
+            self.note_order(&order);
+            self.operator.orders.insert(place, (order, Delivery::Due));
+        }
         for (place, (order, delivery)) in self.operator.orders.clone() {
             let is_in_reach = !self.faults.now.cut_off && !self.faults.now.paused;
             let Some(process) = self.process.as_ref().filter(|_| is_in_reach) else { return };

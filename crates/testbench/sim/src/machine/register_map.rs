@@ -83,6 +83,8 @@ pub(super) struct RegisterMap {
     /// Whether that has touched a limit beside `WSet`. If not, the limit is the setpoint's, and its timer runs out one write later.
     has_bridged_limit: bool,
     rating_mw: f64,
+    /// The caps on export that an operator has given so far.
+    pub ordered_mw: Vec<f64>,
     mode: Mode,
     changes: Vec<Mode>,
 }
@@ -113,7 +115,7 @@ enum Role {
 #[derive(Clone, Copy)]
 enum Reversion {
     Off,
-    /// The same, in a device that has timers. Left on with a timer of 0, it keeps a cap, as if it had reverted to that.
+    /// The same, in a device that has timers. Left on at an order's cap with a timer of 0, it is as if it had reverted to that.
     OffUnlessPinned,
     /// It takes its switch and its value from these.
     To {
@@ -192,6 +194,7 @@ impl RegisterMap {
             is_bridging: false,
             has_bridged_limit: false,
             rating_mw: device.most_p(),
+            ordered_mw: Vec::new(),
             mode: Mode::Local,
             changes: Vec::new(),
         };
@@ -394,7 +397,10 @@ impl RegisterMap {
                 self.functions[nth].has_reverted = false;
             }
             if matches!(reversion, Reversion::OffUnlessPinned) && (seconds == 0 || self.words[enable] == 0) {
-                self.functions[nth].has_reverted = self.words[enable] == 1;
+                let Function { ref value, step, .. } = self.functions[nth];
+                let mut below_caps = self.ordered_mw.iter().map(|mw| mw - f64::from(self.get(value)) * step);
+                let is_at_cap = below_caps.any(|mw| (-tolerance::DEVICE_MW..step).contains(&mw));
+                self.functions[nth].has_reverted = self.words[enable] == 1 && is_at_cap;
             }
             if restarts {
                 let runs = self.words[enable] == 1 && seconds > 0;
@@ -572,5 +578,26 @@ impl RegisterMap {
     pub fn take_changes(&mut self, now: Instant) -> Vec<Mode> {
         self.run_timers(now);
         std::mem::take(&mut self.changes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::DeviceId;
+
+    #[test]
+    fn a_limit_of_model_123_without_a_timer_is_a_setpoint_unless_it_stands_at_an_order_s_cap() {
+        let is_setpoint = |ordered_mw: &[f64]| {
+            let map =
+                RegisterMap::new(&Device::new(DeviceId(2), DeviceKind::Solar, 0.01), Resolution::default());
+            let mut map = RegisterMap { ordered_mw: ordered_mw.into(), ..map };
+            let Function { enable, ref value, .. } = map.functions[0];
+            for (at, word) in [(value.start, 4000), (enable, 1)] {
+                map.write(Instant::default(), at..at + 1, &[word], Request::Read).unwrap();
+            }
+            matches!(map.mode, Mode::Setpoint(..))
+        };
+        assert_eq!([&[][..], &[0.001], &[0.001, 0.004]].map(is_setpoint), [true, true, false]);
     }
 }

@@ -76,7 +76,7 @@ impl<'a> Watch<'a> {
                 Ok(())
             }
             &HostEvent::Shed(device, Some(mw))
-                if self.orders.iter().any(|order| order.explains(device, mw)) =>
+                if self.orders.iter().any(|order| order.explains(device, mw, entry.at.as_secs_f64())) =>
             {
                 Ok(())
             }

@@ -65,8 +65,8 @@ impl<'a> OrderWatch<'a> {
         Ok(())
     }
 
-    /// Whether the order may hold the device with this `index` to this, whichever way it would shed.
-    pub fn explains(&self, index: usize, mw: f64) -> bool {
+    /// Whether the order may hold the device with this `index` to this `at_s`, whichever way it would shed.
+    pub fn explains(&self, index: usize, mw: f64, at_s: f64) -> bool {
         let device = &self.network.devices()[index].1;
         // Until its standbys know of a hand-back, an inverter is parked at its fallback cap.
         let is_parking = |cap_mw: f64| (cap_mw - mw).abs() <= STEP_SHARE * device.s_max_mva;
@@ -75,7 +75,7 @@ impl<'a> OrderWatch<'a> {
         } else {
             self.order.allows(device, mw)
         };
-        self.order.devices.contains(&device.id) && is_held
+        self.order.given_s <= at_s && self.order.devices.contains(&device.id) && is_held
     }
 
     /// The order with its lapses.

@@ -1,10 +1,10 @@
 //! What the simulator and `verify` make of sessions that go round a dark site.
 
-use crate::{on_machines, passed, script};
+use crate::{on_machines, passed, script, sunny, with_script};
 use feederwide_channel::LinkLayout;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::Session;
+use feederwide_model::{DeviceKind, Policy, Session};
 use feederwide_record::{EventRow, Kind, Record, Verdict, verify};
 use feederwide_sim::{Options, Trial};
 use std::sync::LazyLock;
@@ -69,4 +69,38 @@ fn so_is_one_that_outlasts_every_setpoint() {
             record.assumed.push(row);
         }
     });
+}
+
+#[test]
+fn a_restart_long_ago_does_not_excuse_a_range_that_holds_the_last_setpoint() {
+    let case = sunny(30, 6, 5);
+    let calm = passed(&case, &Options::default()).record;
+    let rating = |id| case.network().devices()[case.network().device_index(id).unwrap()].1.s_max_mva;
+    let first = calm.setpoints.iter().filter(|row| row.session == Session(1));
+    let reactive = first.filter(|row| row.setpoint.q < -0.3 * rating(row.device));
+    let told = reactive.min_by(|a, b| rating(a.device).total_cmp(&rating(b.device))).unwrap();
+    let (device, q) = (told.device, told.setpoint.q / 2.0);
+    let faults =
+        script(&format!("who = {{ devices = [{device}] }}; session = 1; after_s = 290"), "'unreachable'")
+            + &script("who = 'all'; session = 2; after_s = 90; for_s = 1", "'kill'");
+    let options = Options { policy: Policy::BestEffort, ..with_script(&faults) };
+    let Trial { mut record, summary, .. } = passed(&case, &options);
+    let row = record.assumed.iter_mut().find(|row| (row.session, row.device) == (Session(5), Some(device)));
+    row.unwrap().range.as_mut().unwrap().q_mvar = [q.min(0.0), q.max(0.0)];
+    let breaches = verify(&case, &record, &summary.allowances(&options)).unwrap().breaches;
+    assert!(breaches.iter().any(|breach| breach.detail.contains("is wider than")), "{breaches:#?}");
+}
+
+/// No meter reports an overload, so its host has never had it shed.
+#[test]
+#[should_panic(expected = "is proved up to its full export")]
+fn known_issue_a_silent_battery_with_a_curve_is_taken_to_have_shed() {
+    let case = sunny(70, 8, 2).with_curves();
+    let mut devices = case.network().devices().iter().map(|(_, device)| device);
+    let battery = devices.find(|device| device.kind == DeviceKind::Battery).unwrap();
+    let keys = format!("who = {{ devices = [{}] }}; session = 1; after_s = 290", battery.id);
+    let record = passed(&case, &with_script(&script(&keys, "'unreachable'"))).record;
+    let range = record.assumed.iter().find(|row| row.device == Some(battery.id)).unwrap().range.unwrap();
+    let most_mw = range.p_mw[1] + range.to_held.p.max(0.0);
+    assert!(most_mw < 0.99 * battery.most_p(), "it is proved up to its full export");
 }

@@ -2,7 +2,7 @@
 
 use crate::seeds::mixed_scenario;
 use crate::{at_bus, clean_sweep, passed, script, sunny, with_plant, with_script};
-use feederwide_record::{Allowances, OrderedCap, Promise, verify, verify_folder};
+use feederwide_record::{Allowances, EventRow, Kind, OrderedCap, Promise, verify, verify_folder};
 use feederwide_sim::{Options, as_shipped, small_scenario};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -111,4 +111,43 @@ fn a_fault_excuses_only_the_lapses_that_it_can_have_caused() {
     assert_eq!(excused("'unreachable'"), [true, true, false]);
     assert_eq!(excused("'kill', disk = 'empty'"), [true; 3]);
     assert!(!is_excused("'kill', disk = 'empty'", 500.0..505.0, true));
+}
+
+#[test]
+fn a_second_cap_lets_another_host_s_fault_excuse_a_lapse_only_as_it_ends() {
+    let case = sunny(30, 6, 2);
+    let (bus, device) = case.network().devices()[0];
+    let other_bus = case.sites()[(bus + 1) % 30].bus.0;
+    let options = with_script(&at_bus(other_bus, "session = 1; after_s = 150; for_s = 50", "'cut'"));
+    let run = passed(&case, &options);
+    let is_excused = |lifted_s| {
+        let devices = BTreeSet::from([device.id]);
+        let cap = OrderedCap { devices, export_mw: 1.0, given_s: 50.0, due_s: 60.0, ..OrderedCap::default() };
+        let allowances = Allowances {
+            order: Some(OrderedCap { lapses: vec![(device.id, 180.0..181.0)], ..cap.clone() }),
+            further_orders: vec![OrderedCap { lifted_s, ..cap }],
+            ..run.summary.allowances(&options)
+        };
+        verify(&case, &run.record, &allowances).unwrap().breaches.is_empty()
+    };
+    assert_eq!([None, Some(70.0), Some(160.0)].map(is_excused), [false, false, true]);
+}
+
+#[test]
+fn a_hand_back_does_not_excuse_its_bus_for_applying_late() {
+    let (case, options) = (sunny(30, 6, 1), Options::default());
+    let (mut run, (bus, device)) = (passed(&case, &options), case.network().devices()[0]);
+    let is_it = |row: &&mut EventRow| (row.kind, row.bus) == (Kind::Apply, case.sites()[bus].bus);
+    run.record.events.iter_mut().filter(is_it).for_each(|row| row.time_s += 60.0);
+    let order = OrderedCap {
+        devices: BTreeSet::from([device.id]),
+        hands_back: true,
+        export_mw: f64::MAX,
+        given_s: 59.0,
+        due_s: 69.0,
+        ..OrderedCap::default()
+    };
+    let allowances = Allowances { order: Some(order), ..run.summary.allowances(&options) };
+    let breaches = verify(&case, &run.record, &allowances).unwrap().breaches;
+    assert!(breaches.iter().any(|breach| breach.detail.contains("not applied everywhere")), "{breaches:?}");
 }
