@@ -1,6 +1,6 @@
 # A change at one bus ended a whole holdover
 
-Found by a tester who checked records of real processes against the promises.
+Found by checking records of real processes against the promises.
 
 **How it showed.** One bus of a dark site was changed. When the site was heard again, and its standby still missed the devices, a battery two buses away fell back with no session.
 

@@ -1,6 +1,6 @@
 # A drain overlooked regulators, capacitors and devices without a timer
 
-Found by a tester of field equipment, on real processes.
+Found by tests of field equipment, on real processes.
 
 **How it showed.** No standby reached a regulator, and `drain` said after 6 s that its host might be stopped. Every commit was then void, or every session failed.
 An `untimed` battery likewise kept its setpoint with nobody to drive it, and no cap reached it.
