@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 /// An order takes effect whether or not the disk works.
 const SAVING_TIME: Duration = Duration::from_secs(3);
 
-/// The answer to a new order waits this long for another host to have a copy. One of release 0.3.0 takes none.
-const COPYING_TIME: Duration = Duration::from_secs(2);
+/// The answer to a new order waits this long for another host to have a copy. A command may wait only a second.
+const COPYING_TIME: Duration = Duration::from_millis(700);
 
 impl Handle {
     /// Takes orders, and says how the devices stand once those are saved.
@@ -30,7 +30,7 @@ impl Handle {
         let (mut error, is_new, saved, orders) = self.ask(take).await;
         let copied = async {
             while is_new && self.ask(|it| it.host.are_orders_kept_elsewhere(clock::now())).await.is_none() {
-                sleep(COPYING_TIME / 200).await;
+                sleep(COPYING_TIME / 100).await;
             }
         };
         if tokio::join!(timeout(SAVING_TIME, saved), timeout(COPYING_TIME, copied)).0.is_err() {
