@@ -8,7 +8,7 @@ Admitted in [the entry on devices without timers](../devices-without-timers.md#a
 
 **Fix.** `order lift` asks the hosts before it ends a hand-back. It refuses if one still has, under no other order, a device without a timer that the roster has taken from it.
 
-**Still open.** A hand-back can expire, be lifted through the API, or be lifted while its host is silent. To refuse for any silent host would let one dead host block the lifting for a fleet.
+**Still open.** A hand-back can expire, be given or lifted through the API, or be lifted while its host is silent. To refuse for any silent host would let one dead host block the lifting for a fleet.
 
 **Cost.** One more round of requests for the lifting of a hand-back, and up to 3 s if a host is silent.
 

@@ -195,7 +195,11 @@ impl<T: Tap> Host<T> {
         }
         let copied = SavedDevices::open(config.site.bus, Some(record)).records;
         for (device, mut record) in share_of(&config.site, &copied) {
-            self.devices.get(&device).into_iter().for_each(|own| record.keep_newer_memo_of(own));
+            if let Some(own) = self.devices.get(&device) {
+                record.keep_newer_memo_of(own);
+                // A cap has made this host doubt that hand-back, and the copy is from before.
+                record.is_handed_back &= own.is_handed_back || own.saved_at < record.saved_at;
+            }
             self.put_device(device, record);
         }
         self.buses[place].recalled_caps.clear();

@@ -251,7 +251,7 @@ impl<T: Tap> Host<T> {
     fn put_book_in_force(&mut self, home: HostId, mut book: OrderBook, now: Instant, out: &mut Vec<Output>) {
         self.list_devices();
         self.note_meant_devices(&mut book);
-        self.note_standing_caps(home, &book);
+        self.note_standing_caps(home, &book, false);
         self.orders.books.insert(home, book);
         self.save_book(home, now, out);
         self.tell_book(home, now);

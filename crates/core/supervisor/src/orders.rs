@@ -46,10 +46,10 @@ pub struct Doubt {
 }
 
 impl Doubt {
-    /// Whether that would have left this [cap](crate::Reading::tighter_cap_mw). Any leaves all but an inverter at 0.
+    /// Whether that is as tight as this [cap](crate::Reading::tighter_cap_mw).
     pub fn explains(self, kind: DeviceKind, found_mw: f64) -> bool {
-        self.known
-            .is_some_and(|cap| kind != DeviceKind::Solar || cap.export_mw.is_some_and(|mw| mw < found_mw))
+        let bound = |cap: Cap| if kind == DeviceKind::Flex { cap.import_mw } else { cap.export_mw };
+        self.known.and_then(bound).is_some_and(|mw| mw < found_mw)
     }
 }
 

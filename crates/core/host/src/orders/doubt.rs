@@ -5,7 +5,7 @@
 
 use crate::order_book::OrderBook;
 use crate::{Host, Tap};
-use feederwide_model::{Device, DeviceId, HostId, Instant};
+use feederwide_model::{Device, DeviceId, DeviceKind, HostId, Instant};
 use feederwide_supervisor::{Cap, Doubt};
 use std::collections::BTreeSet;
 
@@ -30,16 +30,25 @@ impl<T: Tap> Host<T> {
             .collect()
     }
 
+    /// Whether the device has been read, and has had no cap that is unexplained.
+    fn is_known_well(&self, id: DeviceId) -> bool {
+        self.devices.get(&id).is_some_and(|it| it.make.is_some() && it.unexplained_mw.is_none())
+            || self.partings.unexplained.get(&id) == Some(&None)
+    }
+
     /// Notes the caps that stand in a `book` of this `home`. A lifting explains nothing, since it may be long carried out.
-    pub(super) fn note_standing_caps(&mut self, home: HostId, book: &OrderBook) {
-        if book.standing().is_empty() {
-            return;
-        }
-        for (id, (_, bus, device)) in self.orders.devices.iter().filter(|(_, (own, ..))| *own == home) {
-            let Some(doubt) = self.orders.doubted.get_mut(id) else { continue };
-            let recorded_at = self.devices.get(id).and_then(|record| record.saved_at).unwrap_or_default();
+    ///
+    /// Any cap leaves a battery or a load at 0, so that is all that can be found. A looser one explains it only if it is
+    /// `from_hosts`, which keep every order, or if none seems to be missing.
+    pub(super) fn note_standing_caps(&mut self, home: HostId, book: &OrderBook, from_hosts: bool) {
+        let own = self.orders.devices.iter().take_while(|_| !book.standing().is_empty());
+        for (&id, (_, bus, device)) in own.filter(|(_, (own, ..))| *own == home) {
+            let recorded_at = self.devices.get(&id).and_then(|record| record.saved_at).unwrap_or_default();
+            let is_parked = device.kind != DeviceKind::Solar && (from_hosts || self.is_known_well(id));
             let caps = book.in_force(*bus, device, recorded_at).filter_map(|(_, it)| it.cap_of(device));
-            doubt.known = caps.chain(doubt.known).reduce(Cap::and);
+            let caps = caps
+                .map(|cap| if is_parked { Cap { export_mw: Some(0.0), import_mw: Some(0.0) } } else { cap });
+            self.orders.doubted.entry(id).and_modify(|it| it.known = caps.chain(it.known).reduce(Cap::and));
         }
     }
 
@@ -48,7 +57,7 @@ impl<T: Tap> Host<T> {
     pub(super) fn doubt_about(&self, id: DeviceId) -> Option<Doubt> {
         let is_in_book = |(book, bus, device): (&OrderBook, _, _)| {
             (self.failover.has_standbys() || self.place_of(bus).is_none())
-                && self.devices.get(&id).is_some_and(|it| it.make.is_some() && it.unexplained_mw.is_none())
+                && self.is_known_well(id)
                 && book.entries().any(|(_, it)| it.scope.covers(bus, device))
         };
         self.orders.doubted.get(&id).copied().filter(|_| !self.orders.of(id).is_some_and(is_in_book))

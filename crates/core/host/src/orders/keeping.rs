@@ -104,7 +104,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn recall_deposits(&mut self) {
         self.orders.doubted =
             self.devices_as_recorded().into_iter().map(|id| (id, Doubt::default())).collect();
-        self.orders.books.clone().iter().for_each(|(&home, book)| self.note_standing_caps(home, book));
+        self.orders.books.clone().iter().for_each(|(&home, book)| self.note_standing_caps(home, book, false));
         for (&host, pieces) in &self.orders.deposits {
             self.failover.recall_deposit(host, pieces.clone());
         }

@@ -135,7 +135,7 @@ impl<T: Tap> Host<T> {
         let others = Vec::from_iter(others);
         self.list_devices();
         for other in &others {
-            self.note_standing_caps(home, other);
+            self.note_standing_caps(home, other, true);
             book.merge(other, self.order_time(), self.failover.has_standbys());
         }
         self.amend_book(home, book, others.iter().flat_map(OrderBook::entries), now, out);

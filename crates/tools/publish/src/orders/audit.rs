@@ -220,10 +220,7 @@ impl Standing<'_> {
     pub fn leaving_under(&self, ending: impl Fn(u64) -> bool) -> Option<(&str, DeviceId)> {
         let mut all = self.reports().flat_map(|(host, it)| it.devices.iter().map(move |one| (host, one)));
         let (host, one) = all.find(|&(host, one)| {
-            one.is_untimed
-                && !one.is_capped
-                && !self.may_speak_for(host, one)
-                && one.orders.iter().all(|&it| ending(it))
+            one.is_untimed && !self.may_speak_for(host, one) && one.orders.iter().all(|&it| ending(it))
         })?;
         Some((&self.fleet.hosts[host].name, one.device))
     }

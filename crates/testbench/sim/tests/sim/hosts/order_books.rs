@@ -302,6 +302,74 @@ fn a_deposit_explains_the_cap_of_an_order_that_was_lifted_while_its_host_had_no_
     assert!(!is_capped(&mut fleet));
 }
 
+/// Its one host has lost its disk under a cap of 1 kW, and has found that.
+fn with_a_found_cap(is_solar: bool) -> Fleet {
+    let mut fleet = keeping_caps(is_solar, &[0; 5]);
+    cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+    fleet.run_for(3);
+    fleet.kill(0);
+    fleet.wipe(0);
+    fleet.start(0);
+    fleet.run_for(60);
+    fleet
+}
+
+#[test]
+fn the_lifting_of_a_found_cap_outlasts_a_restart_while_its_device_is_silent() {
+    let mut fleet = with_a_found_cap(true);
+    fleet.machines[0].out_of_reach.insert(2);
+    fleet.run_for(5);
+    fleet.rig.lift_lost_orders(0);
+    fleet.run_for(5);
+    fleet.start(0);
+    fleet.machines[0].out_of_reach.clear();
+    fleet.run_for(60);
+    assert!(!is_capped(&mut fleet));
+}
+
+#[test]
+fn a_cap_on_a_battery_s_import_does_not_explain_the_one_that_is_found() {
+    let mut fleet = with_a_found_cap(false);
+    let demand = Demand::Cap(Cap { export_mw: None, import_mw: Some(0.008) });
+    give(&mut fleet, 2, &order(&[2], demand, FOR_GOOD));
+    fleet.run_for(10);
+    fleet.start(0);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    assert!(is_capped(&mut fleet));
+}
+
+#[test]
+#[should_panic(expected = "the found cap is lost")]
+fn known_issue_a_found_cap_ends_with_a_tighter_order_that_has_taken_its_place() {
+    let mut fleet = with_a_found_cap(true);
+    for until in [FOR_GOOD, LIFTED] {
+        cap(&mut fleet, 2, &[2], 0.0, until);
+        fleet.run_for(10);
+    }
+    assert!(is_capped(&mut fleet), "the found cap is lost");
+}
+
+#[test]
+fn a_hand_back_is_repeated_after_a_cap_that_came_and_went_in_a_split() {
+    for case in [sunny_chain(), chains(&[5])] {
+        let mut fleet = Fleet::with_request_time(case, &[0, 1, 2, 3, 4], true, Duration::from_millis(5));
+        fleet.run_session(1);
+        give(&mut fleet, 1, &order(&[2], Demand::HandBack, FOR_GOOD));
+        fleet.run_for(5);
+        fleet.machines.iter_mut().for_each(|machine| machine.is_cut = true);
+        fleet.run_for(10);
+        for until in [FOR_GOOD, LIFTED] {
+            cap(&mut fleet, 2, &[2], 1.0, until);
+            fleet.run_for(6);
+            assert!(is_capped(&mut fleet));
+        }
+        fleet.machines.iter_mut().for_each(|machine| machine.is_cut = false);
+        fleet.run_for(60);
+        assert_eq!(fleet.rig.bound_mw(DeviceId(2)), None);
+    }
+}
+
 #[test]
 fn a_host_that_is_alone_takes_out_a_cap_that_has_expired_while_it_was_down() {
     for is_solar in [false, true] {
