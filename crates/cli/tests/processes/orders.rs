@@ -135,11 +135,17 @@ fn the_hand_back_of_a_removed_device_without_a_timer_is_lifted_only_once_the_cha
     for which in ["--all".to_owned(), host.get("/v1/orders")["kept"][0]["number"].to_string()] {
         bench.refuses(&format!("order lift bundles {which}"), "Deliver the change first");
     }
-    bench.output("order cap bundles --kw 100 --wait-s 1");
-    bench.refuses("order lift bundles --all", "Deliver the change first");
     host.restart();
     bench.succeed("order lift bundles --all --wait-s 60");
     assert!(matches!(inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
+#[test]
+fn the_hand_back_of_a_removed_device_is_not_lifted_together_with_a_cap() {
+    let (bench, host, inverters) = with_devices(&[("solar", "704"), ("untimed solar", "704-timerless")]);
+    remove_second_device(&bench, &host, &inverters);
+    bench.output("order cap bundles --kw 100 --wait-s 1");
+    bench.refuses("order lift bundles --all", "Deliver the change first");
 }
 
 #[test]
