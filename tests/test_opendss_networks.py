@@ -485,6 +485,13 @@ def test_a_rating_holds_while_a_load_is_on_another_law_inside_the_band(circuit, 
     assert 0.7 < plant.loadings(1, record)["Transformer.shop"] < 1.005
 
 
+def test_every_bus_is_told_what_such_loads_can_add_to_its_flow(circuit) -> None:
+    master = circuit("new load.shop bus1=a kv=12.47 kw=900 kvar=0")
+    buses = from_opendss(master, v_min_pu=0.9, v_max_pu=1.1, curves_and_margins=False).buses
+    source = buses[buses["parent"].isna()].iloc[0]
+    assert pd.isna(source["i_max_pu"]) and 3 * source["jump_i_pu"] * source["v_max_pu"] > 0.9 * (1.1**2 / 1.05**2 - 1)
+
+
 def test_a_rating_holds_for_such_a_load_that_is_heavier_than_its_peak(circuit):
     shop = "new load.shop bus1=b kv=0.48 kw=40 kvar=20 model=4 cvrwatts=3 cvrvars=4\nnew pvsystem.roof bus1=b kv=0.48 kva=400 pmpp=400 irradiance=0"
     master = circuit("new transformer.shop buses=[a b] conns=[delta wye] kvs=[12.47 0.48] kvas=[100 100] xhl=6 %loadloss=3", shop, "edit vsource.source pu=1")

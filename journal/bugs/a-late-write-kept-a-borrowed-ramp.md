@@ -8,6 +8,6 @@ Found by tests on real processes, behind a slow gateway.
 
 **Fix.** A 1% is taken for an installer's only after a reading that no late write can follow: none of this driver's, and none under a former claim.
 
-**Cost.** An installer's 1% that is set within about 40 s of an unanswered write, or 20 s of a start, is undone.
+**Cost.** An installer's 1% that is set within about 20 s of an unanswered write or of a start is undone.
 
 **Test.** `a_ramp_that_is_slowed_by_a_late_write_is_given_back`.

@@ -77,7 +77,8 @@ def record_sizes(case, customers, drawn):
     if "jump_headroom" not in (buses := case.buses):
         return
     widest = buses[["jump_down_pu", "jump_up_pu"]].max(axis=1).clip(lower=1e-9)
-    allowed = 1 + (CURRENT_HEADROOM if "jump_i_pu" in buses else (buses["jump_headroom"] + NEGLIGIBLE_PU / widest).min())
+    is_lowered = "jump_i_pu" in buses and buses["jump_i_pu"][buses["i_max_pu"].notna()].any()
+    allowed = 1 + (CURRENT_HEADROOM if is_lowered else (buses["jump_headroom"] + NEGLIGIBLE_PU / widest).min())
     sizes = pd.DataFrame({"jump_kva": kva_at_buses(jumps_of(customers, drawn)), "jump_of_kva": peaks_of(case.forecast, customers)})
     case.buses = buses.join(sizes.dropna().assign(jump_allowed=allowed).round(6), on="bus")
 
@@ -128,17 +129,24 @@ def room_for(jumps, push, pushes, headroom):
 
 
 def lower_ratings(case, tree, voltages, jumps, mismatches):
-    """Leaves room in the current limits for the loads that change their law inside the band, and returns notes."""
-    limits = case.buses.set_index("bus")["i_max_pu"].dropna()
-    if jumps.empty or limits.empty:
+    """Leaves room in the current limits for the loads that change their law inside the band, and returns notes.
+
+    Every bus is told that further current, since a forecast may bound its flow.
+    """
+    if jumps.empty:
         return []
-    rated = [tree[number - 1] for number in limits.index]
     flows = [list(flows_with(case, voltages, own)) for _, own in jumps.groupby("end")]
-    further = [max(sum(abs(currents(bus, after) - currents(bus, voltages)) for after in of_end).max() for of_end in flows) for bus in rated]
-    shares = (CURRENT_MARGIN * np.array(further) / limits).round(3)
+    further = pd.Series(0.0, index=[bus.number for bus in tree])
+    for bus in (bus for bus in tree if bus.branch):
+        before = currents(bus, voltages)
+        further[bus.number] = CURRENT_MARGIN * max(sum(abs(currents(bus, after) - before) for after in of_end).max() for of_end in flows)
+        if not bus.branch.parent.branch:
+            further[bus.branch.parent.number] += further[bus.number]
+    limits = case.buses.set_index("bus")["i_max_pu"].dropna()
+    shares = (further[limits.index] / limits).round(3)
+    case.buses["jump_i_pu"] = case.buses["bus"].map((shares.clip(upper=0.5) * limits).combine_first(further.round(6)))
     if not shares.any():
         return []
-    case.buses["jump_i_pu"] = case.buses["bus"].map(shares.clip(upper=0.5) * limits)
     case.buses["i_max_pu"] -= case.buses["jump_i_pu"].fillna(0)
     note = f"{tree[shares.idxmax() - 1].branch.element.name}: loads beyond it change their law inside the band, and its current by up to {shares.max():.1%} of its rating"
     if shares.max() > 0.5:

@@ -18,10 +18,13 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A supervisor that has found a device out of reach has tried again, and written to it, within this time.
-const SUPERVISOR_TIME: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(2);
+pub(crate) const SUPERVISOR_TIME: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(2);
 
 /// A supervisor that has not visited for this long has stopped, and its device's client must no longer be served.
 pub const UNVISITED: Duration = DeviceTiming::RETRY_AFTER.saturating_mul(3);
+
+/// A host whose neighbours are up has the lease within this time of its start.
+const LEASE_TIME: Duration = Duration::from_secs(14);
 
 /// A battery that moves less than this share of its rating keeps its charge.
 const IDLE_SHARE: f64 = 0.01;
@@ -134,6 +137,8 @@ pub struct EndDevice {
     handover: Handover,
     /// The limit of the default control. For a battery or a load, 0 parks it and any other leaves it free.
     pub(crate) default_mw: f64,
+    /// Since when its host has been waiting for the orders that its disk may lack.
+    awaits_orders_since: Option<Instant>,
     /// The one that the client has been sent, and the one that it was sent before its last poll.
     sent_default_mw: Option<f64>,
     fetched_default_mw: Option<f64>,
@@ -166,6 +171,7 @@ impl EndDevice {
             holder: Claim::default(),
             handover: Handover::Done,
             default_mw: setup.device.s_max_mva,
+            awaits_orders_since: None,
             sent_default_mw: None,
             fetched_default_mw: None,
             rescalings: 0,
@@ -241,6 +247,18 @@ impl EndDevice {
         if self.source == Source::Memo {
             self.source = Source::OldMemo;
         }
+    }
+
+    /// Says whether its host has yet to get the lease, with which it also gets back any orders that it has lost.
+    pub fn set_awaits_orders(&mut self, awaits: bool, now: Instant) {
+        self.awaits_orders_since = awaits.then_some(now);
+    }
+
+    /// Whether the default control might free the client from such an order. A saved cap waits only for a lease that comes at once.
+    pub(crate) fn withholds_default(&self, now: Instant) -> bool {
+        let is_ordered = self.default_mw < self.fallback_mw(None);
+        self.awaits_orders_since
+            .is_some_and(|since| !is_ordered || (self.default_mw > 0.0 && now < since + LEASE_TIME))
     }
 
     /// Whether a later driver would learn all of the client's ratings, and of any fault, from this `memo`.

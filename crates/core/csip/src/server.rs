@@ -1,5 +1,6 @@
 //! One client's requests. A server knows of no other device, so it can tell of none.
 
+use crate::end_device::SUPERVISOR_TIME;
 use crate::end_device::Source;
 use crate::inbound::{
     self, ConnectionPoint, ControlResponse, MeterReadings, SubscriptionRequest, UsagePoint, parse,
@@ -46,13 +47,22 @@ pub struct Server {
     kept: BTreeMap<Kept, String>,
     subscriptions: BTreeMap<Topic, Subscription>,
     opened_s: i64,
+    /// The first request for a default control that is withheld waits until then.
+    refuses_default_from: Option<Instant>,
 }
 
 impl Server {
     /// For the client whose certificate has this `lfdi`.
     pub fn new(device: EndDevice, lfdi: Lfdi, now: Instant) -> Self {
         let opened_s = seconds(device.time(now));
-        Self { device, lfdi, kept: BTreeMap::new(), subscriptions: BTreeMap::new(), opened_s }
+        Self {
+            device,
+            lfdi,
+            kept: BTreeMap::new(),
+            subscriptions: BTreeMap::new(),
+            opened_s,
+            refuses_default_from: None,
+        }
     }
 
     /// The answer to anything from a client that has no server here.
@@ -82,9 +92,13 @@ impl Server {
 
     /// Notes that a request has come, and returns when to [`answer`](Self::answer) it.
     pub fn answer_at<B>(&mut self, request: &Request<B>, now: Instant) -> Instant {
-        let is_poll = request.method() == Method::GET
-            && Place::at(request.uri().path(), self.lfdi) == Some(Place::Topic(Topic::Controls));
-        if is_poll { self.device.answer_at(now) } else { now }
+        match Place::at(request.uri().path(), self.lfdi).filter(|_| request.method() == Method::GET) {
+            Some(Place::Topic(Topic::Controls)) => self.device.answer_at(now),
+            Some(Place::Topic(Topic::DefaultControl)) if self.device.withholds_default(now) => {
+                now.max(*self.refuses_default_from.get_or_insert(now + SUPERVISOR_TIME))
+            }
+            _ => now,
+        }
     }
 
     /// Carries out a request from this address. A body that is too long need have only one byte too many.
@@ -156,6 +170,10 @@ impl Server {
             Place::Assignment => Some(xml(&all.assignment())),
             Place::Topic(Topic::Programs) => Some(xml(&all.programs(page))),
             Place::Program => Some(xml(&all.program())),
+            Place::Topic(Topic::DefaultControl) if self.device.withholds_default(now) => {
+                let why = "this node has yet to learn whether an order holds for the device";
+                return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why));
+            }
             Place::Topic(Topic::DefaultControl) => Some(xml(&self.default_control(now))),
             Place::Topic(Topic::Controls) => Some(xml(&self.controls(page, now))),
             Place::ActiveControls => {
@@ -321,7 +339,8 @@ impl Server {
         let is_poll_due = last_poll.is_none_or(|last| now - last >= self.device.setup.poll_rate());
         let (&topic, subscription) = self.subscriptions.iter().find(|&(&topic, it)| {
             let is_news = it.known != Some(self.edition(topic));
-            it.retry_at <= now && (is_news || (topic == Topic::Controls && is_poll_due))
+            let is_withheld = topic == Topic::DefaultControl && self.device.withholds_default(now);
+            it.retry_at <= now && !is_withheld && (is_news || (topic == Topic::Controls && is_poll_due))
         })?;
         let (Subscription { address, uri, limit, .. }, all) = (subscription.clone(), self.resources(now));
         let body = match topic {

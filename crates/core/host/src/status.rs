@@ -44,6 +44,12 @@ impl<T: Tap> Host<T> {
         bus.is_some_and(|bus| bus.running.is_some() && self.shards[bus.shard].may_act(now))
     }
 
+    /// Whether it has the lease of a bus, before which the other hosts return its orders. A bus that it does not run has none to wait for.
+    pub fn has_orders_back(&self, bus: BusId) -> bool {
+        let bus = self.place_of(bus).map(|place| &self.buses[place]);
+        bus.is_none_or(|bus| self.shards[bus.shard].components[bus.component].lease.is_some())
+    }
+
     /// The status of one bus, if its controller is running here, or of all whose controllers are. Past a deadline,
     /// that includes the buses that nobody is known to run.
     pub fn bus_statuses(&self, only: Option<BusId>, now: Instant) -> impl Iterator<Item = BusStatus<'_>> {

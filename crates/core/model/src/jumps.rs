@@ -4,7 +4,7 @@
 //! shares a line with them. No bus can tell how heavy the others are, so a forecast says that in its
 //! [`jump_factor`](Forecast::jump_factor), and each bus then keeps further from its limits in that session.
 
-use crate::{Connection, Forecast, PhaseLoad, Site, tolerance};
+use crate::{Connection, FlowLimit, Forecast, PhaseLoad, Site, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// What the jumps of loads mean to one bus.
@@ -85,6 +85,13 @@ impl Site {
     /// Those of its loads, if any can jump.
     pub fn peaks(&self) -> Option<&Peaks> {
         self.jumps.as_ref()?.peaks.as_ref()
+    }
+
+    /// What is left of a session's `limit` on its flow, once the loads' jumps have their room. No import could allow for that.
+    pub fn narrowed_flow(&self, limit: FlowLimit, jump_factor: Option<f64>) -> FlowLimit {
+        let Some(jumps) = &self.jumps else { return limit };
+        let phases = self.wiring.as_ref().map_or(1, |wiring| wiring.phases.count());
+        limit.narrowed([jump_factor.unwrap_or(1.0) * jumps.current_pu * self.v_max_pu * phases as f64; 2])
     }
 
     /// Refuses a `jump_factor` that is impossible, or that leaves nothing of its limits.

@@ -33,6 +33,8 @@ pub(crate) struct Spares {
     pub curves: Option<VoltVar>,
     /// What those are to get back.
     pub installed: Option<InstalledCurve>,
+    /// Whether no late write can switch that on. Until then it is not given back.
+    pub is_settled: bool,
     pub ramp: Option<SpareRamp>,
     /// The case's rating. A limit of this much limits nothing.
     pub rating_mw: f64,
@@ -89,11 +91,8 @@ impl Controls {
             Some((limit, _)) if limit.enable == self.real.enable => limit.enable(writer).await?,
             Some((limit, cap_mw)) => {
                 let counts = cap_mw.min(limit.levels.most) / limit.levels.step + ROUNDING_COUNTS;
-                let (counts, found) = (counts.floor() as i32, limit.read(writer.device).await?);
-                // A lifted limit whose timer alone had been restarted would outlast the setpoint.
-                if found.is_in_force && found.is_set_up {
-                    limit.set_value(writer, counts).await?;
-                }
+                let counts = counts.floor() as i32;
+                limit.lower_first(writer, counts).await?;
                 limit.prepare_for(writer, counts, timer_under(writer.timer_s)).await?
             }
             None => {}

@@ -156,6 +156,15 @@ impl Control {
         self.set_value(writer, counts).await
     }
 
+    /// A lifted limit whose timer alone had been restarted would outlast the setpoint.
+    pub async fn lower_first(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
+        let found = self.read(writer.device).await?;
+        if found.is_in_force && found.is_set_up && counts < writer.device.read(self.value).await? {
+            self.set_value(writer, counts).await?;
+        }
+        Ok(())
+    }
+
     pub async fn set_timer(&self, writer: &mut Writer<'_>, seconds: i32) -> Result<(), Fault> {
         writer.ensure_all(self.timer.map(|timer| (timer, seconds)).as_slice()).await
     }

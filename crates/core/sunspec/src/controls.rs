@@ -161,6 +161,11 @@ impl Controls {
             is_ramp_lent = ramp.is_lent(device).await?;
             lacks_cap |= is_ramp_lent && ramp.is_due;
         }
+        let mut owes_curve = false;
+        if let Spares { curves: Some(curves), installed: Some(installed), is_settled, .. } = &self.spares {
+            owes_curve = curves.is_owed(device, installed).await?;
+            lacks_cap |= owes_curve && *is_settled;
+        }
         is_in_force |= self.spares.are_in_force(device).await?.contains(&true);
         let bridge = if is_in_force { self.read_bridge(device).await? } else { None };
         let has_rivals = !device.holds(&self.rivals.switches).await?;
@@ -238,6 +243,7 @@ impl Controls {
             },
             lacks_fallback: lacks_cap || lacks_curve || has_rivals,
             lacks_cap,
+            owes_fallback: owes_curve,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
             conflict: self.rivals.conflict.clone(),
             ..Reading::default()
@@ -379,7 +385,9 @@ impl Controls {
         if let Some(ramp) = self.spares.ramp {
             ramp.give_back(writer).await?;
         }
-        if let (Some(curves), Some(installed)) = (&self.spares.curves, &self.spares.installed) {
+        if let Spares { curves: Some(curves), installed: Some(installed), is_settled: true, .. } =
+            &self.spares
+        {
             curves.give_back(writer, installed).await?;
         }
         // Only a write of its switch ends the timer that the driver has started.
@@ -468,7 +476,9 @@ impl Controls {
         }
         // A separate cap is lifted only once the setpoint is in force.
         if let Some(control) = &self.separate_cap {
-            control.prepare(writer, control.counts_within(ceiling_mw.unwrap_or(self.lifted_mw))).await?;
+            let counts = control.counts_within(ceiling_mw.unwrap_or(self.lifted_mw));
+            control.lower_first(writer, counts).await?;
+            control.prepare(writer, counts).await?;
             control.enable(writer).await?;
         }
         self.undo_leftovers(writer).await

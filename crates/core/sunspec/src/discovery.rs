@@ -119,6 +119,7 @@ async fn controls_704(
             .zip(ratings.as_ref().and_then(ratings::va_max))
             .and_then(|(curves, va_max)| VoltVar::new(curves, models.at(), va_max, Curve::flat(0.0))),
         installed: None,
+        is_settled: true,
         ramp: None,
         rating_mw: device.most_p(),
         are_borrowed: false,

@@ -164,6 +164,9 @@ impl Unit {
         let mut controls = discovery::discover(connection, models, &self.target.under(restraint)).await?;
         if restraint == Some(Restraint::HandBack) {
             controls.leftovers.extend(discovery::untimed_cap(connection, models, &self.target).await?);
+            if memo.is_some_and(|memo| memo.curve.is_some()) {
+                controls.spares.curves = discovery::discover(connection, models, &self.target).await?.spares.curves;
+            }
         }
         if may_rest && device.kind != DeviceKind::Solar {
             controls.rest_under(order, device);
@@ -218,6 +221,7 @@ impl Unit {
         if let Some(curves) = &controls.spares.curves {
             curves.note_installed(connection, claim, &mut memo.curve).await?;
             controls.spares.installed.clone_from(&memo.curve);
+            controls.spares.is_settled = is_settled;
         }
         if let Some(register) = controls.idle_ramp {
             let (is_ordered, write_delay) = (restraint.is_some(), self.timing.write_delay);
@@ -298,9 +302,9 @@ impl Unit {
                     .for_each(|ramp| memo.ramp.note_lent(ramp, self.began.instant));
             }
             controls.write(writer, change).await.inspect_err(|fault| {
-                if *writer.writes != Writes::InDoubt {
-                    self.in_doubt_until = former_doubt;
-                }
+                let landed_by = writer.device.line.now().instant + self.timing.write_delay;
+                self.in_doubt_until =
+                    (*writer.writes == Writes::InDoubt).then_some(landed_by).or(former_doubt);
                 if controls.real.is_reversion_refused(fault) {
                     self.refused_to_rest_under = self.restraint;
                 }

@@ -128,7 +128,9 @@ impl<'a> Problem<'a> {
     /// What the session asks of the real power that arrives at each bus, where it asks anything.
     pub fn flow_limits(&self) -> impl Iterator<Item = (usize, FlowLimit)> + use<'a> {
         let (source, has_targets, room) = (self.tree.buses.start, self.has_targets, self.room);
+        let (sites, factors) = (self.network.sites(), &self.conditions.jump_factors);
         self.conditions.flow_limits.range(self.tree.buses.clone()).map(move |(bus, &limit)| {
+            let limit = sites[*bus].narrowed_flow(limit, factors.get(bus).copied());
             let limit = limit.narrowed(room.get(bus - source).map_or([0.0; 2], |room| room.flow_mw));
             (bus - source, FlowLimit { target_mw: limit.target_mw.filter(|_| has_targets), ..limit })
         })

@@ -39,8 +39,9 @@ pub(crate) struct Problem {
 
 impl Devices {
     pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
+        let flow_limit = forecast.flow_limit.map(|limit| site.narrowed_flow(limit, forecast.jump_factor));
         let mut site = site.narrowed(forecast.jump_factor).expect("the forecast was validated for this site");
-        let mut forecast = forecast.clone();
+        let mut forecast = Forecast { flow_limit, ..forecast.clone() };
         if let Some(wiring) = &mut site.wiring {
             wiring.set_positions(&forecast.phase_loads);
             for (place, stepper) in self.steppers.iter().enumerate() {

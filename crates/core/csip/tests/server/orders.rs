@@ -182,3 +182,23 @@ fn a_subscriber_gets_its_cap_anew_as_a_share_of_another_rating() {
         rig.server.note_notified(&sent, Ok(()), rig.now.instant);
     }
 }
+
+#[test]
+fn a_host_that_may_have_lost_an_order_serves_no_looser_default_control() {
+    for (saved, served_after_s) in [(None, None), (cap(0.002), Some(14)), (cap(0.0), Some(0))] {
+        let former = Rig::settled();
+        let mut rig = Rig::start(former.setup, former.memo, former.now);
+        rig.server.device.set_awaits_orders(true, rig.now.instant);
+        rig.restrain(saved);
+        rig.subscribe("/edev/0/derp/1/dderc");
+        for second in [3, 20] {
+            let is_served = served_after_s.is_some_and(|after_s| after_s <= second);
+            assert_eq!(rig.server.next_notification(rig.now.instant).is_some(), is_served, "{saved:?}");
+            assert_eq!(rig.ask("GET", "/derp/1/dderc", "").0, if is_served { 200 } else { 503 }, "{saved:?}");
+            rig.run(17);
+        }
+        rig.restrain(cap(0.0));
+        rig.server.device.set_awaits_orders(false, rig.now.instant);
+        assert_eq!(rig.default_w(), Some(0));
+    }
+}

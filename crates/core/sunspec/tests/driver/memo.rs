@@ -68,6 +68,16 @@ fn a_hand_back_gives_the_owner_s_power_factor_back() {
 }
 
 #[test]
+#[should_panic(expected = "it stays off")]
+fn known_issue_a_hand_back_after_a_lost_disk_leaves_the_owner_s_power_factor_off() {
+    let rig = make(true);
+    rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);
+    Bench::starting_at(&rig, DEVICE).apply(setpoint());
+    Bench::starting_at(&rig, DEVICE).restrain(Some(Restraint::HandBack));
+    assert_eq!(rig.word(Model704::PFW_INJ_ENA), 1, "it stays off");
+}
+
+#[test]
 fn a_bridge_gives_an_installer_s_curve_back_and_leaves_it_on_once_that_is_switched_on() {
     for (is_restarted, endings) in [(false, &[hold()][..]), (true, &[Change::Release, Change::Fallback])] {
         let (rig, mut unit) = on_a_borrowed_curve();
@@ -91,6 +101,30 @@ fn on_a_borrowed_curve() -> (Rig, Visits) {
     unit.visit(hold());
     assert!(unit.visit(Change::Bridge(feederwide_model::Bridge { cap_mw: None, q: 0.002 })).bridge.is_some());
     (rig, unit)
+}
+
+#[test]
+fn a_late_write_of_a_bridge_does_not_switch_an_installer_s_curve_on() {
+    for restraint in [None, Some(Restraint::HandBack)] {
+        let (rig, switch) = (Rig::new(), at(VOLT_VAR, Model705::ENA));
+        rig.served().words[ACTIVE_CURVE..][..CURVE_WORDS].copy_from_slice(&INSTALLED_CURVE);
+        let mut bench = Bench::starting_at(&rig, DEVICE);
+        bench.apply(setpoint());
+        bench.run(20.0);
+        rig.served().objection = Box::new(move |call| {
+            let is_on = matches!(call, Call::WriteMany { address, words } if usize::from(*address) == switch && words == &[1]);
+            is_on.then_some(CallError::Timeout)
+        });
+        bench.supervisor.change_over(feederwide_controller::Ticket(1), &[Some(setpoint())], &[]);
+        bench.run(3.0);
+        bench.apply(setpoint());
+        bench.restrain(restraint);
+        rig.served().objection = Box::new(|_| None);
+        rig.served().words[switch] = 1;
+        bench.run(30.0);
+        let words = &rig.served().words;
+        assert_eq!((words[switch], &words[ACTIVE_CURVE..][..CURVE_WORDS]), (0, &INSTALLED_CURVE[..]));
+    }
 }
 
 #[test]

@@ -24,6 +24,18 @@ fn the_limit_of_a_parked_inverter_never_stands_above_an_order_s_cap() {
     }
 }
 
+/// Otherwise a request that stopped there would leave it lifted for longer than `WSet` lasts.
+#[test]
+fn parking_lowers_a_lifted_limit_before_it_restarts_its_timer() {
+    let rig = Rig::new();
+    let mut unit = rig.unit(DEVICE);
+    unit.unit.restraint = export_cap(0.004);
+    unit.visit(hold());
+    rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)));
+    unit.write(Change::Park(Power::default())).unwrap_err();
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT), 40);
+}
+
 /// The least of `WSet` and the limit, in W, unless both are off.
 pub fn bound_w(words: &[u16]) -> Option<u16> {
     let word = |point| words[point];

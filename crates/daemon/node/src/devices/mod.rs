@@ -59,6 +59,8 @@ pub struct Extension {
     restraint: Option<Restraint>,
     /// Whether the asker [only caps](feederwide_host::Asker::only_caps).
     only_caps: bool,
+    /// Whether the host has had back any orders that it has lost.
+    has_orders_back: bool,
     /// What a driver has last noted of its device.
     memo: Option<Vec<u8>>,
     /// Whether that has turned out to come from an old disk.
@@ -72,8 +74,8 @@ impl Extension {
         Self { permission: Permission::new(has_standbys), serial: serial.map(Into::into), ..Self::default() }
     }
 
-    pub(crate) fn under(self, restraint: Option<Restraint>, only_caps: bool) -> Self {
-        Self { restraint, only_caps, ..self }
+    pub(crate) fn under(self, restraint: Option<Restraint>, only_caps: bool, has_orders_back: bool) -> Self {
+        Self { restraint, only_caps, has_orders_back, ..self }
     }
 
     pub(crate) fn with(self, memo: Option<&[u8]>, is_memo_old: bool, clocks: Now) -> Self {

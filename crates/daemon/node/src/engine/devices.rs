@@ -163,7 +163,7 @@ impl Devices {
         let running = self.running.get_mut(&group).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys, host.serial_of(device))
-            .under(host.restraint_of(device), asker.only_caps())
+            .under(host.restraint_of(device), asker.only_caps(), host.has_orders_back(asker.bus))
             .with(host.memo_of(device), host.is_record_old(asker.bus), host.last_time());
         running.request(device, request, extension.clone());
         if let Request::Write { change: Change::Bridge(_), holder, .. } = request {

@@ -127,8 +127,7 @@ fn a_silent_battery_with_a_curve_may_have_been_shedding() {
 
 /// OpenDSS's loads may draw a further current of 0.02 pu.
 #[test]
-#[should_panic(expected = "no room is kept")]
-fn known_issue_a_bound_on_import_keeps_no_room_for_loads_that_jump() {
+fn a_bound_on_import_keeps_room_for_loads_that_jump() {
     let jumps = Jumps { peaks: None, own_mva: 0.0, pushes_pu: [0.0; 2], headroom: 0.0, current_pu: 0.02 };
     let case = fork([PLANT, HUNGRY_BATTERY], ["20,,0,20", "0,,-300,300"])
         .with_each_bus(|spec| spec.jumps = Some(Box::new(jumps.clone())));

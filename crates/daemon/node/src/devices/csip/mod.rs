@@ -183,7 +183,8 @@ impl Visits {
         let server = self.server.get_or_insert_with(|| {
             // The record may still be that of a device which this one has replaced.
             let memo = extension.memo.as_deref().filter(|_| extension.serial == self.unit.serial);
-            let device = EndDevice::new(self.setup, memo, extension.time());
+            let mut device = EndDevice::new(self.setup, memo, extension.time());
+            device.set_awaits_orders(!extension.has_orders_back, clock::now());
             Mutex::new(Server::new(device, self.lfdi, clock::now())).into()
         });
         let (server, fail) = (server.clone(), |cause| Failure { cause, writes: Writes::None });
@@ -208,6 +209,9 @@ impl Visits {
             lock(&server).device.doubt_memo();
         }
         let mut reading = lock(&server).device.carry_out(request, extension.restraint, extension.time());
+        if extension.has_orders_back {
+            lock(&server).device.set_awaits_orders(false, clock::now());
+        }
         self.open.iter().for_each(|open| open.visited.notify_one());
         if let Err(Failure { cause: Cause::Unready { serial, .. }, .. }) = &mut reading {
             serial.clone_from(&self.unit.serial);
