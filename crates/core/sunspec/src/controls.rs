@@ -316,7 +316,7 @@ impl Controls {
                     control.keep_cap(writer).await?;
                 }
                 self.undo_leftovers(writer).await?;
-                writer.ensure_all(&self.rivals.switches).await?;
+                self.rivals.switch_off(writer).await?;
                 self.fallback_curve(writer).await
             }
         }
@@ -338,7 +338,8 @@ impl Controls {
         let values =
             controls().flat_map(|control| [control.timer, Some(control.value), control.opposite]).flatten();
         let settings = controls().flat_map(|control| &control.settings).map(|&(register, _)| register);
-        let others = self.rivals.switches.iter().map(|&(register, _)| register);
+        let others =
+            self.rivals.timers.iter().copied().chain(self.rivals.switches.iter().map(|&(switch, _)| switch));
         let values = values.chain(self.real.reversion.map(|[reverted, _]| reverted));
         values.chain(settings).chain(controls().map(|control| control.enable)).chain(others).collect()
     }
@@ -451,7 +452,7 @@ impl Controls {
         real_counts: i32,
         ceiling_mw: Option<f64>,
     ) -> Result<(), Fault> {
-        writer.ensure_all(&self.rivals.switches).await?;
+        self.rivals.switch_off(writer).await?;
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;
         }

@@ -52,6 +52,7 @@ mod quantity;
 mod quirks;
 mod ramp;
 mod ratings;
+mod receipt;
 mod rivals;
 mod service;
 mod stepper;

@@ -9,6 +9,7 @@ use crate::models::Models;
 use crate::owner::OwnersLimit;
 use crate::ramp::RampMemo;
 use crate::ratings::PowerLimit;
+use crate::receipt;
 use crate::volt_var::InstalledCurve;
 use feederwide_model::{Device, Instant};
 use feederwide_supervisor::{Cap, Restraint};
@@ -45,6 +46,11 @@ pub(crate) struct Memo {
     /// Whether it was last found [pinned](crate::pinning).
     #[serde(skip)]
     pub is_pinned: bool,
+    /// How often a power factor has been found on. So a memo changes even if it had missed the hand-back before, and is no older one's past.
+    #[serde(skip)]
+    displacements: u32,
+    #[serde(skip)]
+    had_rivals: bool,
 }
 
 /// Whose the `WMaxLimPct` beside `WSet` is.
@@ -64,13 +70,22 @@ enum Limit {
 impl Memo {
     pub fn open(bytes: &[u8]) -> Option<Self> {
         let (memo, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        let (owners_limit, ramp, curve, is_pinned) = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { owners_limit, ramp, curve, is_pinned, ..memo })
+        let (owners_limit, ramp, curve, is_pinned, displacements) =
+            postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { owners_limit, ramp, curve, is_pinned, displacements, ..memo })
     }
 
     pub fn seal(&self) -> Option<Vec<u8>> {
-        postcard::to_allocvec(&(FORMAT, self, &self.owners_limit, &self.ramp, &self.curve, self.is_pinned))
-            .ok()
+        postcard::to_allocvec(&(
+            FORMAT,
+            self,
+            &self.owners_limit,
+            &self.ramp,
+            &self.curve,
+            self.is_pinned,
+            self.displacements,
+        ))
+        .ok()
     }
 
     /// An operator's cap takes the place of a foreign limit, and so must be no looser than that.
@@ -116,14 +131,21 @@ impl Memo {
             Register::of("PFWAbsEna", models.at(), Model704::PFW_ABS_ENA),
             Register::of("OutPFSet_Ena", models.at(), Model123::OUT_PF_SET_ENA),
         ];
+        let mut receipts = receipt::places(unit, models).await?;
+        receipts.retain(|&(_, seconds)| seconds == receipt::FOR_POWER_FACTOR);
         for ((was_on, switch), model) in self.power_factors.iter_mut().zip(switches).zip([704, 704, 123]) {
-            *was_on = models.count(&[model]) > 0
-                && (*was_on || controls.rivals.switches.iter().any(|rival| rival.0 == switch));
+            let has_receipt = receipts.iter().any(|([of, _], _)| *of == switch);
+            let is_on = controls.rivals.switches.iter().any(|rival| rival.0 == switch);
+            *was_on = models.count(&[model]) > 0 && (*was_on || has_receipt || is_on);
             if *was_on && hands_back {
                 *was_on = unit.read(switch).await? != ENABLED;
                 controls.leftovers.push((switch, ENABLED));
             }
         }
+        controls.leftovers.extend(receipts.iter().filter(|_| hands_back).map(|&([_, timer], _)| (timer, 0)));
+        let has_rivals = !controls.rivals.switches.is_empty();
+        let is_news = !std::mem::replace(&mut self.had_rivals, has_rivals) && has_rivals;
+        self.displacements = self.displacements.wrapping_add(is_news.into());
         Ok(())
     }
 

@@ -1,24 +1,21 @@
 //! The ramp of a battery or a load, which a changeover borrows. No other local setting keeps its real power near a setpoint.
 //!
-//! `WRmp` has no switch and no timer. So while it is lent, the device keeps a *receipt* with its own value, in the revert timer
-//! of a power factor that is switched off. For a device that takes none there is only the memo.
+//! `WRmp` has no switch and no timer. So while it is lent, the device keeps a [`receipt`] with its own value.
+//! For a device that takes none there is only the memo.
 
 use crate::Fault;
 use crate::connection::{Connection, Register};
 use crate::control::ENABLED;
 use crate::controls::RELEASED_RAMP;
 use crate::models::Models;
+use crate::receipt::{self, FOR_RAMP};
 use crate::writer::Writer;
 use feederwide_model::Instant;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use sunspec::models::model704::Model704;
 
 /// It is given back at the first visit after this time. That outlasts the wait for a neighbour's lost device.
 const LENT_FOR: Duration = Duration::from_secs(50);
-
-/// A receipt is this plus the ramp. As a timer it lasts 34 years, and so means the same as the 0 whose place it takes.
-const RECEIPT: i32 = 1 << 30;
 
 /// What is known of it.
 #[derive(Default, Serialize, Deserialize)]
@@ -61,20 +58,11 @@ async fn find_receipt(
     unit: &mut Connection,
     models: &Models,
 ) -> Result<(Option<Register>, Option<i32>), Fault> {
-    let (at, mut free) = (models.at(), None);
-    for (switch, timer) in [
-        (
-            Register::of("PFWInjEna", at, Model704::PFW_INJ_ENA),
-            Register::of("PFWInjRvrtTms", at, Model704::PFW_INJ_RVRT_TMS),
-        ),
-        (
-            Register::of("PFWAbsEna", at, Model704::PFW_ABS_ENA),
-            Register::of("PFWAbsRvrtTms", at, Model704::PFW_ABS_RVRT_TMS),
-        ),
-    ] {
-        match unit.read(timer).await? {
+    let mut free = None;
+    for ([switch, timer], seconds) in receipt::places(unit, models).await? {
+        match seconds {
             0 if unit.read(switch).await? != ENABLED => free = Some(timer),
-            seconds if seconds & !0xffff == RECEIPT => {
+            _ if seconds & !0xffff == FOR_RAMP => {
                 return Ok((Some(timer), Some((seconds as i16).into())));
             }
             _ => {}
@@ -126,15 +114,6 @@ impl SpareRamp {
         [(self.register, self.own)].into_iter().chain(self.receipt.map(|receipt| (receipt, 0))).collect()
     }
 
-    async fn leave_receipt(self, writer: &mut Writer<'_>) -> Result<(), Fault> {
-        let Some(receipt) = self.receipt else { return Ok(()) };
-        let written = RECEIPT | (self.own & 0xffff);
-        if !writer.offer(receipt, written, |quirks| &mut quirks.takes_receipts).await? {
-            writer.ensure(receipt, 0).await?;
-        }
-        Ok(())
-    }
-
     /// A device that refuses keeps its own.
     pub async fn borrow(self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         // It must take its own value too.
@@ -143,7 +122,9 @@ impl SpareRamp {
             writer.note_taken(outcome, |quirks| &mut quirks.takes_ramps)?;
         }
         if writer.quirks.takes_ramps == Some(true) {
-            self.leave_receipt(writer).await?;
+            if let Some(timer) = self.receipt {
+                receipt::leave(writer, timer, FOR_RAMP | (self.own & 0xffff)).await?;
+            }
             // It may have taken the nearest that it has.
             if !writer.offer(self.register, RELEASED_RAMP, |quirks| &mut quirks.takes_ramps).await? {
                 self.give_back(writer).await?;

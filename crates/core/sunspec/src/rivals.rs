@@ -15,6 +15,8 @@ use crate::control::DISABLED;
 use crate::controls::Controls;
 use crate::models::Models;
 use crate::quantity::{self, Quantity};
+use crate::receipt;
+use crate::writer::Writer;
 use feederwide_model::{Cone, Device};
 use sunspec::Group;
 use sunspec::models::model704::{Model704, PfwInj};
@@ -28,6 +30,8 @@ const SAME_RATIO: f64 = 0.02;
 pub(crate) struct Rivals {
     /// The writes that switch off those whose place a setpoint takes.
     pub switches: Snapshot,
+    /// The timers of those that are free for a [`receipt`].
+    pub timers: Vec<Register>,
     /// The first of the others, for the operator.
     pub conflict: Option<String>,
     /// Whether any of those is a curve.
@@ -99,17 +103,27 @@ impl Rivals {
             has_switch && power_factors.is_empty() && device.q_per_p.is_some_and(|it| it.abs() > SAME_RATIO);
         let displaced =
             power_factors.iter().map(|found| found.switch).chain(older_vars.then_some(older_switch));
+        let switches =
+            Vec::from_iter(displaced.filter(|_| device.q_per_p.is_none()).map(|switch| (switch, DISABLED)));
+        let places = receipt::places(unit, models).await?.into_iter();
+        let free =
+            places.filter(|&([switch, _], seconds)| seconds == 0 && switches.contains(&(switch, DISABLED)));
         Ok(Self {
             has_curve: volt_var || older_volt_var || watt_var || watt_pf,
-            switches: displaced
-                .filter(|_| device.q_per_p.is_none())
-                .map(|switch| (switch, DISABLED))
-                .collect(),
+            timers: free.map(|([_, timer], _)| timer).collect(),
+            switches,
             conflict: conflict
                 .map(|(_, name)| format!("{name} is switched on in it, and may override its setpoint"))
                 .or(lacks_factor
                     .then(|| "the constant power factor of its case is switched off in it".into())),
         })
+    }
+
+    pub async fn switch_off(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        for &timer in &self.timers {
+            receipt::leave(writer, timer, receipt::FOR_POWER_FACTOR).await?;
+        }
+        writer.ensure_all(&self.switches).await
     }
 }
 

@@ -165,7 +165,8 @@ impl Unit {
         if restraint == Some(Restraint::HandBack) {
             controls.leftovers.extend(discovery::untimed_cap(connection, models, &self.target).await?);
             if memo.is_some_and(|memo| memo.curve.is_some()) {
-                controls.spares.curves = discovery::discover(connection, models, &self.target).await?.spares.curves;
+                controls.spares.curves =
+                    discovery::discover(connection, models, &self.target).await?.spares.curves;
             }
         }
         if may_rest && device.kind != DeviceKind::Solar {

@@ -67,14 +67,37 @@ fn a_hand_back_gives_the_owner_s_power_factor_back() {
     assert_eq!(rig.word(Model704::PFW_INJ_ENA), 1);
 }
 
-#[test]
-#[should_panic(expected = "it stays off")]
-fn known_issue_a_hand_back_after_a_lost_disk_leaves_the_owner_s_power_factor_off() {
-    let rig = make(true);
+/// The switch and the timer of a power factor that had this timer, once it has been driven, the disk lost, and the device handed back.
+fn power_factor_after_a_lost_disk(timer_s: i32) -> [u16; 3] {
+    let (rig, timer) = (make(true), at(CONTROLS, Model704::PFW_INJ_RVRT_TMS));
     rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);
+    rig.put(CONTROLS, Model704::PFW_INJ_RVRT_TMS, timer_s);
     Bench::starting_at(&rig, DEVICE).apply(setpoint());
     Bench::starting_at(&rig, DEVICE).restrain(Some(Restraint::HandBack));
-    assert_eq!(rig.word(Model704::PFW_INJ_ENA), 1, "it stays off");
+    [at(CONTROLS, Model704::PFW_INJ_ENA), timer - 1, timer].map(|address| rig.served().words[address])
+}
+
+#[test]
+fn a_hand_back_gives_the_owner_s_power_factor_back_after_a_lost_disk_too() {
+    assert_eq!(power_factor_after_a_lost_disk(0), [1, 0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "it stays off")]
+fn known_issue_a_lost_disk_leaves_a_power_factor_off_that_has_no_place_for_a_receipt() {
+    assert_eq!(power_factor_after_a_lost_disk(600), [1, 0, 600], "it stays off");
+}
+
+/// Otherwise a host that has seen the hand-back would take this memo for an old one.
+#[test]
+fn the_memo_changes_whenever_a_power_factor_is_found_on_again() {
+    let rig = make(true);
+    rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);
+    let mut bench = Bench::starting_at(&rig, DEVICE);
+    bench.apply(setpoint());
+    let (before, mut standby) = (bench.unit.read().unwrap().memo, restarted(&mut bench.unit));
+    bench.restrain(Some(Restraint::HandBack));
+    assert_ne!(standby.read().unwrap().memo, before);
 }
 
 #[test]
