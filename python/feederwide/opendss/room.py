@@ -63,6 +63,8 @@ def leave_room(case, tree, customers, drawn, mismatches):
     case.buses["jump_headroom"] = case.buses["bus"].map(headroom)
     pushes = (MARGIN * widest).reindex(columns=[0, 1], fill_value=0).round(9)
     case.buses = case.buses.join(pushes.set_axis(["jump_down_pu", "jump_up_pu"], axis=1), on="bus")
+    if "jump_i_pu" in case.buses:
+        case.buses.loc[case.buses["parent"].isna(), ["jump_headroom", "jump_down_pu", "jump_up_pu"]] = 0.0
     rooms = pd.DataFrame(rooms).reindex(index=bands.index, columns=LIMITS).fillna(0).round(DIGITS)
     if not rooms.any(axis=None):
         return notes
@@ -142,6 +144,7 @@ def lower_ratings(case, tree, voltages, jumps, mismatches):
         further[bus.number] = CURRENT_MARGIN * max(sum(abs(currents(bus, after) - before) for after in of_end).max() for of_end in flows)
         if not bus.branch.parent.branch:
             further[bus.branch.parent.number] += further[bus.number]
+    further[0] = further[tree[0].number]  # the ideal source
     limits = case.buses.set_index("bus")["i_max_pu"].dropna()
     shares = (further[limits.index] / limits).round(3)
     case.buses["jump_i_pu"] = case.buses["bus"].map((shares.clip(upper=0.5) * limits).combine_first(further.round(6)))

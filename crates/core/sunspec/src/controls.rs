@@ -44,6 +44,8 @@ pub(crate) struct Controls {
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
+    /// Those of them that tear up a [receipt](crate::receipt).
+    pub spent_receipts: Snapshot,
     /// The switch of a foreign limit that those put back.
     pub restored_switch: Option<Register>,
     /// Under a hand-back, if `real` is a limit that the owner had set.
@@ -243,7 +245,7 @@ impl Controls {
             },
             lacks_fallback: lacks_cap || lacks_curve || has_rivals,
             lacks_cap,
-            owes_fallback: owes_curve,
+            owes_fallback: owes_curve || !device.holds(&self.spent_receipts).await?,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
             conflict: self.rivals.conflict.clone(),
             ..Reading::default()

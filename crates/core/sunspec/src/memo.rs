@@ -142,7 +142,9 @@ impl Memo {
                 controls.leftovers.push((switch, ENABLED));
             }
         }
-        controls.leftovers.extend(receipts.iter().filter(|_| hands_back).map(|&([_, timer], _)| (timer, 0)));
+        controls.spent_receipts =
+            receipts.iter().filter(|_| hands_back).map(|&([_, timer], _)| (timer, 0)).collect();
+        controls.leftovers.extend(&controls.spent_receipts);
         let has_rivals = !controls.rivals.switches.is_empty();
         let is_news = !std::mem::replace(&mut self.had_rivals, has_rivals) && has_rivals;
         self.displacements = self.displacements.wrapping_add(is_news.into());

@@ -103,7 +103,7 @@ pub struct Reading {
     /// Whether a setpoint is in force, and is whole if the fallback cap is left aside.
     #[serde(default)]
     pub is_whole_but_for_cap: bool,
-    /// Whether it has yet to fetch the fallback that is set up for it, or must wait for a part of that.
+    /// Whether it has yet to fetch the fallback that is set up for it, or is owed a setting that the driver has displaced.
     #[serde(default)]
     pub owes_fallback: bool,
     /// The real power that the driver's controls hold it to or under, whether as a setpoint or as a cap.

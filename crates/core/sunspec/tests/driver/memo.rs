@@ -83,6 +83,26 @@ fn a_hand_back_gives_the_owner_s_power_factor_back_after_a_lost_disk_too() {
 }
 
 #[test]
+fn a_power_factor_is_back_after_a_cap_that_the_holder_has_not_heard_of() {
+    let rig = make(true);
+    rig.put(CONTROLS, Model704::PFW_INJ_ENA, 1);
+    let (mut holder, mut other) = (Bench::starting_at(&rig, DEVICE), Bench::starting_at(&rig, DEVICE));
+    let found = || {
+        let words = &rig.served().words;
+        (words[at(CONTROLS, Model704::PFW_INJ_ENA)], bound_w(words))
+    };
+    holder.run(20.0);
+    holder.restrain(Some(Restraint::HandBack));
+    other.restrain(cap_only(0.002));
+    holder.run(20.0);
+    assert_eq!(found(), (0, Some(2000)));
+    other.restrain(None);
+    other.run(10.0);
+    holder.run(20.0);
+    assert_eq!(found(), (1, None));
+}
+
+#[test]
 #[should_panic(expected = "it stays off")]
 fn known_issue_a_lost_disk_leaves_a_power_factor_off_that_has_no_place_for_a_receipt() {
     assert_eq!(power_factor_after_a_lost_disk(600), [1, 0, 600], "it stays off");

@@ -404,7 +404,14 @@ fn a_hand_back_waits_for_a_write_that_may_yet_land() {
         bench.run(6.0);
         assert_eq!(bench.status().order.unwrap().compliance, Compliance::Pending);
         rig.put(CONTROLS, Model704::W_SET_ENA, 1);
-        bench.run(4.0);
+        // A command that waits delivers its order again and again.
+        for _ in 0..4 {
+            bench.run(0.25);
+            let delivered_at = rig.now().instant;
+            rig.wait(Duration::from_millis(700));
+            bench.supervisor.note_order_delivered(0, delivered_at);
+        }
+        bench.run(0.2);
         assert_eq!(
             (bench.status().order.unwrap().compliance, rig.word(Model704::W_SET_ENA)),
             (Compliance::Complied, 0)

@@ -117,12 +117,8 @@ impl DeviceVisits {
     }
 
     pub fn note_order_delivered(&mut self, at: Instant) {
-        if self.attempt.note_delivery(at)
-            && !self.restrained.is_read_back
-            && let Stage::Resting { until } = &mut self.stage
-        {
-            *until = at.min(*until);
-        }
+        let is_owed = self.attempt.note_delivery(at) && !self.restrained.is_read_back;
+        self.needs_reading |= is_owed && matches!(self.stage, Stage::Resting { .. });
     }
 
     /// A client that polls several hosts would follow this one, which cannot see what the others tell it.
@@ -273,7 +269,13 @@ impl DeviceVisits {
         let parking =
             self.keep_parked(reading, done, turn).filter(|_| is_permitted || !self.is_held_lower(reading));
         match self.wanted() {
-            Wanted::HandedBack if self.reporter.record.is_handed_back => None,
+            // A host without the lease may have capped it since. That is left alone for as long as any of it stands.
+            Wanted::HandedBack if self.reporter.record.is_handed_back => {
+                let is_free =
+                    !reading.contents.is_in_force && reading.kept_cap.is_none() && !reading.is_polled;
+                (is_permitted && is_free && reading.owes_fallback && reading.lacks_fallback)
+                    .then_some(Change::Fallback)
+            }
             Wanted::HandedBack if reading.contents.is_in_force => Some(Change::Release),
             Wanted::HandedBack => reading.lacks_fallback.then_some(Change::Fallback),
             // Ending its own parking only forestalls the timer.
