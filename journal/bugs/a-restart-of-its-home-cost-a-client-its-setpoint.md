@@ -6,10 +6,12 @@ Found by tests of rolling upgrades on real processes. Release 0.3.0 does the sam
 
 **Cause.** Three losses of time added up. The control that it had fetched was already up to 7.5 s old. After one poll had found no server, the standby held the next for 4 s. And the standby handed the shard back during that wait, so that poll was lost too.
 
-**Fix.** A renewal that has not been fetched is replaced at every visit, so a client gets one that is at most 2 s old. A first poll is answered as soon as the setpoint has been repeated. A standby keeps the shard until each client follows its own control, for at most `revert_s`.
+**Fix.** A renewal that has not been fetched is replaced at every visit, so a client gets one that is at most 2 s old. A first poll is answered as soon as the setpoint has been repeated. A standby keeps the shard until each client follows its own control. It waits a third of `revert_s` for a first poll.
+
+**A fault of that fix,** found by tests on real processes. The wait was at first a whole `revert_s`, so a client that reached only its home lost its setpoint.
 
 **Still open.** With a poll of a third of `revert_s`, one missed poll leaves little to spare, and two are too many.
 
-**Cost.** A handback waits for a poll, or for `revert_s` if a client is dead. No more controls are sent than before.
+**Cost.** A handback waits for a poll, or for a third of `revert_s` if a client is dead. No more controls are sent than before.
 
 **Test.** `a_control_outlasts_one_missed_poll_and_a_successor_s_first_answer`.

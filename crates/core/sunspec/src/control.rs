@@ -278,7 +278,7 @@ impl Control {
         let (counts, is_on) = (device.read(self.value).await?, device.read(self.enable).await? == self.on);
         let has_changed = left.iter().any(|&(register, was)| register == self.value && was != counts);
         let reverted = device.snapshot(self.reversion.map(|[value, _]| value).as_slice()).await?;
-        let has_reverted = reverted.iter().any(|&(_, to)| to == counts);
+        let has_reverted = self.cap == Some(counts) || reverted.iter().any(|&(_, to)| to == counts);
         let is_limiting = self.is_limit() && is_on && (0..self.counts_within(f64::MAX)).contains(&counts);
         Ok((is_limiting && has_changed && !has_reverted)
             .then(|| (counts, f64::from(counts) * self.levels.step)))

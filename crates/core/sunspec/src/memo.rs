@@ -162,7 +162,7 @@ impl Memo {
     ) -> Result<(), Fault> {
         let Some(limit) = separate_limit(device, controls) else { return Ok(()) };
         let snapshot = unit.snapshot(&limit_registers(models)).await?;
-        let found @ [_, _, timer_s, afterwards, _] = std::array::from_fn(|nth| snapshot[nth].1);
+        let found @ [counts, reverted, timer_s, afterwards, _] = std::array::from_fn(|nth| snapshot[nth].1);
         // The driver gives it a claim as its timer, and two claims differ by less than half.
         let claim_s = controls.real.read(unit).await?.timer_s;
         let is_near = |own_s: i32| timer_s.abs_diff(own_s) <= own_s.unsigned_abs() / 2;
@@ -186,7 +186,10 @@ impl Memo {
                     Limit::of(found, now_mw)
                 }
             }
-            Limit::Own if cap_mw.is_some() || (reverts_to_on && timer_s > 0) => Limit::Own,
+            // A loss of power may take its timer.
+            Limit::Own if cap_mw.is_some() || (reverts_to_on && (timer_s > 0 || counts == reverted)) => {
+                Limit::Own
+            }
             Limit::Unused
                 if reverts_to_on && (has_claim || (device.fallback_mw.is_some() && cap_mw.is_some())) =>
             {
@@ -233,6 +236,11 @@ impl Memo {
                 controls.restored_switch = is_displaced.then_some(switch);
             }
             (limit, true) => *limit = Limit::Own,
+            (Limit::Own, false) if controls.is_limit_foreign => {
+                let [.., afterwards, switch] = limit_registers(models);
+                controls.leftovers.extend([(switch, DISABLED), (afterwards, DISABLED)]);
+                controls.is_limit_foreign = false;
+            }
             (_, false) => {}
         }
     }

@@ -81,6 +81,8 @@ pub struct Unit {
     /// The claim under which it has last been written to, and by when any write that went unanswered has landed.
     written_under: Option<Claim>,
     in_doubt_until: Option<Instant>,
+    /// As in the last reading. A device that restarts may stay there, and forget why.
+    kept_cap: Option<i32>,
     quirks: Quirks,
     /// Nothing until it has been recalled, or the device has answered.
     memo: Option<Memo>,
@@ -109,6 +111,7 @@ impl Unit {
             began: now,
             expected: Snapshot::new(),
             written_under: None,
+            kept_cap: None,
             in_doubt_until: None,
             memo: None,
             quirks: Quirks::default(),
@@ -200,7 +203,8 @@ impl Unit {
         let is_settled = self.in_doubt_until.is_none();
         self.in_doubt_until.take_if(|until| *until <= self.began.instant);
         // Whoever sets a limit may also take its timer away.
-        let is_ours = self.written_under.is_some_and(|own| [own.0.cast_signed(), 0].contains(&claim));
+        let is_ours = (self.written_under)
+            .is_some_and(|own| own.0.cast_signed() == claim || (claim == 0 && controls.real.is_limit()));
         let overwritten = controls.keeper_of_cap().overwritten(connection, &self.expected).await?;
         let memo = self.memo.get_or_insert_default();
         memo.check_models(models, self.began.instant)?;
@@ -211,7 +215,9 @@ impl Unit {
         if controls.real.is_limit() {
             memo.owners_limit.note(connection, &controls.real, &device, restraint).await?;
         }
-        if let Some((counts, mw)) = overwritten.filter(|_| is_ours && is_settled) {
+        if let Some((counts, mw)) =
+            overwritten.filter(|it| is_ours && is_settled && Some(it.0) != self.kept_cap)
+        {
             memo.note_lowered(&device, counts, mw);
         }
         if plan(memo) != before {
@@ -333,7 +339,7 @@ impl Unit {
         self.expected = connection.snapshot(&controls.watched()).await?;
         let Measured { terminals, lacks_q_meter, service, soc } = measured;
         let mut reading = controls.read(connection, &mut self.mirroring).await?;
-        memo.is_mirror = self.mirroring.is_mirror;
+        (memo.is_mirror, self.kept_cap) = (self.mirroring.is_mirror, reading.kept_cap);
         memo.is_pinned = controls.real.pinned_under(connection).await?.is_some();
         memo.ramp.has_refused_receipt |= self.quirks.takes_receipts == Some(false);
         reading.memo = memo.seal();

@@ -435,7 +435,9 @@ impl DeviceVisits {
 
     pub fn owes_client(&self, now: Instant) -> bool {
         let is_owed = matches!(self.goal(), Goal::Hold(..)) && !self.found.is_following;
-        self.found.is_polled && is_owed && now < self.started_at + self.timing.revert
+        // One that has not polled by then may reach only the former holder, and must be back there before its control ends.
+        let longest = self.timing.revert / if self.found.is_pending { 1 } else { 3 };
+        self.found.is_polled && is_owed && now < self.started_at + longest
     }
 
     pub fn awaits_lease(&self) -> bool {

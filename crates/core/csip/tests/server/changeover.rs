@@ -108,6 +108,10 @@ fn a_control_outlasts_one_missed_poll_and_a_successor_s_first_answer() {
         );
         rig.run(7);
     }
+    let mut unreached = Rig::start(rig.setup, rig.memo.clone(), rig.now);
+    unreached.apply(0.005, 0.0);
+    unreached.run(9);
+    assert!(!unreached.supervisor.owes_client(unreached.now.instant));
     let mut successor = Rig::start(rig.setup, rig.memo, rig.now);
     successor.apply(0.005, 0.0);
     assert!(successor.supervisor.owes_client(successor.now.instant));

@@ -287,6 +287,35 @@ fn a_limit_that_is_lowered_while_a_cap_has_its_place_stays_so() {
     }
 }
 
+/// It has come to rest at its cap of 20%, and has lost its power.
+fn forget_timers(rig: &Rig) {
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, 20);
+    rig.put(CONTROLS, Model704::W_SET_ENA, 0);
+    rig.put(CONTROLS, Model704::VAR_SET_ENA, 0);
+    rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 0);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS, 0);
+}
+
+#[test]
+fn a_cap_is_still_the_driver_s_after_a_loss_of_power() {
+    let rig = make(true);
+    let mut bench = Bench::starting_at(&rig, DEVICE);
+    bench.apply(setpoint());
+    bench.restrain(export_cap(0.002));
+    forget_timers(&rig);
+    set_limit(&rig, 20);
+    rig.put(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT, 0);
+    bench.run(20.0);
+    bench.restrain(None);
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 0, "an order's");
+
+    let mut bench = Bench::starting_at(&rig, Device { fallback_mw: Some(0.002), ..DEVICE });
+    bench.apply(setpoint());
+    forget_timers(&rig);
+    bench.restrain(Some(Restraint::HandBack));
+    assert_eq!(bound_w(&rig.served().words), None, "its case's");
+}
+
 /// With a limit of this many per cent that never ends.
 fn set_limit(rig: &Rig, per_cent: i32) {
     rig.put(CONTROLS, Model704::W_MAX_LIM_PCT, per_cent);
