@@ -22,6 +22,7 @@ Seeds 3400002321 and 2100000874 pass too. The first has such a restart. The seco
 The later rejoining also hides three open bugs from their seeds. The scripts of 57006727 and 1300102179 show theirs again with one fault moved by 3 s, and 2340000309 still shows that of 2340000260.
 
 **Cost.** Without standbys, a host with an empty disk rejoins about 3 s later, which is within its wait for the lease. A session that it then misses is lost: the script of 57006727 lost one of five, with a session every 20 s.
+In 2,500 seeds from 6600000000 with `--caps`, 7,271 sessions were applied in time against 7,286, and there were 9,829 doubts against 9,687. That build had the mends of the ranges and the stamps too.
 A successor that has met its former copy cannot tell which it is. So until its process is restarted, each restart of a neighbour counts as one of both hosts, and can leave a session in doubt.
 
 **Left.** [A former copy that has no sign of a successor](a-successor-left-no-trace-of-its-commit.md), if that is silent or the neighbour's disk is old and not empty.
