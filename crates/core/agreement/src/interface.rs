@@ -145,7 +145,7 @@ pub enum Output<P: Payload> {
         /// Below [`SLOTS`](crate::SLOTS).
         slot: u16,
         /// What the slot is to hold.
-        record: Record<P::Summary, P::Setpoints, P::Obstacle>,
+        record: Box<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     },
     /// Tell the devices, after any earlier order, and hand back the receipt once all have confirmed.
     Command {

@@ -79,7 +79,7 @@ impl<P: Payload> Agreement<P> {
     fn save(&mut self, record: Record<P::Summary, P::Setpoints, P::Obstacle>, out: &mut Vec<Output<P>>) {
         assert!(self.saving.is_none(), "a bus saves one record at a time");
         self.saving = Some(record.clone());
-        out.push(Output::Save { receipt: Receipt::Saved, slot: record.slot(), record });
+        out.push(Output::Save { receipt: Receipt::Saved, slot: record.slot(), record: Box::new(record) });
     }
 
     fn finish(&mut self, now: Instant, receipt: Receipt, out: &mut Vec<Output<P>>) {

@@ -359,7 +359,7 @@ impl Bus {
         match output {
             Output::Tell(port) => return Some(port),
             Output::Save { receipt, slot, record } => {
-                self.writing = Some((slot, record));
+                self.writing = Some((slot, *record));
                 if scenario.bug == Some(Bug::UnsyncedWrites) {
                     self.agreement.on_done(receipt);
                 }

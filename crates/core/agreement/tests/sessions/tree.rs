@@ -271,7 +271,7 @@ impl Tree {
                 Output::Tell(port) => self.send(index, self.buses[index].neighbours[port]),
                 Output::Save { .. } if self.buses[index].has_full_disk => {}
                 Output::Save { receipt, slot, record } => {
-                    self.buses[index].disk.insert(slot, record);
+                    self.buses[index].disk.insert(slot, *record);
                     receipts.push(receipt);
                 }
                 Output::Command { receipt, .. } => receipts.push(receipt),

@@ -302,7 +302,8 @@ impl Voting {
         for output in outputs {
             match output {
                 Output::Tell(port) => self.peers[port].needs_telling = true,
-                Output::Save { receipt, slot, mut record } => {
+                Output::Save { receipt, slot, record } => {
+                    let mut record = *record;
                     if let Record::Vote(vote) = &record {
                         self.drafted = Some(vote.id);
                     }
