@@ -20,3 +20,4 @@ Found by the sweep, in seeds 7796, 2325000205 and 3600000309.
 | 1 | It has regained the lease, and allows for its own setpoint in a commit that it has not applied. | A second copy may have applied it. |
 
 **Tests.** In `kept::mixed`: `a_silent_inverter_keeps_its_range_through_a_restart_before_the_release`, the same for an `untimed` device, and `so_does_one_whose_bus_restarts_in_the_first_changeover`.
+The model check's planted bug `TrustedOrders` needed this gap, so its search now has old disks too.

@@ -246,7 +246,7 @@ finds_the_bug! {
     finds_a_hasty_release: HastyRelease breaks Aligned on PAIR { history: 1, slow_devices: true };
     finds_votes_that_cross_the_news_of_dark_devices: NoStances breaks Buffered on PAIR { history: 1, dark: 0b01, flaps: 1 };
     finds_a_wrong_setpoint_in_dark_devices: TrustedOrders breaks Buffered on PAIR {
-        history: 1, dark: 0b10, flaps: 1, restarts: 1
+        history: 1, dark: 0b10, flaps: 1, restarts: 1, lossy_disks: true
     };
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_a_missing_fence: NoFence breaks FailedForGood on PAIR { restarts: 1, deadline: true };
