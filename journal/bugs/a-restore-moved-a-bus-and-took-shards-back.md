@@ -12,6 +12,8 @@ If the bundles are behind and lack a bus, `change` refuses until every host has 
 
 **Dropped.** A first version took every silent host to be ahead. That would release its devices needlessly, and left the second case. Its standbys know its shard's revision anyway.
 
+A second test on real processes then showed that a bus which is switched out at the restore still moved. `own_buses` has those too, if they have devices.
+
 **Cost.** The status grows by a number for each bus of the host.
 
 **Tests.** `a_bus_that_is_newer_than_a_backup_stays_on_its_host`, `a_host_that_is_silent_after_a_restore_loses_no_bus` and `a_change_that_asks_the_hosts_mends_one_of_a_backup_that_could_not`.

@@ -20,7 +20,7 @@ pub(crate) fn catch_up(case: &Case, listed: &mut [Host], old: &mut Shares, reque
         share.overtaken_by = (running > Some(&newest) || shard > written)
             .then(|| running.max(shard).map_or(newest, |&seen| seen.max(newest)));
         // The bundle may have been copied back from its host, and the roster not.
-        let mut own = share.part.home_buses();
+        let mut own = share.part.own_buses();
         if share.overtaken_by.is_some() {
             share.timers.raise(inquiry.timers.get(&host.address).copied().unwrap_or_default());
             own.extend(inquiry.own_buses.get(&host.address).into_iter().flatten());

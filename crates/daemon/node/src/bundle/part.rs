@@ -169,6 +169,14 @@ impl Part {
             || self.failover.as_ref().zip(other.failover.as_ref()).is_some_and(has_older_shard)
     }
 
+    /// Its [home buses](Self::home_buses), and those of its own that are switched out and have devices.
+    pub fn own_buses(&self) -> Vec<BusId> {
+        let is_own =
+            |former: &&FormerSite| self.failover.as_ref().is_none_or(|plan| plan.host == former.home);
+        let former = self.former_sites.iter().filter(is_own).map(|former| former.site.bus);
+        self.home_buses().into_iter().chain(former).collect()
+    }
+
     /// The buses that were provisioned on this node, without those that it only stands by for.
     pub fn home_buses(&self) -> Vec<BusId> {
         let all = || self.sites.iter().map(|site| site.bus).collect();

@@ -48,7 +48,7 @@ impl Engine {
             bundle_digest: self.bundle_digest.clone(),
             group_seating: self.bundle.part.own_seating(),
             group_hosts: self.bundle.part.failover.as_ref().map(|plan| plan.peers()),
-            own_buses: Some(self.bundle.part.home_buses()),
+            own_buses: Some(self.bundle.part.own_buses()),
             shard_revisions: self
                 .bundle
                 .part

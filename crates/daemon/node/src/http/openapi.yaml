@@ -414,7 +414,7 @@ components:
           description: The version of its own shard's group. A later one has more refills, or as many and more vacant seats.
           properties: { refills: { type: integer }, vacant: { type: integer } }
         group_hosts: { type: [array, "null"], items: { type: integer }, description: The other members of its groups. }
-        own_buses: { type: array, items: { type: integer }, description: The buses that it is the home of. }
+        own_buses: { type: array, items: { type: integer }, description: "The buses that it is the home of, with any that are switched out and have devices." }
         shard_revisions:
           type: object
           additionalProperties: { type: integer }

@@ -618,7 +618,7 @@ fn restored_from_before_a_new_bus(has_standbys: bool, is_copied_back: bool) -> (
     let mut inquiry = Inquiry::default();
     for (host, part) in fleet.parts().into_iter().enumerate() {
         inquiry.running.insert(format!("h{host}:7400"), part.newest_revision());
-        inquiry.own_buses.insert(format!("h{host}:7400"), part.home_buses());
+        inquiry.own_buses.insert(format!("h{host}:7400"), part.own_buses());
         inquiry.shard_revisions.extend(part.failover.into_iter().flat_map(|plan| plan.revisions));
     }
     backup.iter().for_each(|(text, name)| fleet.write(name, text));
@@ -632,6 +632,17 @@ fn a_bus_that_is_newer_than_a_backup_stays_on_its_host() {
         fleet.change_after(if is_copied_back { Inquiry::default() } else { inquiry }).unwrap();
         assert_eq!(fleet.parts()[4].home_buses().len(), 2, "{has_standbys}, {is_copied_back}");
     }
+}
+
+#[test]
+fn so_does_one_that_is_switched_out_at_the_restore() {
+    let fleet = Fleet::new(true);
+    fleet.edit("case/switches.csv", "3,2,3,true", "3,2,3,false");
+    fleet.change();
+    fleet.edit("bundles/roster.json", r#""own_buses":[5]"#, r#""own_buses":[]"#);
+    fleet.edit("case/switches.csv", "3,2,3,false", "3,2,3,true");
+    fleet.change();
+    assert_eq!(fleet.parts()[5].home_buses(), [BusId(5)]);
 }
 
 #[test]
