@@ -111,6 +111,7 @@ Some figures came from programs that are not in the repository, or no longer are
 - [Open faults that two runs show to have no fix](two-runs.md): late writes, stopped and wrong clocks, second copies and switches.
 - [What the checks excuse](excuses.md): why each excuse stays, which have no such reason, and six that a second reading narrowed.
 - [Following failing seeds in the code](failing-seeds.md): the causes in the product and in the test bench, what a switched-out bus keeps, and what is still open.
+- [Promises that 0.3.0 had weakened](weakened-promises.md): which are restored, and which are open bugs.
 - [Measurements](measurements.md) and [the audits](audit.md): past runs, and what each found.
 - [Standard words](words.md): the key to the terms that older passages use.
 
