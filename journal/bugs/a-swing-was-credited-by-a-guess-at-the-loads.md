@@ -9,7 +9,7 @@ Found by holding small random cases with large silent devices against `verify`. 
 2. The ranges of two unbalanced buses travelled as boxes.
 3. Swings lag the iterate. When a device was lost in a session, the source voted on the swing at the former setpoints, and that vote stood.
 
-**Fix.** The messages sweep the exact power flows at two corners of the ranges, and the formula is deleted. Up to ten steps travel whole, from any buses. In the first 10 s of a tree that is not slow, a bus votes only once its swings have stood still for two crossings.
+**Fix.** The messages sweep the exact power flows at two corners of the ranges, and the formula is deleted. Up to ten steps travel whole, from any buses. In the first 5 s of a tree that is not slow, a bus votes only once its swings have stood still for two crossings.
 
 These are cases of 3 to 5 buses, half of them unbalanced, with one or two silent devices. The changes were chosen on the first 4,000, and the wait on the others.
 
@@ -26,6 +26,9 @@ These are cases of 3 to 5 buses, half of them unbalanced, with one or two silent
 **What failed.** These were single conditions, and were not committed.
 - No vote after a step that had moved the bus far. It mended one case, and other commits by chance became too dear. The stale vote is another bus's.
 - No commit whose lower bound is well above its cost. It caught none.
+
+As first built, and as in the table, the wait went on for 10 s, and currents that travel as boxes were corrected too. A dark site on 3,000 unbalanced buses was then proved after 11.9 s in place of 9.2.
+The shorter wait made that 10.8 s, and leaving those currents alone 8.4 s. Those are single runs, and each further step of a shortfall takes 1.5 s.
 
 **Cost.** An iterate with ranges is about 24 bytes longer on a balanced feeder, and up to 200 on an unbalanced one. Buses that the ranges move now answer towards the source too.
 Two regions of 400 buses in the real layout decided about 1.6 s later, and exposed 22 limits in place of 12 in 24 sessions. A tree of 2,000 buses that is 300 deep decided as before. Three more of the small cases fail as unproved, since they are no longer credited too much.

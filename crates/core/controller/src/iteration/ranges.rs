@@ -54,7 +54,8 @@ impl Iteration {
         // The last session's ranges may be gone. A deep tree has no time to wait for that news.
         let is_marked_by_former =
             !self.is_deep && exposure != Declaration::default() && up_to_date.contains(&0.0);
-        let is_unsettled = is_insistent && self.swings.are_moving();
+        // Those of a large tree never quite rest, so they are waited for only until the first review.
+        let is_unsettled = is_insistent && self.range_reviews == 0 && self.swings.are_moving();
         let known = match self.solver.spread().is_none() {
             _ if self.spreads.awaits_comparison() || is_marked_by_former || is_unsettled => Known::Unsure,
             true => Known::Unmoved,

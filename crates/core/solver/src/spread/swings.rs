@@ -76,7 +76,9 @@ impl Swings<'_> {
             };
             let way = usize::from(more_mw < 0.0);
             let moved = (voltage + own(self.corners.voltages[way].exact)).norm() - voltage.norm();
-            let share = if moved == 0.0 { 0.0 } else { (rise / moved).clamp(0.0, 1.0) };
+            // Among many boxes, this corner has little in common with that of the power flow.
+            let share =
+                if moved == 0.0 || of_others.is_none() { 0.0 } else { (rise / moved).clamp(0.0, 1.0) };
             at_rise(change, rise) + share * misfits[way]
         };
         let currents = self.steps.currents.as_ref().unwrap_or(self.currents);
