@@ -459,6 +459,16 @@ fn every_order_command_that_succeeds_in_a_random_series_is_true() {
     assert!(successes > 0, "no command has succeeded");
 }
 
+/// Returns once the inverter would keep that cap by itself.
+fn cap_second_by_the_api(host: &Host) {
+    assert_eq!(post(host, json!([cap_of(1, 1)])).0, 200);
+    wait_until("it keeps the cap", || {
+        let report = host.get("/v1/orders");
+        let own = report["devices"].as_array().unwrap().iter().find(|one| one["device"] == 1).unwrap();
+        own["compliance"] == "complied" && own["is_lasting"] == true
+    });
+}
+
 /// The number under which a host lists what it has lost, once it does.
 fn number_of_lost(host: &Host) -> u64 {
     let lost = || host.get("/v1/orders")["kept"].as_array()?.iter().find(|it| it["is_lost"] == true).cloned();
@@ -476,8 +486,7 @@ fn a_found_cap_that_the_log_lacks_ends_only_when_it_is_lifted() {
     bench.succeed("order lift bundles --all --wait-s 60");
     bench.succeed("order cap bundles --kw 100 --wait-s 60");
     wait_until("that has taken its place", || inverters.look().iter().all(|seen| most_kw(seen) > 0.0));
-    assert_eq!(post(host, json!([cap_of(1, 1)])).0, 200);
-    wait_until("it is capped", is_capped);
+    cap_second_by_the_api(host);
     lose_disk(host);
     start_all(&hosts);
     wait_until("it has found the cap", || host.get("/v1/buses/2").to_string().contains("order status"));
@@ -506,8 +515,7 @@ fn a_host_that_has_lost_its_disk_its_token_and_its_deposit_s_key_says_so_and_kee
     let bench = chain_of(2);
     let (hosts, inverters) = start(&bench, &[1, 2]);
     let is_capped = || most_kw(&inverters.look()[1]) == 0.0;
-    assert_eq!(post(&hosts[1], json!([cap_of(1, 1)])).0, 200);
-    wait_until("it is capped", is_capped);
+    cap_second_by_the_api(&hosts[1]);
     wait_until("the other host keeps it", || hosts[1].get("/v1/orders")["is_only_copy"].is_null());
     lose_disk(&hosts[1]);
     fs::remove_file(hosts[1].path("deposit-secret.json")).unwrap();

@@ -41,6 +41,8 @@ pub(crate) struct Orders {
     doubted: BTreeMap<DeviceId, Doubt>,
     /// The pieces of its deposit that have come back, and that it cannot open. They stay in it until they are lifted.
     unreadable: BTreeSet<Vec<u8>>,
+    /// Whether its disk had the orders, so that such pieces show no more than a new key.
+    has_own_copy: bool,
     clock: expiry::OrderClock,
     /// The shards whose standbys may lack the records that go with the book, each since when.
     uncopied: BTreeMap<HostId, Instant>,

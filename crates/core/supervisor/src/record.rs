@@ -49,6 +49,8 @@ pub struct DeviceRecord {
     pub(crate) kept_cap: Option<i32>,
     /// The [cap](crate::Reading::tighter_cap_mw) that nothing has explained.
     pub unexplained_mw: Option<f64>,
+    /// Whether that was found as this record began, and so by a host that has lost its records.
+    pub began_unexplained: bool,
     /// What it was parked at, if no controller's order is to follow. That would otherwise pass for a setpoint.
     pub(crate) parked_at: Option<Power>,
     /// Whether it has lately measured its power, so that an operator's cap waits for a measurement.
@@ -87,7 +89,7 @@ pub(crate) struct Move {
 
 // `controller/src/store/layout.rs` has the rules for tags.
 tagged! {
-    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw };
+    struct DeviceRecord { 0 make, 1 serial, 2 cap_mw, 3 cap_age_s, 4 limits, 5 learnt, 6 steps, 7 saved_at, 15 memo, 21 is_handed_back, 22 is_untimed, 30 conduct, 31 timer_faults, 32 rests_idle, 33 kept_cap, 34 parked_at, 40 has_foreign_curve, 41 hand_backs, 42 has_meter, 43 memo_lineage, 50 unexplained_mw, 51 began_unexplained };
 
     struct Conduct { 0 power, 1 ignores_cap };
 

@@ -204,6 +204,11 @@ impl Rig {
         self.at(machine, |own, queue| own.call(queue, |host, _, _| host.lift_lost_orders(|_| true)));
     }
 
+    /// What a host has found of orders that it has lost.
+    pub fn lost_orders(&mut self, machine: usize) -> Option<feederwide_host::LostOrders> {
+        self.at(machine, |own, queue| own.call(queue, |host, _, _| host.lost_orders())?)
+    }
+
     /// How a host finds a device that it drives under an order, with or without a lease.
     pub fn ordered_device(&mut self, machine: usize, device: DeviceId) -> Option<DeviceStatus> {
         self.at(machine, |own, queue| {

@@ -57,7 +57,7 @@ impl<T: Tap> Host<T> {
     pub(super) fn doubt_about(&self, id: DeviceId) -> Option<Doubt> {
         let is_in_book = |(book, bus, device): (&OrderBook, _, _)| {
             (self.failover.has_standbys() || self.place_of(bus).is_none())
-                && self.is_known_well(id)
+                && self.devices.get(&id).is_some_and(|it| it.make.is_some() && !it.began_unexplained)
                 && book.entries().any(|(_, it)| it.scope.covers(bus, device))
         };
         self.orders.doubted.get(&id).copied().filter(|_| !self.orders.of(id).is_some_and(is_in_book))

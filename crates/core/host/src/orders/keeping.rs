@@ -23,6 +23,8 @@ struct Saved {
     /// A time that most of a tree's hosts have agreed on.
     time: Option<UnixTime>,
     meant: BTreeMap<u64, Meant>,
+    /// Whether the host began it beside a deposit that it cannot open.
+    has_lost_deposit: bool,
 }
 
 impl Tagged for Saved {
@@ -36,12 +38,13 @@ impl Tagged for Saved {
             deposits.write(),
             self.time.write(),
             self.meant.write(),
+            self.has_lost_deposit.write(),
         ]
         .write()
     }
 
     fn read(value: Value) -> Option<Self> {
-        let [home, book, hearsay, deposits, time, meant] = Tagged::read(value)?;
+        let [home, book, hearsay, deposits, time, meant, lost] = Tagged::read(value)?;
         let mut book = OrderBook::read(book)?;
         book.hearsay = Tagged::read(hearsay)?;
         let bytes =
@@ -53,6 +56,7 @@ impl Tagged for Saved {
             deposits,
             time: Tagged::read(time)?,
             meant: Tagged::read(meant)?,
+            has_lost_deposit: Tagged::read(lost)?,
         })
     }
 }
@@ -79,7 +83,10 @@ impl Orders {
         for (&bus, records) in saved {
             let record = records.remove(&Slot::Orders);
             let opened = record.and_then(|record| Records::of_bus(bus).open(Slot::Orders, &record));
-            let Some(Saved { home, book, deposits, time, meant }) = opened else { continue };
+            let Some(Saved { home, book, deposits, time, meant, has_lost_deposit }) = opened else {
+                continue;
+            };
+            orders.has_own_copy |= !book.is_empty() && !has_lost_deposit;
             meant.into_iter().for_each(|(number, own)| orders.meant.entry(number).or_default().extend(own));
             orders.clock.saved = orders.clock.saved.max(time);
             orders.occupied.extend((!book.is_empty() || !deposits.is_empty()).then_some(bus));
@@ -150,12 +157,19 @@ impl<T: Tap> Host<T> {
     }
 
     pub(super) fn save_book(&mut self, home: HostId, now: Instant, out: &mut Vec<Output>) {
-        let Orders { books, keepers, occupied, deposits, clock, meant, .. } = &mut self.orders;
+        let Orders { books, keepers, occupied, deposits, clock, meant, unreadable, .. } = &mut self.orders;
         let Some(&bus) = keepers.get(&home) else { return };
         let deposits = if keepers.keys().next() == Some(&home) { deposits.clone() } else { Deposits::new() };
         let book = books.get(&home).cloned().unwrap_or_default();
         let meant = book.standing().keys().filter_map(|&it| Some((it, meant.get(&it)?.clone()))).collect();
-        let saved = Saved { home, book, deposits, time: clock.saved, meant };
+        let saved = Saved {
+            home,
+            book,
+            deposits,
+            time: clock.saved,
+            meant,
+            has_lost_deposit: !unreadable.is_empty(),
+        };
         occupied.insert(bus);
         self.disk.write(bus, Slot::Orders, Records::of_bus(bus).seal(Slot::Orders, &saved).into(), now, out);
     }

@@ -93,7 +93,7 @@ impl<T: Tap> Host<T> {
         for piece in self.failover.take_returned() {
             match self.own_key.open(&[], &piece) {
                 Some(note) => own.extend(open(OF_NOTES, &note)),
-                None if !self.orders.doubted.is_empty() && self.orders.unreadable.len() < UNREADABLE_MAX => {
+                None if !self.orders.has_own_copy && self.orders.unreadable.len() < UNREADABLE_MAX => {
                     has_unreadable |= self.orders.unreadable.insert(piece)
                 }
                 None => {}
@@ -101,6 +101,9 @@ impl<T: Tap> Host<T> {
         }
         if has_unreadable {
             self.deposit();
+            for home in Vec::from_iter(self.orders.books.keys().copied()) {
+                self.save_book(home, now, out);
+            }
         }
         if !own.is_empty() {
             self.merge_books(self.number, own, now, out);

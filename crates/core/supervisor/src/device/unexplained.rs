@@ -45,6 +45,7 @@ impl DeviceVisits {
         });
         let is_unexplained = record.unexplained_mw.is_some();
         self.is_cap_explained |= !is_unexplained;
+        record.began_unexplained = is_unexplained && (record.began_unexplained || record.make.is_none());
         let explained = if is_unexplained { record.kept_cap } else { reading.kept_cap };
         record.kept_cap = Some(explained.unwrap_or(NO_CAP));
         is_unexplained

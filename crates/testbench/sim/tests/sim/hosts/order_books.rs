@@ -370,6 +370,48 @@ fn a_hand_back_is_repeated_after_a_cap_that_came_and_went_in_a_split() {
     }
 }
 
+/// The home finds the cap before it has heard of the order.
+#[test]
+fn a_lifted_cap_that_a_lone_standby_has_put_in_ends_once_its_home_hears_of_that() {
+    let mut fleet = Fleet::with_request_time(sunny_chain(), &[0, 1, 2, 3, 4], true, Duration::from_millis(5));
+    fleet.run_session(1);
+    let standby = first_standby(&fleet, 2);
+    (0..5).for_each(|machine| fleet.kill(machine));
+    fleet.run_for(40);
+    fleet.start(standby);
+    for until in [FOR_GOOD, LIFTED] {
+        cap(&mut fleet, 1, &[2], 1.0, until);
+        fleet.run_for(40);
+        assert!(is_capped(&mut fleet), "until {until:?}");
+    }
+    fleet.kill(standby);
+    (0..5).filter(|&machine| machine != standby).for_each(|machine| fleet.start(machine));
+    fleet.run_for(60);
+    assert!(fleet.rig.lost_orders(2).is_some());
+    fleet.start(standby);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    assert!(!is_capped(&mut fleet));
+}
+
+#[test]
+fn a_deposit_under_a_former_key_counts_as_lost_only_after_the_disk_was() {
+    for is_wiped in [false, true] {
+        let mut fleet = five_hosts(false);
+        cap(&mut fleet, 1, &[2], 1.0, FOR_GOOD);
+        fleet.run_for(3);
+        fleet.kill(2);
+        is_wiped.then(|| fleet.wipe(2));
+        fleet.machines[2].config.own_key = feederwide_controller::Key([1; 32]).into();
+        for number in 2..4 {
+            fleet.start(2);
+            cap(&mut fleet, number, &[2], 2.0, FOR_GOOD);
+            fleet.run_for(30);
+            assert_eq!(fleet.rig.lost_orders(2).is_some(), is_wiped, "under order {number}");
+        }
+    }
+}
+
 #[test]
 fn a_host_that_is_alone_takes_out_a_cap_that_has_expired_while_it_was_down() {
     for is_solar in [false, true] {
