@@ -247,7 +247,7 @@ impl<T: Tap> Host<T> {
                 Supervised::Record(position, mut record) => {
                     let device = id(position);
                     record.saved_at = Some(self.stamp(place, now));
-                    self.put_device(device, record);
+                    self.put_device(device, *record);
                     must_save = true;
                 }
             }

@@ -67,7 +67,7 @@ pub enum Output {
     /// Tell the controller what it can count on.
     Facts(usize, DeviceFacts),
     /// Save this in place of the device's last record, and call [`Supervisor::on_saved`] once it is durable.
-    Record(usize, DeviceRecord),
+    Record(usize, Box<DeviceRecord>),
     /// Log that a device has begun to have a problem, or is well again.
     Problem(usize, Option<String>),
 }

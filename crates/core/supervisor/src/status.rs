@@ -200,7 +200,7 @@ impl Reporter {
     pub fn save(&mut self, out: &mut Vec<Output>) {
         if self.saved != self.record {
             self.saved.clone_from(&self.record);
-            out.push(Output::Record(self.position, self.record.clone()));
+            out.push(Output::Record(self.position, self.record.clone().into()));
         }
     }
 

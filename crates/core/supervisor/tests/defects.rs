@@ -131,7 +131,7 @@ fn run(stepper: Stepper, defect: Defect, upset: Upset, period_s: u32) -> Outcome
                     Output::Request(..) => supervisor.on_answer(0, answer),
                     Output::Facts(_, facts) => told = facts.condition,
                     Output::Record(_, saved) => {
-                        record = saved;
+                        record = *saved;
                         supervisor.on_saved();
                     }
                     _ => {}

@@ -79,7 +79,7 @@ impl Bench {
                 );
             }
             Output::Facts(_, facts) => self.facts = facts,
-            Output::Record(_, record) => self.record = record,
+            Output::Record(_, record) => self.record = *record,
             _ => {}
         }
     }

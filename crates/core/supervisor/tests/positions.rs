@@ -69,7 +69,7 @@ impl Site {
         match output {
             Output::Facts(_, facts) => self.told = Some(facts.condition),
             Output::Record(_, record) => {
-                self.saved = record;
+                self.saved = *record;
                 self.supervisor.on_saved();
             }
             Output::Request(_, request) => {

@@ -162,7 +162,7 @@ impl World {
                         "no return in {next:#?}"
                     );
                 }
-                Output::Record(_, record) => next.unsaved = Some(record),
+                Output::Record(_, record) => next.unsaved = Some(*record),
                 Output::Extend(..) | Output::Facts(..) | Output::Problem(..) => {}
             }
         }
@@ -372,7 +372,7 @@ fn errors_with(defect: Defect, restart: Option<(u32, Disk)>) -> (Vec<Position>, 
                 }
                 Output::Facts(_, facts) => told = facts.condition,
                 Output::Record(_, saved) => {
-                    record = saved;
+                    record = *saved;
                     supervisor.on_saved();
                 }
                 _ => {}
