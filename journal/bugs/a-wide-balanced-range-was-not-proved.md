@@ -8,7 +8,7 @@ And a trunk allowed for errors by its own swing, although they are made where th
 **Fix.** Such a bus tries three narrower discs. Any disc is valid, so the proof is as it was. Where the devices move their voltages by over 0.1 pu, the allowance follows that, as on an unbalanced feeder. It also allows more for the bend of a voltage.
 The discs mended one case, the allowance two, and [the exact swings](a-swing-was-credited-by-a-guess-at-the-loads.md) one.
 
-**What failed.** Taking the parent's voltages from the two ends of a wide range, in place of its linear model (the commit `Try bounding a wide range of voltages by its ends`). It mended none, since the errors are in the subtree's equivalent load.
+**What failed.** Taking the parent's voltages from the two ends of a wide range, in place of its linear model (`2aac6d3c`). It mended none, since the errors are in the subtree's equivalent load.
 Narrower regions of voltage mended one case and failed more.
 
 **Cost.** Marks beside wide ranges are greater.
