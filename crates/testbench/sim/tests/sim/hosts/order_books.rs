@@ -317,12 +317,12 @@ fn with_a_found_cap(is_solar: bool) -> Fleet {
 #[test]
 fn the_lifting_of_a_found_cap_outlasts_a_restart_while_its_device_is_silent() {
     let mut fleet = with_a_found_cap(true);
-    fleet.machines[0].out_of_reach.insert(2);
+    fleet.machines[0].missed_buses.insert(2);
     fleet.run_for(5);
     fleet.rig.lift_lost_orders(0);
     fleet.run_for(5);
     fleet.start(0);
-    fleet.machines[0].out_of_reach.clear();
+    fleet.machines[0].missed_buses.clear();
     fleet.run_for(60);
     assert!(!is_capped(&mut fleet));
 }
