@@ -559,3 +559,14 @@ fn an_order_is_confirmed_once_another_host_keeps_it_or_else_as_the_only_copy() {
     hosts[0].start();
     wait_until("the other has caught up", || !is_only_copy(2));
 }
+
+#[test]
+#[should_panic(expected = "it is removed under its cap")]
+fn known_issue_a_change_that_asks_no_host_removes_a_device_under_a_cap_that_the_log_lacks() {
+    let bench = chain_of(2);
+    let host = bench.fleet(1, "--links lan").remove(0);
+    assert_eq!(post(&host, json!([cap_of(1, 1)])).0, 200);
+    host.kill();
+    let change = bench.output("change case --bundles bundles --remove-device 1");
+    assert!(!change.status.success(), "it is removed under its cap");
+}

@@ -364,7 +364,10 @@ fn a_hand_back_is_repeated_after_a_cap_that_came_and_went_in_a_split() {
             fleet.run_for(6);
             assert!(is_capped(&mut fleet));
         }
-        fleet.machines.iter_mut().for_each(|machine| machine.is_cut = false);
+        // A standby takes over, from the home's last copy.
+        (0..5).for_each(|machine| fleet.machines[machine].is_cut = machine == 2);
+        fleet.run_for(15);
+        fleet.machines[2].is_cut = false;
         fleet.run_for(60);
         assert_eq!(fleet.rig.bound_mw(DeviceId(2)), None);
     }
