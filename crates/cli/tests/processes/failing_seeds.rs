@@ -27,4 +27,22 @@ still_fails! {
         2100004398_u64, "--mixed" => "calm, yet the iteration has not converged";
     known_issue_buses_doubt_beside_a_second_copy_whose_clock_stands_still:
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
+    known_issue_a_wiped_host_that_boots_alone_with_a_slow_clock_calls_a_commit_failed:
+        6100006979_u64, "--mixed" => "reported a committed session as failed";
+    known_issue_wide_ranges_get_a_mark_that_they_cannot_reach:
+        6100003234_u64, "--mixed" => "which no left-out device comes near";
+    known_issue_a_silent_client_s_range_fails_the_session_after_a_restart:
+        6100001639_u64, "--mixed" => "calm, yet the voltage at bus 1 stays";
+    known_issue_a_reload_parks_a_load_that_its_cap_held_at_0:
+        6100004126_u64, "--mixed" => "fell back at";
+    known_issue_a_timer_runs_out_in_a_changeover_while_the_only_witness_is_dead:
+        6100002598_u64, "--mixed" => "fell back at";
+    known_issue_the_checks_do_not_wait_for_a_client_to_confirm_its_release:
+        6100004726_u64, "--mixed" => "fell back at";
+}
+
+/// Its host releases two switched-out buses, from different moments on. If it spins, virtual time stands still.
+#[test]
+fn a_host_does_not_spin_between_the_ends_of_two_releases() {
+    Bench::new(1).succeed("sweep --seeds 1 --threads 1 --from 6100006683 --mixed");
 }

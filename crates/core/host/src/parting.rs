@@ -221,7 +221,7 @@ impl<T: Tap> Host<T> {
             if supervisor.awaits_client() && now < *began + longest_hold {
                 *until = now + LONGEST_RELEASE;
             }
-            self.review_due = self.review_due.min(wake).min(*until);
+            self.review_due = self.review_due.min(wake);
             let asker = |position| Asker { bus, position, epoch: *epoch };
             out.extend(outputs.into_iter().filter_map(|output| match output {
                 Supervised::Request(at, request) => {
@@ -233,6 +233,9 @@ impl<T: Tap> Host<T> {
                 _ => None,
             }));
         }
+        // They end together.
+        let ends_at = releases.values().map(|release| release.until).max();
+        self.review_due = self.review_due.min(ends_at.unwrap_or(Instant::NEVER));
         self.partings.releases = releases;
     }
 
