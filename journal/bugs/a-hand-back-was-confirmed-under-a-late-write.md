@@ -8,6 +8,8 @@ Found by tests on real processes, behind a slow gateway.
 
 **Fix.** It waits for the same: this host's unanswered writes, and those of former holders. A host that cannot learn of those waits for `write_delay_s` from its start.
 
+**A second cause.** On real processes that wait then never ended while `order` was waiting. Each delivery moved the next visit into the past, which passed for a stall of the host, and a stall does not count towards `write_delay_s`. A delivery now only asks for a reading.
+
 **Cost.** A hand-back just after a start, a takeover or an unanswered write takes `write_delay_s` longer.
 
 **Test.** `a_hand_back_waits_for_a_write_that_may_yet_land`.

@@ -10,7 +10,7 @@ Found by tests on real processes.
 
 **Set aside.** Comparing times would let one wrong clock keep old settings, and counting changes cannot tell an old memo from one that has changed apart.
 
-**Still open.** The standby itself counts on the old settings while it runs the bus. Doubting them at each takeover without a copy would leave all clients out after a power cut.
+**Still open.** The standby itself counts on the old settings while it runs the bus. Doubting them at each takeover without a copy would leave all clients out after a power cut. Doubting them only if the standby has missed a commit would change its memo, which would then replace the home's true one.
 
 **Cost.** Up to 40 bytes a device.
 

@@ -10,6 +10,6 @@ Found by tests on real processes.
 
 **Still open.** A ramp need not slow a fall, and models 123 and 124 and IEEE 2030.5 get none.
 
-**Cost.** Two writes a changeover. A disk that is lost in one leaves the ramp slow.
+**Cost.** Two writes a changeover. [A receipt](a-lost-disk-kept-a-borrowed-ramp.md) takes two more.
 
 **Test.** `a_battery_moves_slowly_for_as_long_as_it_has_no_setpoint` and `a_borrowed_ramp_is_given_back_also_if_no_setpoint_follows`.

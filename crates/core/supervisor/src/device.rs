@@ -436,7 +436,8 @@ impl DeviceVisits {
     pub fn owes_client(&self, now: Instant) -> bool {
         let is_owed = matches!(self.goal(), Goal::Hold(..)) && !self.found.is_following;
         // One that has not polled by then may reach only the former holder, and must be back there before its control ends.
-        let longest = self.timing.revert / if self.found.is_pending { 1 } else { 3 };
+        let first_poll = self.timing.revert / 3 + 2 * DeviceTiming::RETRY_AFTER;
+        let longest = if self.found.is_pending { self.timing.revert } else { first_poll };
         self.found.is_polled && is_owed && now < self.started_at + longest
     }
 

@@ -110,7 +110,9 @@ fn a_control_outlasts_one_missed_poll_and_a_successor_s_first_answer() {
     }
     let mut unreached = Rig::start(rig.setup, rig.memo.clone(), rig.now);
     unreached.apply(0.005, 0.0);
-    unreached.run(9);
+    unreached.run(11);
+    assert!(unreached.supervisor.owes_client(unreached.now.instant), "a poll may just have come");
+    unreached.run(2);
     assert!(!unreached.supervisor.owes_client(unreached.now.instant));
     let mut successor = Rig::start(rig.setup, rig.memo, rig.now);
     successor.apply(0.005, 0.0);
