@@ -22,7 +22,7 @@ A reader who had written none of them went through `verify`, the simulator's wat
 | Shedding the wrong way, by an order that had yet to be given. | Only from the order on. | None of its own. |
 | A curve's end, wherever the vote put it. | Within `most_q`, and `curves_spare_real_power` holds it to the rating's circle. | That check's doctored record. |
 
-The first three tests were seen to fail with the former checks. Of 500 seeds from 6200000000 with `--mixed --orders --further-orders`, five failed with the narrower checks, and each of those with the former too.
+The first two tests were seen to fail with the former checks. Of 500 seeds from 6200000000 with `--mixed --orders --further-orders`, five failed with the narrower checks, and each of those with the former too.
 
 ## The audit had fallen behind
 We ran two of its trials (`soft=1`) at `653986ac`, on a machine with several times more work than cores. The one with standbys and curves broke four checks.

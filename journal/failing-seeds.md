@@ -175,3 +175,29 @@ Its parent now [waits for a new vote](bugs/a-mark-was-for-ranges-that-the-commit
 
 ## Seeds that pass untraced
 These failed on an earlier build and pass now: 1300100366, 1300900070, 1300900091, 2100000086, 2100003359, 2300000139, 2310020069 and 2340000189. We did not find which change did that, so it may only have moved their timing.
+
+## 8,500 seeds with drawn features
+We meant to run 30,000 with `--mixed`, from 6100000000. The machine was shared, and gave about 200 a minute.
+
+| seeds | build | failing | of those, too wide a range |
+| --- | --- | --- | --- |
+| the first 6,000 | `653986ac` | 70 | |
+| those 70 again | just before `712d00ba` | 43 | 32 |
+| the next 2,500 | with most of the mends between the two | 27, and two that never ended | 22 |
+
+So no one build has had them all, and the other 5,930 may hold new failures. We did not trace which change mended each of the 27 that now pass.
+
+| seeds | the cause |
+| --- | --- |
+| 6100006683, 6100007705 | [A host ran no bus](bugs/a-host-ran-no-bus-between-the-ends-of-two-releases.md) between the ends of two releases. We first took the sweep for slow. |
+| 6100000743 | [A cap in the middle of a write](bugs/a-cap-in-the-middle-of-a-write-parked-the-device.md) parked the device. |
+| 6100002871 | [Parking restarted a lifted limit](bugs/parking-restarted-a-lifted-limit.md). |
+| 6100001449 | [A mark was for ranges that the commit lacked](bugs/a-mark-was-for-ranges-that-the-commit-lacked.md). |
+| 2310030094, 2340000089 | [A handed-back device kept the range of a curve](bugs/a-handed-back-device-kept-the-range-of-a-curve.md). We had guessed that its probe went unanswered. |
+| 2100004398, 6100001199 | Open. Sessions are 2 s apart, so the last begins before a client has polled its restarted host. The device has its whole rating as its range, and its bus's proof fails for the residual. It is ready a few seconds later, but is taken in only if the solver finds no solution. Taking it in for a proof that fails too was not tried. |
+| 6100004126 | Open. A reload restarts every bus of the host, and one parks a load at the 0 that it already had. The registers do not change. |
+| 6100002598 | Open. The centre dies at its commit, and with it the other host's lease. Only a reload just after the release makes the record show the lapsed timer. |
+| 6100004726 | The check's. It allows 1 s for a release to be confirmed, and a client needs a poll. We did not widen it, since a record does not say how often clients poll. |
+
+[The other rows](../docs/known-issues.md#seeds-of-the-sweep) with these seeds are read from their shrunk faults and events, and were not followed in the code. Of the wide ranges we shrank eight.
+One kind of those is beyond any design: a tree that restarts as a whole, with a session open, sees just what it would if all its disks were old and a forgotten commit had given the device any setpoint. The check still fails it, since we could not tell that kind from the rest in time.
