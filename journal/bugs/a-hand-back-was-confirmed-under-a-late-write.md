@@ -10,6 +10,6 @@ Found by tests on real processes, behind a slow gateway.
 
 **A second cause.** On real processes that wait then never ended while `order` was waiting. Each delivery moved the next visit into the past, which passed for a stall of the host, and a stall does not count towards `write_delay_s`. A delivery now only asks for a reading.
 
-**Cost.** A hand-back just after a start, a takeover or an unanswered write takes `write_delay_s` longer.
+**Cost.** A hand-back just after a start, a takeover or an unanswered write takes `write_delay_s` longer. One that came 3 s after a home's restart met both a takeover and a handback, and took 25 s in place of 5, which is beyond the default wait of `order`.
 
 **Test.** `a_hand_back_waits_for_a_write_that_may_yet_land`.

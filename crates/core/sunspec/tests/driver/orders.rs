@@ -420,6 +420,15 @@ fn a_hand_back_waits_for_a_write_that_may_yet_land() {
 }
 
 #[test]
+#[should_panic(expected = "it waits for a former holder's writes")]
+fn known_issue_a_hand_back_just_after_a_start_is_confirmed_late() {
+    let mut bench = Bench::starting_at(&make(true), BATTERY);
+    bench.restrain(Some(Restraint::HandBack));
+    let compliance = bench.status().order.unwrap().compliance;
+    assert_eq!(compliance, Compliance::Complied, "it waits for a former holder's writes");
+}
+
+#[test]
 fn a_hand_back_ends_the_fallback_cap_of_an_untimed_inverter_and_no_other_limit() {
     let device = Device { control: ControlMode::Untimed, fallback_mw: Some(0.003), ..DEVICE };
     for (has_setpoint, other_pct) in [(false, None), (true, None), (false, Some(55))] {
