@@ -51,6 +51,16 @@ fn a_removed_device_is_waited_out_by_a_host_that_starts_after_the_next_forecast(
 }
 
 #[test]
+#[should_panic(expected = "the battery's timer has long run out")]
+fn known_issue_a_host_that_dies_just_after_losing_a_device_costs_eight_minutes_of_sessions() {
+    let mut fleet = remove_a_battery(true);
+    fleet.kill(1);
+    fleet.run_for(120);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([0, 1, 3]), [Some(2)], "the battery's timer has long run out");
+}
+
+#[test]
 fn a_removed_device_is_forgotten_once_a_session_has_been_applied_without_it() {
     let mut fleet = remove_a_battery(true);
     fleet.run_session(2);
