@@ -10,6 +10,6 @@ Found by tests on real processes, against a separate power flow.
 
 **Cost.** 18 bytes in each balanced spread that goes outwards. They follow the numbers that 0.3.0 reads, and below a host of that release the sum begins anew. That case takes 13 s, since its proof needs more caution.
 
-**Still open.** An unbalanced feeder sums its lines' boxes, and would need 42 more numbers. The swing is still that of the linearised circuit, which can exceed the true one. Neither was attempted here.
+**Left open here,** and taken up in [a later fix](room-was-credited-by-the-linear-circuit.md). An unbalanced feeder sums its lines' boxes, and would need 42 more numbers. The swing is still that of the linearised circuit, which can exceed the true one. Neither was attempted here.
 
-**Tests.** `no_room_is_kept_for_a_rise_that_the_next_line_undoes`, and `known_issue_a_linear_swing_is_credited_although_the_true_one_is_less`.
+**Tests.** `no_room_is_kept_for_a_rise_that_the_next_line_undoes`, and `a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more`.
