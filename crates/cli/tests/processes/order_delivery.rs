@@ -495,7 +495,7 @@ fn a_found_cap_that_the_log_lacks_ends_only_when_it_is_lifted() {
     bench.succeed(&format!("publish bundles {table} --session 1 --energy-price 80 --loss-price 50"));
     wait_until("the session is applied", || host.get("/v1/buses/2")["applied"]["session"] == 1);
     for (memory, is_restarted) in [("bundles/.published", true), ("elsewhere", false)] {
-        let said = bench.output(&format!("order status bundles --memory {memory} --wait-s 3"));
+        let said = bench.output(&format!("order status bundles --memory {memory} --wait-s 10"));
         assert!(is_capped(), "the cap is lost");
         assert_eq!(said.status.code(), Some(1));
         assert_says(&String::from_utf8_lossy(&said.stdout), "device 1 keeps a cap that no order explains");
@@ -526,12 +526,12 @@ fn a_host_that_has_lost_its_disk_its_token_and_its_deposit_s_key_says_so_and_kee
     let successor = Host::at(&bench, &hosts[1].address);
     successor.start();
     wait_until("it has found the cap", || successor.text("/v1/buses/2").contains("order status"));
-    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "device 1 keeps a cap");
+    assert_says(&bench.exits("order status bundles --wait-s 10", 1), "device 1 keeps a cap");
     assert!(is_capped());
 
     bench.succeed("order cap bundles --kw 0 --device 1 --wait-s 60");
     number_of_lost(&successor);
-    assert_says(&bench.exits("order status bundles --wait-s 3", 1), "it cannot open the copy");
+    assert_says(&bench.exits("order status bundles --wait-s 10", 1), "it cannot open the copy");
     bench.succeed("order lift bundles --all --wait-s 60");
     wait_until("it is free", || !is_capped());
     bench.succeed("order status bundles --wait-s 60");

@@ -232,6 +232,22 @@ fn a_renewal_that_lands_as_the_timer_runs_out_switches_the_same_setpoint_on() {
 }
 
 #[test]
+#[should_panic(expected = "its revert value is in force")]
+fn known_issue_a_late_renewal_switches_on_a_revert_value_that_cannot_be_written() {
+    let rig = crate::orders::make(true);
+    let points = [
+        at(CONTROLS, Model704::W_SET_ENA),
+        at(CONTROLS, Model704::W_SET),
+        at(CONTROLS, Model704::W_SET_RVRT),
+    ];
+    rig.put(CONTROLS, Model704::W_SET_RVRT_TMS, 30);
+    rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET_RVRT)));
+    let mut unit = rig.unit(DEVICE);
+    let held = unit.visit(hold()).contents;
+    assert_eq!(after_a_late_renewal(&rig, unit, points), held.values.p, "its revert value is in force");
+}
+
+#[test]
 fn a_device_that_refuses_its_setpoint_as_a_revert_value_is_renewed_all_the_same() {
     let rig = Rig::new();
     let mut unit = rig.unit(DEVICE);

@@ -193,7 +193,7 @@ fn a_reload_in_a_session_overstates_no_exposure() {
     let (case, mut options) =
         read("exposed-for-a-forgotten-device", with_witnesses(20, Profile::Lan, 7, 57006727));
     // It must come just before the commit, so each run has it a little later.
-    for _ in 0..100 {
+    for _ in 0..256 {
         checked(&case, &options);
         let Faults::Scripted(script) = &mut options.faults else { unreachable!() };
         script.faults[1].after_s += 0.02;
