@@ -23,6 +23,7 @@ The later rejoining also hides three open bugs from their seeds. The scripts of 
 
 **Cost.** Without standbys, a host with an empty disk rejoins about 3 s later, which is within its wait for the lease. A session that it then misses is lost: the script of 57006727 lost one of five, with a session every 20 s.
 In 2,500 seeds from 6600000000 with `--caps`, 7,271 sessions were applied in time against 7,286, and there were 9,829 doubts against 9,687. That build had the mends of the ranges and the stamps too.
+A post to such a host then got 503 in two tests on real processes, so the answer now waits 4.6 s for it, and not 3.
 A successor that has met its former copy cannot tell which it is. So until its process is restarted, each restart of a neighbour counts as one of both hosts, and can leave a session in doubt.
 
 **Left.** [A former copy that has no sign of a successor](a-successor-left-no-trace-of-its-commit.md), if that is silent or the neighbour's disk is old and not empty.

@@ -15,8 +15,9 @@ use tokio::time::{Instant, sleep};
 /// So many real forecasts are recognised if they come again after a newer one.
 const REMEMBERED_MAX: usize = 128;
 
-/// An answer waits this long for buses that are catching up, as those of a new fleet are. `publish` gives a post 5 s.
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
+/// An answer waits this long for buses that are catching up, as those of a new fleet are. With an empty disk that takes
+/// over 3 s, and `publish` gives a post 5 s.
+const LONGEST_HOLD: Duration = Duration::from_millis(4600);
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 

@@ -41,7 +41,7 @@ paths:
         "413": { $ref: "#/components/responses/Problem", description: The body is over the limit. }
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
         "422": { $ref: "#/components/responses/Problem", description: "A row or a field is wrong or missing, or the time of issue is in the future. The rows of JSON count from 1. In CSV the header is row 1." }
-        "503": { $ref: "#/components/responses/Problem", description: "The node cannot judge it yet. It has not caught up with its neighbours since it started, although it has waited 3 s for that, or has yet to compare its clock. It may still take the forecast. Post it again." }
+        "503": { $ref: "#/components/responses/Problem", description: "The node cannot judge it yet. It has not caught up with its neighbours since it started, although it has waited over 4 s for that, or has yet to compare its clock. It may still take the forecast. Post it again." }
   /v1/provisional-forecasts:
     post:
       operationId: postProvisionalForecast
