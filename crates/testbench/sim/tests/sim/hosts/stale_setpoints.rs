@@ -110,31 +110,36 @@ fn known_issue_a_switch_that_is_undone_with_old_bundles_and_old_disks_joins_two_
     fleet.step();
 }
 
-/// The real powers that session 2 keeps room for in the battery of bus 1, by its last vote.
-fn room_in_session_2(fleet: &Fleet) -> [f64; 2] {
+/// A tree loses every disk as a battery falls silent with the setpoint of session 1, whose forecast `is_repeated` or not.
+/// The `next` session comes 10 s later.
+fn lose_every_disk_beside_a_silent_battery(is_repeated: bool, next: u32) {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
+    let issued = fleet.wall();
+    fleet.publish(1, issued);
+    fleet.run_for(30);
+    fleet.machines[0].missed_buses.insert(1);
+    (0..2).for_each(|machine| fleet.wipe(machine));
+    (0..2).for_each(|machine| fleet.start(machine));
+    if is_repeated {
+        fleet.offer_to_all(1, issued, |_, _| {});
+    }
+    fleet.run_for(10);
+    fleet.publish(next, fleet.wall());
+    fleet.run_for(5);
+    assert_eq!(fleet.held([1]), [Some(1)]);
     let mut own = fleet.reports.iter().filter(|(bus, _)| *bus == BusId(1)).map(|(_, event)| event);
-    let vote = own.rfind(|event| (event.kind, event.session) == (EventKind::Converged, Session(2)));
-    vote.unwrap().left_out[0].range.p_mw
+    let vote = own.rfind(|event| (event.kind, event.session) == (EventKind::Converged, Session(next)));
+    let [least, most] = vote.unwrap().left_out[0].range.p_mw;
+    assert!(least < -0.04 && most > 0.04, "it has room only from {least} to {most}");
 }
 
 #[test]
 fn a_tree_that_has_lost_every_disk_keeps_room_for_a_silent_device_s_old_setpoint() {
-    for is_repeated in [false, true] {
-        let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
-        let issued = fleet.wall();
-        fleet.publish(1, issued);
-        fleet.run_for(30);
-        fleet.machines[0].missed_buses.insert(1);
-        (0..2).for_each(|machine| fleet.wipe(machine));
-        (0..2).for_each(|machine| fleet.start(machine));
-        if is_repeated {
-            fleet.offer_to_all(1, issued, |_, _| {});
-        }
-        fleet.run_for(10);
-        fleet.publish(2, fleet.wall());
-        fleet.run_for(5);
-        assert_eq!(fleet.held([1]), [Some(1)]);
-        let [least, most] = room_in_session_2(&fleet);
-        assert!(least < -0.04 && most > 0.04, "{least} to {most}");
-    }
+    [false, true].into_iter().for_each(|is_repeated| lose_every_disk_beside_a_silent_battery(is_repeated, 2));
+}
+
+#[test]
+#[should_panic(expected = "it has room only from")]
+fn known_issue_it_keeps_none_if_the_client_counts_from_1_again() {
+    lose_every_disk_beside_a_silent_battery(false, 1);
 }
