@@ -12,4 +12,5 @@ Found by [a check of the sweeps](../changeover.md#a-bridge-outlasted-its-minute)
 
 **Cost.** Up to four more writes a changeover, with a `revert_s` over 55. Sessions still keep room for a whole timer, since a former host may have run 0.3.0.
 
-**Test.** `a_bridge_has_shorter_timers_than_a_long_claim` and `a_bridge_is_gone_within_a_minute_under_a_long_timer_too`.
+**Test.** `a_bridge_has_shorter_timers_than_a_long_claim`. `a_bridge_is_gone_within_a_minute_under_a_long_timer_too` passes as well, but only because the simulator's plain device now ends each bridge as the driver does.
+That device is kinder than the driver where a limit also keeps a fallback cap, so the sweeps cannot find what is left of this bug.

@@ -46,3 +46,9 @@ still_fails! {
 fn a_host_does_not_spin_between_the_ends_of_two_releases() {
     Bench::new(1).succeed("sweep --seeds 1 --threads 1 --from 6100006683 --mixed");
 }
+
+#[test]
+fn a_device_that_is_handed_back_after_a_reload_fails_no_session() {
+    Bench::new(1)
+        .succeed("sweep --seeds 1 --threads 1 --from 2340000089 --mixed --bounds --orders --further-orders");
+}
