@@ -11,6 +11,8 @@ That is so on any feeder, but unbalanced sessions more often last that long. Lik
 
 **Not taken.** A new wire version. A restarted bus takes the oldest until it has heard its neighbours, and would assume meanwhile. Nor can a neighbour be told by its iterates, since a leaf without ranges sends no spread.
 
-**Cost.** Until its last host is upgraded, a tree may commit a device as `assumed` under the strict policy. The old hosts keep no room by then anyway.
+**Cost.** Until its last host is upgraded, a tree may commit a device as `assumed` under the strict policy.
+That is a new harm if the old hosts have no silent device: on real processes one such commit passed a bound on import by 60 kW, where the code before had kept the room.
+The fix stays, since that code failed 6 of 16 other late sessions of mixed fleets, and this fails 1.
 
-**Test.** `released::a_late_session_with_a_silent_device_is_applied_by_a_half_upgraded_fleet`.
+**Test.** `released::a_late_session_with_a_silent_device_is_applied_by_a_half_upgraded_fleet`, and `known_issue_a_half_upgraded_fleet_assumes_that_device`.

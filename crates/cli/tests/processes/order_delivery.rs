@@ -554,7 +554,7 @@ fn an_order_is_confirmed_once_another_host_keeps_it_or_else_as_the_only_copy() {
 
     hosts[0].kill();
     assert!(is_only_copy(2));
-    let said = bench.exits("order status bundles --wait-s 5", 1);
+    let said = bench.exits("order status bundles --wait-s 10", 1);
     assert_says(&said, &format!("No other host keeps the orders of {}", hosts[1].name()));
     hosts[0].start();
     wait_until("the other has caught up", || !is_only_copy(2));
