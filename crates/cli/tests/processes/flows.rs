@@ -44,7 +44,8 @@ fn the_room_that_a_silent_inverter_may_take_is_not_told_as_free() {
     host.start();
     host.wait_until_ready();
     bench.write("table.csv", &format!("{HEADER}\n1,0,30,,0,30,,,\n1,,50,10,,,,,\n0,,,,,,100,400,\n"));
-    let words = "bus 0 imports 20 kW; room to import 50 kW; room to export 420 kW";
+    // It may lose its 30 kW of sun. It may also still hold 1,400 kvar from before the start, which lose 8 kW in the line.
+    let words = "bus 0 imports 20 kW; room to import 42 kW; room to export 420 kW";
     let said = bench.succeed(&publish(1));
     assert!(said.contains(words) && !said.contains("assumed"), "{said}");
 
