@@ -16,5 +16,5 @@ Found by sweeps, and by holding small random cases against a separate optimum th
 
 **Tests.** In `room`: `a_voltage_is_credited_with_its_true_swing_although_the_linear_one_is_more`, `a_bound_on_export_is_not_credited_with_what_the_lines_would_lose`, `a_rating_keeps_room_for_the_voltage_that_a_range_lowers` and `one_unbalanced_range_is_not_credited_as_a_box`. The check has `an_optimum_is_found_where_the_room_leaves_no_interior`.
 
-**A test that expected too much room.** `the_room_that_a_silent_inverter_may_take_is_not_told_as_free` expected 50 kW of room to import. Its inverter may still hold 1,400 kvar from before the start, as the code before also proved, and those lose 7.8 kW in the line.
+**A test that expected too much room.** `the_room_that_a_silent_inverter_may_take_is_not_told_as_free` expected 50 kW of room to import. Its inverter may still hold 1,400 kvar from before the start, as the code before also proved, and those lose 7.6 kW in the line. Half the rating gave 48 kW, and a fixed power factor or a later session 50.
 The linear swing left that out. The test now expects 42 kW.

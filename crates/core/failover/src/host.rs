@@ -419,7 +419,12 @@ impl Failover {
         if self.has_standbys() { self.wall_clock.second_opinion } else { Some(Duration::ZERO) }
     }
 
-    /// Likewise how far it is behind.
+    /// Whether its own has been set since the start, and no other has borne that out or corrected it yet.
+    pub fn is_clock_just_set(&self) -> bool {
+        self.wall_clock.is_just_set()
+    }
+
+    /// How far the only other clock is behind.
     pub fn other_clock_behind(&self) -> Duration {
         self.wall_clock.other_behind
     }

@@ -33,6 +33,8 @@ impl Reading {
 pub(crate) struct WallClock {
     own_offset_us: i64,
     stepped_at: Instant,
+    /// Whether it has stepped since its first reading.
+    has_stepped: bool,
     pub correction_us: i64,
     /// How far ahead the only other clock is; `None` until some clock has been compared since the last step.
     pub second_opinion: Option<Duration>,
@@ -48,9 +50,15 @@ impl WallClock {
             // If it was the monotonic clock that stood still, the correction holds. Of the two guesses the later is safe.
             (self.stepped_at, self.correction_us) = (now, self.correction_us.max(0));
             (self.second_opinion, self.other_behind) = (None, Duration::ZERO);
+            self.has_stepped = self.own_offset_us != 0;
         }
         self.own_offset_us = own_offset_us;
         UnixTime::from_micros(own.as_micros().saturating_add(self.correction_us))
+    }
+
+    /// Whether it has been set while the host ran, and has not been compared since.
+    pub fn is_just_set(&self) -> bool {
+        self.has_stepped && self.second_opinion.is_none()
     }
 
     /// The corrected time.

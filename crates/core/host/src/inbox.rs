@@ -169,7 +169,8 @@ impl<T: Tap> Host<T> {
         let Some(place) = self.place_of(bus).filter(|_| record.kind == ForecastKind::Real) else {
             return Ok(());
         };
-        let bus = &self.buses[place];
+        let (bus, is_since_boot) =
+            (&self.buses[place], now.wall - record.issued <= now.instant - self.booted_at);
         match &bus.running {
             Some(_) if !bus.has_caught_up() => Err(ForecastError::CatchingUp),
             Some(Running { controller, .. }) if controller.standpoint(now.instant).has_passed(record) => {
@@ -181,7 +182,7 @@ impl<T: Tap> Host<T> {
             Some(_) => Ok(()),
             // A standby's copy has no neighbours to ask. It is newer than all that the disk can have lost if it was issued
             // after the boot. Otherwise the buses that do run here speak for it.
-            None if now.wall - record.issued <= now.instant - self.booted_at => Ok(()),
+            None if is_since_boot && !self.failover.is_clock_just_set() => Ok(()),
             None if self.has_caught_up => Ok(()),
             None => Err(ForecastError::CatchingUp),
         }

@@ -184,6 +184,16 @@ impl Rig {
         })
     }
 
+    /// Asks a host whether a forecast that it has taken stands, unless it is dead.
+    pub fn confirm(
+        &mut self,
+        machine: usize,
+        bus: BusId,
+        record: &ForecastRecord,
+    ) -> Option<Result<(), ForecastError>> {
+        self.at(machine, |own, queue| own.call(queue, |host, now, _| host.confirm(now, bus, record)))
+    }
+
     /// Tells a host that such a forecast has been refused.
     pub fn refuse(&mut self, machine: usize, bus: BusId, record: &ForecastRecord) {
         self.at(machine, |own, queue| {

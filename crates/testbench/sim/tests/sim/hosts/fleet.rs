@@ -272,6 +272,14 @@ impl Fleet {
         self.rig().offer(machine, id, record).unwrap()
     }
 
+    /// Whether the home of one bus would confirm this forecast to its client.
+    pub fn confirm(&mut self, bus: usize, session: u32, issued: UnixTime) -> Result<(), ForecastError> {
+        let (machine, id) = (self.homes[bus], self.case.sites()[bus].bus);
+        let record =
+            self.record(bus, ForecastKind::Real, issued, self.case.forecast_at(Session(session), bus));
+        self.rig().confirm(machine, id, &record).unwrap()
+    }
+
     pub fn run_for(&mut self, seconds: u64) {
         self.advance(Duration::from_secs(seconds));
     }

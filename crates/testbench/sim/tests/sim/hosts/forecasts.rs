@@ -56,3 +56,20 @@ fn a_refusal_keeps_the_provisional_forecast_from_standing_in_after_a_restart_too
         assert_eq!(fleet.held(0..3), [Some(held)]);
     }
 }
+
+#[test]
+fn a_wiped_host_whose_clock_is_set_back_confirms_no_old_forecast() {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
+    let issued = fleet.wall();
+    fleet.run_session(1);
+    fleet.run_session(2);
+    fleet.wipe(1);
+    (0..5).for_each(|machine| fleet.start(machine));
+    fleet.run_for(2);
+    assert_eq!(fleet.confirm(1, 1, issued), Err(ForecastError::CatchingUp));
+    fleet.machines[1].wall_lag_s = 4000.0;
+    for _ in 0..30 {
+        assert!(fleet.confirm(1, 1, issued).is_err());
+        fleet.step();
+    }
+}
