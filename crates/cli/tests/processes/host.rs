@@ -159,13 +159,6 @@ impl Host {
         serde_json::from_str(&body).unwrap()
     }
 
-    /// Whether each lease that it holds is granted by all of its three members, and so outlasts any of them.
-    pub fn has_all_grants(&self) -> bool {
-        let status = self.get("/v1/status");
-        let shards = status["failover"]["shards"].as_array().unwrap();
-        shards.iter().all(|shard| shard["grantors"].as_u64().is_none_or(|count| count == 3))
-    }
-
     /// Nothing, if the node does not answer at the moment.
     pub fn text(&self, path: &str) -> String {
         self.get_with(&self.token, path).1

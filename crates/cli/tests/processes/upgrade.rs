@@ -42,9 +42,7 @@ fn upgrade_and_roll_back(options: &str) {
                         .iter()
                         .all(|bus| bus["applied"]["session"] == number && bus["wire_version"] == in_tree)
             });
-            wait_until("its shard is back", || {
-                host.buses().len() == 1 && (!has_standbys || host.has_all_grants())
-            });
+            wait_until("its shard is back", || host.buses().len() == 1);
         }
     }
     assert!(chain.inverters.look().iter().all(|seen| seen.reverts == 0), "a setpoint ran out");

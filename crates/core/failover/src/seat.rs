@@ -18,6 +18,9 @@ use std::time::Duration;
 /// A claim that lasts this long has been renewed by a majority. A shorter one may never win, or end before a device is marked.
 const RIVAL_LASTS: Duration = LeaseTiming::STANDARD.grant;
 
+/// For so long after a lease is first heard of, each renewal is answered within a twentieth of that.
+const NEW_LEASE: Duration = Duration::from_millis(40);
+
 /// An epoch that a grant makes this host choose must be credible to members whose clocks are behind, too.
 const CLOCKS_DIFFER_MS: u64 = 10_000;
 
@@ -183,6 +186,10 @@ impl Seat {
                     self.rival_unclaimed.named.clear();
                 }
                 let (_, since) = *self.rival.get_or_insert(((from, claim.number), now));
+                // A late member counts only once this host has renewed the lease, so that does not wait for a heartbeat.
+                if now > since && now < since + NEW_LEASE {
+                    peer.send_by(now + NEW_LEASE / 20);
+                }
                 if now >= since + RIVAL_LASTS && !message.news.marking.contains(&home) {
                     self.rival_at = Some(now);
                     self.rival_unclaimed.hear(home, peer.remarks());

@@ -34,8 +34,6 @@ pub struct ShardStatus {
     pub holder: Option<HostId>,
     /// The epoch of the lease, if this host holds it.
     pub epoch: Option<Epoch>,
-    /// Likewise how many members' grants count for it. A new lease can rest on a bare majority until it is first renewed.
-    pub grantors: Option<usize>,
     /// How many more hosts may fail, whichever they are, without stopping the shard for good. Only a host that can
     /// run the shard hears enough of the group to tell.
     pub failures_tolerated: Option<usize>,
@@ -121,7 +119,6 @@ impl Failover {
             role,
             holder: self.holder_of(seat, now),
             epoch: seat.member.lease(now).map(|lease| lease.epoch),
-            grantors: seat.member.grantors(now),
             failures_tolerated: (role != Role::Witness).then_some(spare_candidates.min(spare_members)),
             spare_members: (role != Role::Witness).then_some(spare_members),
         }

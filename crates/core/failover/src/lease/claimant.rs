@@ -95,11 +95,6 @@ impl Claimant {
             .any(|&(known, since)| known == from && since.is_none_or(|since| since < self.stamp))
     }
 
-    /// How many members have granted it, and [count](Self::counts).
-    pub fn grantors(&self) -> usize {
-        self.grantors.iter().filter(|&&(_, since)| since < Some(self.stamp)).count()
-    }
-
     /// Whether some process that has granted it does not [count](Self::counts) yet.
     pub fn has_waiting_grantor(&self) -> bool {
         self.grantors.iter().any(|&(_, since)| since >= Some(self.stamp))
@@ -120,45 +115,21 @@ impl Claimant {
 mod tests {
     use super::*;
 
-    /// Hosts 0 and 1 have granted both rounds before host 2 has answered. Returns the claim, and a way to grant it `after_ms`.
-    fn won_without_host_2() -> (Claimant, impl Fn(&mut Claimant, u32, u64)) {
-        let began = Instant::from_micros(60_000_000);
-        let grant = move |claimant: &mut Claimant, host, after_ms, highest| {
-            let (from, now) =
-                (Process { host: HostId(host), nonce: 0 }, began + Duration::from_millis(after_ms));
-            claimant.hear(
-                from,
-                Grant { number: 1, stamp: now, highest },
-                Quorums { to_gain: 2, to_keep: 2 },
-                now,
-            );
-        };
-        let mut claimant = Claimant::new(1, Epoch(1), began);
-        for highest in [Some(Epoch(0)), None] {
-            (0..2).for_each(|host| grant(&mut claimant, host, 0, highest));
-        }
-        (claimant, move |claimant: &mut Claimant, host, after_ms| grant(claimant, host, after_ms, None))
-    }
-
-    #[test]
-    fn a_late_member_is_shown_as_a_grantor_once_the_others_have_renewed() {
-        let (mut claimant, grant) = won_without_host_2();
-        let counts = [(2, 5), (0, 6), (1, 6)].map(|(host, after_ms)| {
-            grant(&mut claimant, host, after_ms);
-            claimant.grantors()
-        });
-        assert_eq!(counts, [2, 2, 3]);
-    }
-
+    /// Hosts 0 and 1 grant both rounds before host 2 has answered, and host 1 then stops.
     #[test]
     #[should_panic(expected = "a majority grants it")]
     fn known_issue_a_new_lease_ends_with_a_member_that_stops_before_a_late_one_counts() {
-        let (mut claimant, grant) = won_without_host_2();
-        let before = claimant.ends(Duration::ZERO);
-        [(2, 5), (0, 1000), (2, 1000)]
-            .into_iter()
-            .for_each(|(host, after_ms)| grant(&mut claimant, host, after_ms));
-        assert!(claimant.ends(Duration::ZERO) > before, "a majority grants it");
+        let (began, quorums) = (Instant::from_micros(60_000_000), Quorums { to_gain: 2, to_keep: 2 });
+        let (mut claimant, first) = (Claimant::new(1, Epoch(1), began), Some(Epoch(0)));
+        let won = [(0, 0, first), (1, 0, first), (0, 0, None), (1, 0, None)];
+        for (host, after_ms, highest) in
+            won.into_iter().chain([(2, 5, None), (0, 1000, None), (2, 1000, None)])
+        {
+            let (from, now) =
+                (Process { host: HostId(host), nonce: 0 }, began + Duration::from_millis(after_ms));
+            claimant.hear(from, Grant { number: 1, stamp: now, highest }, quorums, now);
+        }
+        assert!(claimant.ends(Duration::ZERO) > began, "a majority grants it");
     }
 
     #[test]

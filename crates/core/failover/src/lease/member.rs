@@ -99,11 +99,6 @@ impl Member {
         self.claimant.as_ref()?.lease(self.timing.lease).filter(|lease| now < lease.expires)
     }
 
-    /// How many members' grants count for the lease, if this process holds it at `now`.
-    pub fn grantors(&self, now: Instant) -> Option<usize> {
-        self.lease(now).and(self.claimant.as_ref()).map(Claimant::grantors)
-    }
-
     /// Whether a member's grants will count only after the next renewal.
     pub fn has_waiting_grantor(&self) -> bool {
         self.claimant.as_ref().is_some_and(Claimant::has_waiting_grantor)

@@ -466,7 +466,6 @@ components:
                   role: { enum: [home, standby, witness], description: What this host is to the shard. }
                   holder: { type: [integer, "null"], description: The host that runs the shard's controllers. }
                   epoch: { type: [integer, "null"], description: "The epoch of the lease, if this host holds it." }
-                  grantors: { type: [integer, "null"], description: "If it holds the lease, how many members' grants count for that." }
                   failures_tolerated: { type: [integer, "null"], description: How many more hosts may fail before the shard stops for good. }
                   spare_members: { type: [integer, "null"], description: How many more may fail before its group loses its majority. }
         datagrams:

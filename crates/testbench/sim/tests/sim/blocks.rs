@@ -60,7 +60,7 @@ fn a_wall_clock_that_is_set_back_delays_no_report_inside_a_block() {
 /// Bus 0 is handed back just before the forecast, and the centre dies as soon as bus 2 has voted.
 #[test]
 fn a_session_outlasts_a_centre_that_dies_before_its_neighbour_has_caught_up() {
-    for after_s in [52.5, 53.0, 53.5] {
+    for after_s in (525..535).map(|tenths| f64::from(tenths) / 10.0) {
         let script =
             at_bus(0, &format!("session = 1; after_s = {after_s}; for_s = 0.3"), "'kill', disk = 'intact'")
                 + &at_bus(1, "session = 2; after_s = 0.003; for_s = 0.3", "'kill', disk = 'intact'");
