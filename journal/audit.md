@@ -504,3 +504,8 @@ It has yet to be run whole on a quiet machine.
 ## The outside round on the code of 0f67ab37
 That commit reverts the lower credit. Seed 3816500 passed 121 of 123 and kept 55 of 56 rows, with only `changeover_restart` failing. The 22 reproductions for devices and proofs passed, D2 among them. The others were not run again.
 A first start on this seed was ended after some seconds, before any result, since its daemon was of an older commit.
+
+## The outside checks on the code of 023c3842
+[The results](../audit/results.md#the-outside-audit) have the counts. The rows that were called broken are 1, 8, 58, 62 and 171, which are open, and 9, 19 and 177, which were [one new bug](bugs/a-clock-that-was-set-back-confirmed-an-old-forecast.md).
+The round also printed rows 3 and 40 for `changeover_restart`: buses had released for a real commit 60 ms before all hosts were killed. Release 0.3.0 showed that in two runs of four.
+Twelve reproductions first failed for want of the Python library, and two for want of an `edition`. They passed with those.

@@ -102,3 +102,23 @@ The searches that did not end there are `a_pause_and_two_lost_disks`, `a_relay_a
 | 2,000 buses, likewise | the same | 969; 19.0; 110 | 917; 2.2; 114 |
 | 300 unbalanced, likewise | the same | 741; 286; 27.6 | 523; 172; 28.3 |
 
+
+## What the mends since 0.3.0 cost
+[The results](../docs/results.md#since-030) have the comparison. These are its six runs of the reference case on real processes, in their order:
+
+| build | processor time, s | sessions, s | memory of a node, MB |
+| --- | --- | --- | --- |
+| 7d576454 | 1,317 | 40.9, 30.9, 30.8 | 51.0 |
+| 023c3842 | 1,318 | 40.9, 31.1, 30.5 | 54.4 |
+| 7d576454 | 1,299 | 40.7, 31.2, 31.0 | 51.2 |
+| 023c3842 | 1,343 | 40.5, 30.8, 31.5 | 54.1 |
+| 7d576454 | 1,282 | 40.7, 30.5, 31.3 | 50.6 |
+| 023c3842 | 1,304 | 40.4, 30.5, 30.7 | 54.0 |
+
+The outages at 653986ac, before room followed exact power flows, had 430 exposed limits and 1,167 s outside the limits. Each build judges by its own plant, and the later plants are stricter.
+
+**Formats.** The wire, the store and the bundle keep their numbers, 6, 6 and 4. They gained only what 0.3.0 passes over: remarks between hosts, records with new tags, tables in the databases, and files beside the bundles.
+The forecast gained `unattended_kw`, which a node of 0.3.0 refuses, and the status some fields. [The changelog](../CHANGELOG.md) has the steps.
+
+**Seeds.** Of 14 seeds from 6400000000 that failed on 023c3842 for another reason than a wide range, 13 were tried on 653986ac too. Four pass there, all of them calm last sessions that now do not converge: 6400000177, 6400001340, 6400002695 and 6400002980.
+They were not traced, and the opposite count was not made.

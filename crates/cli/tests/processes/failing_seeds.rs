@@ -29,6 +29,14 @@ still_fails! {
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
     known_issue_a_wiped_host_that_boots_alone_with_a_slow_clock_calls_a_commit_failed:
         6100006979_u64, "--mixed" => "reported a committed session as failed";
+    known_issue_the_plant_finds_no_power_flow_for_a_commit_of_best_effort:
+        6400004665_u64, "--mixed" => "by inf pu";
+    known_issue_a_line_is_overloaded_with_every_device_at_its_setpoint:
+        6400003470_u64, "--mixed" => "the plant was beyond its limits";
+    known_issue_a_stepper_stays_away_from_its_proved_position:
+        6400002109_u64, "--mixed" => "although the proof is for";
+    known_issue_a_client_is_left_out_although_nothing_has_failed:
+        6400000160_u64, "--mixed" => "was left out, although nothing had failed";
     known_issue_wide_ranges_get_a_mark_that_they_cannot_reach:
         6100003234_u64, "--mixed" => "which no left-out device comes near";
     known_issue_a_silent_client_s_range_fails_the_session_after_a_restart:
