@@ -29,6 +29,8 @@ still_fails! {
         2332000118_u64, "--bounds --curves --caps --orders" => "was in doubt without having voted";
     known_issue_a_wiped_host_that_boots_alone_with_a_slow_clock_calls_a_commit_failed:
         6100006979_u64, "--mixed" => "reported a committed session as failed";
+    known_issue_a_cap_is_missed_beside_a_clock_that_is_behind:
+        6400006623_u64, "--mixed" => "was not held to its cap";
     known_issue_the_plant_finds_no_power_flow_for_a_commit_of_best_effort:
         6400004665_u64, "--mixed" => "by inf pu";
     known_issue_a_line_is_overloaded_with_every_device_at_its_setpoint:
