@@ -30,8 +30,9 @@ impl OutageNotice {
     }
 
     /// Takes any bytes that claim to come from the child.
-    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) {
+    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Option<crate::Origin> {
         self.0.receive(datagram, &mut Vec::new(), now);
+        self.0.take_origin()
     }
 
     /// The higher epoch that the child follows, if it does.

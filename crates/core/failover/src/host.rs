@@ -12,7 +12,7 @@ use crate::timers::is_longer;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, LeaseNews, Message, Moment};
 use crate::{Copied, CopyRoom, Group, Lease, RecordKey, Refill, Unclaimed};
-use feederwide_link::{Key, LinkKeys, WireVersions};
+use feederwide_link::{Key, LinkKeys, Origin, WireVersions};
 use feederwide_model::timings::HOLDOVER;
 use feederwide_model::{DeviceTiming, Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
@@ -106,6 +106,7 @@ pub struct Failover {
     stores: Vec<Action>,
     notes: Vec<(HostId, Vec<u8>)>,
     pub(crate) deposit: Pieces,
+    origin: Option<Origin>,
 }
 
 impl Failover {
@@ -139,6 +140,7 @@ impl Failover {
             stores: Vec::new(),
             notes: Vec::new(),
             deposit: Pieces::new(),
+            origin: None,
         }
     }
 
@@ -278,6 +280,11 @@ impl Failover {
             None => self.rejected += u64::from(place.is_none() || !wire::is_beat(datagram)),
         }
         None
+    }
+
+    /// That of the last authentic message since the last call. One that a newer has overtaken tells nothing.
+    pub fn take_origin(&mut self) -> Option<Origin> {
+        self.origin.take()
     }
 
     /// Wraps a datagram from one of a shard's buses for each other candidate that is heard. Send each to its host, once.
@@ -524,6 +531,8 @@ impl Failover {
         let peer = &mut self.peers[place];
         let revisions = peer.state.revisions.clone();
         let arrival = peer.receive(message, self.own.nonce, now);
+        let origin = Origin { host: peer.host, is_fresh: arrival != Arrival::Stale };
+        self.origin = (arrival != Arrival::Overtaken).then_some(origin);
         if arrival == Arrival::First {
             peer.outbox.clear();
             peer.deposits.begin_anew();

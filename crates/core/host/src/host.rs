@@ -15,7 +15,7 @@ use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
-    Action, Address, Controller, FRAMING, Forecasts, LinkKeys, Slot, addressee, version_of,
+    Action, Address, Controller, FRAMING, Forecasts, LinkKeys, Origin, Slot, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
@@ -161,20 +161,19 @@ impl<T: Tap> Host<T> {
         host
     }
 
-    /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
-    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
+    /// Takes any bytes at all. Returns their origin if they are authentic, and no mere copy.
+    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<Option<Origin>, Refusal> {
         if sender_of(datagram).is_some() {
             let is_of_devices = |(_, slot)| Slot::numbered(slot).is_some_and(is_stored_at_once);
             let forward = self.failover.on_datagram(datagram, is_of_devices, now);
             self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;
-            return Ok(());
+            return Ok(self.failover.take_origin());
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
         if let Some((_, notice)) = self.partings.notices.get_mut(&Address { to: from, from: to }) {
-            notice.on_datagram(now, datagram);
             self.review_due = now;
-            return Ok(());
+            return Ok(notice.on_datagram(now, datagram));
         }
         let place = self.place_of(to).ok_or(Refusal::Stray)?;
         let deference = self.deference(place, from, now);
@@ -183,11 +182,13 @@ impl<T: Tap> Host<T> {
         if version_of(datagram) != Some(FRAMING) {
             return Err(Refusal::OtherVersion);
         }
+        let mut origin = None;
         if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
             controller.set_deference(port, deference);
             let has_restarted = controller.on_datagram(now, port, datagram);
+            origin = controller.take_origin(port);
             // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
             let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
@@ -200,7 +201,7 @@ impl<T: Tap> Host<T> {
                 self.note_incarnation(place, port, now);
             }
         }
-        Ok(())
+        Ok(origin)
     }
 
     /// The other buses have timed their neighbours' clocks by the same clock. One whose neighbour is down would never

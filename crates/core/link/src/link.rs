@@ -188,6 +188,12 @@ impl Link {
         }
     }
 
+    /// That of the last authentic datagram since the last call.
+    #[inline]
+    pub fn take_origin(&mut self) -> Option<crate::Origin> {
+        if let End::Remote(remote) = &mut self.end { remote.origin.take() } else { None }
+    }
+
     /// Whether the datagrams since the last call have shown that either end's clock has jumped or stood still.
     #[inline]
     pub fn take_clock_jump(&mut self) -> bool {

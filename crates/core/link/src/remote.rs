@@ -3,6 +3,7 @@
 use crate::handshake::{FIRST_RETRY, Handshake, Identity};
 use crate::keys::LinkKeys;
 use crate::lane::{LANES, Lane, Outbox};
+use crate::origin::Origin;
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::Pairing;
 use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
@@ -53,6 +54,8 @@ pub(crate) struct Remote {
     outboxes: [Outbox; LANES],
     handshake: Handshake,
     keys: LinkKeys,
+    /// That of the last authentic datagram, until it is taken.
+    pub origin: Option<Origin>,
 }
 
 impl Remote {
@@ -77,6 +80,7 @@ impl Remote {
             outboxes: Default::default(),
             handshake: Handshake::new(address, keys, identity, now),
             keys,
+            origin: None,
         }
     }
 
@@ -144,11 +148,17 @@ impl Remote {
                     return self.refuse_malformed();
                 };
                 self.note_arrival(now);
-                self.take_hello(&hello, version, tag, now)
+                let received = self.take_hello(&hello, version, tag, now);
+                self.origin = Some(Origin { host: hello.host, is_fresh: received.is_some() });
+                received
             }
             Kind::Data { sequence } => {
                 let Some(data) = Data::decode(sequence, body) else { return self.refuse_malformed() };
                 self.note_arrival(now);
+                self.origin = (self.pairing.as_ref()).map(|pairing| Origin {
+                    host: pairing.host,
+                    is_fresh: pairing.window.is_newest(sequence),
+                });
                 self.take_data(&data, now)
             }
         };

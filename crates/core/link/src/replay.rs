@@ -22,6 +22,11 @@ impl ReplayWindow {
         }
     }
 
+    /// Whether `sequence` is above all that have been seen.
+    pub fn is_newest(&self, sequence: u64) -> bool {
+        sequence > self.highest
+    }
+
     /// Records a new number, once its datagram has proved authentic.
     pub fn take(&mut self, sequence: u64) {
         assert!(self.is_new(sequence), "a datagram is taken once");

@@ -10,7 +10,7 @@ pub(crate) use routes::Routes;
 use crate::extensions::{Outgoing, Scheduler};
 use crate::{Bundle, clock};
 use anyhow::{Context, Result};
-use feederwide_controller::{Address, FRAMING, addressee, version_of};
+use feederwide_controller::{Address, FRAMING, Origin, addressee, version_of};
 use feederwide_failover::sender_of;
 use feederwide_host::Refusal;
 use feederwide_model::{HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES, Train};
@@ -65,6 +65,9 @@ impl WireCounters {
         }
     }
 }
+
+/// What the host has made of a datagram.
+type Delivered = Result<Option<Origin>, Refusal>;
 
 /// Copies of a datagram that leave together.
 struct Departure {
@@ -149,7 +152,7 @@ impl Wire {
     }
 
     /// Sends what is due, and gives `deliver` what is due at this node.
-    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(&[u8]) -> Result<(), Refusal>) {
+    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(&[u8]) -> Delivered) {
         while let Some(due) = self.schedule.first_entry().filter(|entry| entry.key().0 <= now) {
             let Departure { destination, datagram, copies } = due.remove();
             match destination {
@@ -182,7 +185,7 @@ impl Wire {
     }
 
     /// Gives `deliver` a batch of datagrams, which are not yet authenticated. Those about leases go into the schedule.
-    pub fn receive(&mut self, mut deliver: impl FnMut(&[u8]) -> Result<(), Refusal>) {
+    pub fn receive(&mut self, mut deliver: impl FnMut(&[u8]) -> Delivered) {
         let mut buffer = [0; MAX_PAYLOAD_BYTES];
         for _ in 0..RECEIVE_BATCH {
             let datagram = match self.socket.try_io(Interest::READABLE, |socket| socket.recv(&mut buffer)) {
@@ -195,7 +198,7 @@ impl Wire {
             self.counters.received_bytes += (datagram.len() + HEADER_BYTES) as u64;
             let outcome = match sender_of(datagram) {
                 Some(from) => self.take_from_host(from, datagram),
-                None => deliver(datagram),
+                None => deliver(datagram).map(drop),
             };
             match outcome {
                 Ok(()) => {}

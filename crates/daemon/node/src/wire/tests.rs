@@ -27,7 +27,7 @@ fn delivered_by(wire: &mut Wire, after: Duration) -> Vec<u8> {
     let mut bytes = Vec::new();
     wire.dispatch(START + after, |datagram| {
         bytes.extend(datagram);
-        Ok(())
+        Ok(None)
     });
     bytes
 }
