@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use feederwide_certificate::{Frozen, LATE, Summary, conclude, summarise, unbalanced};
+use feederwide_certificate::{Frozen, Summary, Tactics, conclude, summarise, unbalanced};
 use feederwide_controller::Estimate;
 use feederwide_fuzz::{SESSION, UNBALANCED, config, forecast};
 use feederwide_solver::Message;
@@ -20,15 +20,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for bus in [1, UNBALANCED + 1, UNBALANCED + 2] {
         let (site, forecast) = (&config(bus).site, &forecast(bus, 2));
         let (_, solver) = SESSION.arrivals[bus].last().unwrap().controller.iterate();
-        let (setpoints, age) = (solver.setpoints(), LATE);
+        let (setpoints, tactics) = (solver.setpoints(), Tactics { is_thorough: true, ..Tactics::USUAL });
         let certificate = match solver.estimate() {
             Estimate::Balanced(estimate) => {
-                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
+                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate, tactics };
                 heard.chunks(1).for_each(|alone| drop(summarise(&own, alone, 1 - alone[0].0)));
                 conclude(&own, &heard)
             }
             Estimate::Unbalanced(estimate) => {
-                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate: &*estimate, age, tactics: feederwide_certificate::Tactics::USUAL };
+                let own = Frozen { site, forecast, setpoints, ranges: &[], spread: &Default::default(), estimate: &*estimate, tactics };
                 heard.chunks(1).for_each(|alone| drop(unbalanced::summarise(&own, alone, 1 - alone[0].0)));
                 unbalanced::conclude(&own, &heard)
             }

@@ -12,7 +12,8 @@
 //!                               v  saves, orders to devices, events
 //! ```
 //!
-//! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how
+//! `iteration` runs the solver over the links, `voting` does the same for the agreement, `strategy` picks the remedies for a
+//! session that stays open, `pace` says how
 //! urgent each link is, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
 //! have in common. `scenarios` prepares warm starts between sessions. `meter` and `overloads` act on measurements.
 
@@ -38,6 +39,7 @@ mod staleness;
 mod status;
 mod steppers;
 mod store;
+mod strategy;
 mod time_scale;
 mod tree_wide;
 mod voting;

@@ -16,7 +16,7 @@ use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL, keeps_allowance};
 use crate::scale::Scales;
 use crate::search::fixed_point;
 use crate::session::Task;
-use feederwide_model::{BusId, FlowBound, FlowExposure, Limit, Spread, Swing, Violation};
+use feederwide_model::{Approach, BusId, FlowBound, FlowExposure, Limit, Swing, Violation};
 
 /// An excess of this share of the subtree's size doubles the prices in it.
 const SPAN_SHARE: f64 = 0.02;
@@ -111,10 +111,10 @@ fn way(bound: FlowBound) -> usize {
 }
 
 /// How far the ranges may move the flow towards a `bound`, with all that the proof has turned out to need.
-fn swing(spread: &Spread, bound: FlowBound) -> Swing {
+fn swing(Task { spread, approach, .. }: Task, bound: FlowBound) -> Swing {
     let (swing, [rise, fall]) = (spread.flow_mw[way(bound)], spread.flow_mw);
     let whole_way_mw = f64::from(rise.linear + fall.linear).max(spread.current_pu);
-    let further_mw = SHORTFALL_SHARE * f64::from(spread.shortfall) * whole_way_mw;
+    let further_mw = SHORTFALL_SHARE * f64::from(approach.shortfall) * whole_way_mw;
     Swing { allowance: swing.allowance + further_mw as f32, ..swing }
 }
 
@@ -139,12 +139,12 @@ impl TollState {
 
     /// The room that a `bound` keeps for the ranges and for the proof, and what more the proof may need than the cost tolerance pays for.
     fn room_mw(&self, task: Task, scales: &Scales, bound: FlowBound) -> [f64; 3] {
-        let Swing { linear, allowance, .. } = swing(task.spread, bound);
+        let Swing { linear, allowance, .. } = swing(task, bound);
         let [least, whole] = [0.0, allowance.into()]
             .map(|mw: f64| (SPARE_SHARE * scales.subtree.size() + mw - bound.tolerance_mw).max(0.0));
         let (for_ranges, for_proof) = match self.rooms[way(bound)].kept_mw {
             Some(kept_mw) => (kept_mw.min(linear.into()), least),
-            None if !keeps_allowance(task.site, task.spread) => (linear.into(), least),
+            None if !keeps_allowance(task.site, task.approach) => (linear.into(), least),
             None => (linear.into(), (scales.allowance_budget() / self.estimate.abs()).min(whole).max(least)),
         };
         [for_ranges, for_proof, whole - for_proof]
@@ -184,9 +184,9 @@ impl TollState {
         let is_short = wanted_mw > 0.0
             && price > HOPELESS_TOLL
             && left_mw
-                < wanted_mw + f64::from(swing(spread, bound).allowance) * f64::from(room.kept_mw.is_none());
+                < wanted_mw + f64::from(swing(task, bound).allowance) * f64::from(room.kept_mw.is_none());
         room.short_s = if is_short { room.short_s + elapsed_s } else { 0.0 };
-        let has_failed = spread.is_hurried || spread.shortfall == Spread::MOST_SHORTFALL;
+        let has_failed = task.approach.is_hurried() || task.approach.shortfall == Approach::MOST_SHORTFALL;
         let is_wasteful =
             has_failed && wanted_mw > 0.0 && bound.kind == Limit::Export && price > NEARLY_WASTEFUL;
         if is_wasteful {
@@ -194,8 +194,9 @@ impl TollState {
         } else if room.short_s > ROOM_PATIENCE_S {
             (room.kept_mw, room.short_s) = (Some((left_mw - RELIEF_SHARE * size).max(0.0)), 0.0);
         }
-        let excess_mw = |allowances| swing(spread, bound).with_allowance(allowances) - left_mw;
-        let lacks_room = room.kept_mw.is_some() || has_failed || (unpaid_mw > 0.0 && !spread.is_insistent);
+        let excess_mw = |allowances| swing(task, bound).with_allowance(allowances) - left_mw;
+        let lacks_room =
+            room.kept_mw.is_some() || has_failed || (unpaid_mw > 0.0 && !task.approach.is_insistent());
         // The ranges of the last session may be gone.
         let is_known = spread.up_to_date[Limit::Current as usize] > 0.5;
         let is_exposed = lacks_room && is_known && excess_mw(DECLARED_ALLOWANCES) > bound.tolerance_mw / 2.0;

@@ -2,7 +2,7 @@
 
 use crate::lockstep::{Bus, Lockstep};
 use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, Tactics, unbalanced};
-use feederwide_model::{Port, Power};
+use feederwide_model::{LATE, Port, Power};
 use feederwide_solver::Estimate;
 use std::time::Duration;
 
@@ -74,18 +74,24 @@ impl Wave {
                 .map(|(port, &(far, _))| Ok((port, self.summaries[far].take().expect("it has voted")?)))
                 .collect();
             let (setpoints, spread) = (&self.setpoints[network.devices_at(bus)], solver.spread());
-            let (ranges, tactics) =
-                (&[][..], Tactics { stiffens_legs: solver.has_stale_prices(), ..Tactics::USUAL });
+            let (ranges, tactics) = (
+                &[][..],
+                Tactics {
+                    is_thorough: age >= LATE,
+                    stiffens_legs: solver.has_stale_prices(),
+                    ..Tactics::USUAL
+                },
+            );
             macro_rules! with {
                 ($function:ident $(, $port:ident)?) => {
                     heard.and_then(|heard| match &estimate {
                         &Estimate::Balanced(estimate) => {
-                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, age, tactics };
+                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
                             balanced::$function(&own, &heard $(, $port)?)
                         }
                         Estimate::Unbalanced(estimate) => {
                             let estimate = &**estimate;
-                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, age, tactics };
+                            let own = Frozen { site, forecast, setpoints, ranges, spread, estimate, tactics };
                             unbalanced::$function(&own, &heard $(, $port)?)
                         }
                     })

@@ -2,12 +2,13 @@
 
 use crate::random::log_uniform;
 use feederwide_central::{Optimum, Stalled};
-use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, bound_cost, conclude, summarise};
+use feederwide_certificate::{
+    Certificate, Frozen, Obstacle, Summary, Tactics, bound_cost, conclude, summarise,
+};
 use feederwide_grid::{BusSpec, Case, Problem};
 use feederwide_model::{Estimate, InjectionRange, Instant, Port, Power, Session, Spread, tolerance};
 use feederwide_solver::{Method, Solver};
 use rand::Rng;
-use std::time::Duration;
 
 pub const SESSION: Session = Session(1);
 
@@ -37,7 +38,7 @@ pub struct FrozenTree {
     pub spreads: Vec<Spread>,
     pub estimates: Vec<Estimate>,
     /// How old the session is when each bus votes.
-    pub ages: Vec<Duration>,
+    pub are_thorough: Vec<bool>,
 }
 
 impl FrozenTree {
@@ -66,7 +67,7 @@ impl FrozenTree {
             setpoints,
             ranges: Vec::new(),
             spreads: Vec::new(),
-            ages: vec![Duration::ZERO; estimates.len()],
+            are_thorough: vec![false; estimates.len()],
             estimates,
         })
     }
@@ -96,7 +97,7 @@ impl FrozenTree {
             ranges: Vec::new(),
             spreads: Vec::new(),
             estimates,
-            ages: vec![Duration::ZERO; solvers.len()],
+            are_thorough: vec![false; solvers.len()],
         }
     }
 
@@ -201,8 +202,7 @@ impl FrozenTree {
             ranges: self.ranges.get(bus).map_or(&[], Vec::as_slice),
             spread: &self.spreads.get(bus).copied().unwrap_or_default(),
             estimate: self.estimates[bus],
-            age: self.ages[bus],
-            tactics: feederwide_certificate::Tactics::USUAL,
+            tactics: Tactics { is_thorough: self.are_thorough[bus], ..Tactics::USUAL },
         };
         action(&own, &heard)
     }

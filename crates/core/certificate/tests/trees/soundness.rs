@@ -2,7 +2,7 @@
 
 use crate::frozen_tree::{self, FrozenTree, SESSION, numbers};
 use crate::{for_seeds, random};
-use feederwide_certificate::{Certificate, LATE, Obstacle};
+use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_grid::{Case, Conditions, Network};
 use feederwide_model::{
     Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Reach, tolerance,
@@ -159,7 +159,7 @@ fn the_bound_is_below_the_optimum_behind_reactances_and_switches() {
         let Some(optimum) = optimum_with_switches(&feasible) else { return 0 };
         let mut solved = FrozenTree::solved(feasible.case, dice.random_range(1..120));
         let late = dice.random_range(-0.5..1.5_f64).clamp(0.0, 1.0);
-        solved.ages.fill_with(|| LATE * u32::from(dice.random_bool(late)));
+        solved.are_thorough.fill_with(|| dice.random_bool(late));
         let mut blurred = solved.clone();
         blurred.blur_prices(dice);
         audit_every_centre(&solved, optimum) + audit_every_centre(&blurred, optimum)

@@ -1,7 +1,7 @@
 //! Feeders behind what real substations have: pure reactances, switches, and spare breakers that feed nothing.
 
 use crate::frozen_tree::{FrozenTree, SESSION};
-use feederwide_certificate::{LATE, Obstacle};
+use feederwide_certificate::Obstacle;
 use feederwide_grid::{BusSpec, Case, Conditions, Network};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
 
@@ -121,14 +121,14 @@ fn behind_a_reactance_with_limit(v_max_pu: f64) -> FrozenTree {
 fn a_voltage_limit_that_costs_little_is_certified_by_the_late_votes() {
     let mut tree = behind_a_reactance_with_limit(1.01);
     tree.assert_obstacle(Some(Obstacle::Inexact { line: BusId(1), is_unrated: true }));
-    tree.ages.fill(LATE);
+    tree.are_thorough.fill(true);
     tree.assert_obstacle(None);
 }
 
 #[test]
 fn a_voltage_limit_that_costs_much_is_blamed_on_the_reactance_until_that_is_rated() {
     let mut tree = behind_a_reactance_with_limit(0.97);
-    tree.ages.fill(LATE);
+    tree.are_thorough.fill(true);
     tree.assert_obstacle(Some(Obstacle::Inexact { line: BusId(1), is_unrated: true }));
     tree.rate(1, Some(8.0));
     tree.assert_obstacle(None);

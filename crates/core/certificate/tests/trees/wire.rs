@@ -1,7 +1,7 @@
 //! Summaries on the wire and in the wrong hands.
 
 use crate::{for_seeds, random};
-use feederwide_certificate::{LATE, Obstacle, Summary, conclude};
+use feederwide_certificate::{Obstacle, Summary, conclude};
 use rand::Rng;
 
 #[test]
@@ -73,7 +73,7 @@ fn the_longest_summary_is_as_long_as_is_allowed_for() {
     let longest = for_seeds(300, |dice| {
         let mut tree = random::tree(dice, 30);
         tree.blur_prices(dice);
-        tree.ages.fill(LATE);
+        tree.are_thorough.fill(true);
         let votes = tree.votes(tree.buses().end - 1).unwrap_or_default();
         votes
             .iter()

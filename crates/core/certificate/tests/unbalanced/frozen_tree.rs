@@ -128,7 +128,6 @@ impl FrozenTree {
             outer.map(|(port, &(neighbour, far_port))| Ok((port, self.summary(neighbour, far_port)?)));
         let own = Frozen {
             site: &self.sites[bus],
-            age: Default::default(),
             tactics: Tactics {
                 narrows_regions: bus.is_multiple_of(3) && self.sites[bus].softness != Default::default(),
                 ..self.tactics

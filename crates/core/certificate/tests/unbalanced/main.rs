@@ -217,9 +217,9 @@ fn a_summary_of_the_other_kind_is_refused() {
     let tree = FrozenTree::settled(random_case(0));
     let (leaf, refused) = (tree.estimates.len() - 1, Err(Obstacle::Residual));
     let outcome = tree.vote(leaf, None, |own, heard| {
-        let Frozen { site, forecast, setpoints, spread, age, tactics, .. } = *own;
+        let Frozen { site, forecast, setpoints, spread, tactics, .. } = *own;
         let estimate = Estimate { v: 1.0, ..Estimate::default() };
-        let balanced = Frozen { site, forecast, setpoints, ranges: &[], spread, estimate, age, tactics };
+        let balanced = Frozen { site, forecast, setpoints, ranges: &[], spread, estimate, tactics };
         assert_eq!(feederwide_certificate::bound_cost(&balanced, heard), refused);
         let source = Site { neighbours: vec![site.bus], ..Site::new(site.neighbours[0]) };
         let above = Frozen { site: &source, forecast: &Forecast::default(), setpoints: &[], ..balanced };

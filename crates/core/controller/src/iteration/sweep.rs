@@ -4,18 +4,13 @@ use super::Iteration;
 use crate::iterate_message::IterateMessage;
 use crate::pace::Urgency;
 use feederwide_link::Link;
-use feederwide_model::{Instant, Port, Site};
-use std::time::Duration;
+use feederwide_model::{Instant, Port};
 
 /// A direct link carries smaller news than is worth a datagram.
 pub(super) const LEAST_DIRECT_NEWS: f64 = 0.25;
 
 /// The diameter counts only slow hops, but a soft start needs its sweeps however few those are. It is as long as for so many more.
 pub(super) const SOFT_START_HOPS: u16 = 100;
-
-/// The sweeps have come to rest by this age of a session, plus the time for news to cross the tree so often.
-const SETTLED_BY: Duration = Duration::from_secs(4);
-const SETTLED_CROSSINGS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Stepping {
@@ -52,19 +47,6 @@ impl Iteration {
         self.stepping = Stepping::InSweep { time_scale };
     }
 
-    /// Sweeps can come to rest where one limit bears all of a multiplier, and no lower bound can be proved. Soft limits
-    /// share it. So a session that is still open then has a soft start. Returns when that is.
-    pub(super) fn soften_if_due(&mut self, site: &Site, urgency: Urgency, now: Instant) -> Option<Instant> {
-        let is_open = urgency == Urgency::SessionOpen && self.softened_in < self.session;
-        let is_wanted = is_open && self.stepping != Stepping::Alone && !self.is_deep && site.wiring.is_none();
-        let due = self.started_at + SETTLED_BY + self.crossing.filter(|_| is_wanted)? * SETTLED_CROSSINGS;
-        if due <= now {
-            self.solver.soften_limits();
-            (self.softened_in, self.needs_step) = (self.session, true);
-        }
-        Some(due)
-    }
-
     pub(super) fn step_wanted(&self) -> Option<Instant> {
         if self.needs_step { Some(Instant::default()) } else { self.solver.next_step() }
     }
@@ -85,7 +67,7 @@ impl Iteration {
         let need = if urgency == Urgency::SessionOpen || !self.is_current || !(0..links.len()).all(has_spoken)
         {
             StepNeed::Session
-        } else if self.is_deep || !is_committed {
+        } else if self.strategy.time.is_deep || !is_committed {
             StepNeed::WarmStart
         } else {
             StepNeed::Polish

@@ -12,33 +12,24 @@ use std::time::Duration;
 /// Forecasts never arrive all at once, so a shorter pause is not worth telling of.
 const LONG_PAUSE: Duration = Duration::from_secs(4);
 
-/// However long it has waited, a session has tried everything by this age.
-const LAST_TRY: Duration = Duration::from_secs(52);
-
 impl Iteration {
     /// Notes whether the tree is waiting, and returns when a pause will have lasted long enough for that.
     pub(super) fn review_waiting(&mut self, urgency: Urgency, now: Instant) -> Option<Instant> {
         let (is_open, ports) = (urgency == Urgency::SessionOpen, 0..self.peers.len());
         let is_waiting = is_open && ports.clone().any(|port| self.waits_on(port, now));
-        if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting && is_open {
+        if self.strategy.time.is_waiting() != is_waiting && is_open {
             self.needs_step = true;
             if !is_waiting {
-                (self.waited, self.range_reviews) = ((now - self.started_at).min(LAST_TRY), 0);
                 self.solver.reclaim_room();
             }
         }
+        self.strategy.set_waiting(is_waiting, is_open, now);
         ports.filter_map(|port| self.long_paused_at(port)).filter(|at| is_open && *at > now).min()
-    }
-
-    /// The age at which a stage is due that has this `age` in a session without waiting. The stages share the time that is left.
-    pub fn postponed(&self, age: Duration) -> Duration {
-        let waited = if self.is_waiting { LAST_TRY } else { self.waited };
-        waited + age.mul_f64(1.0 - waited.div_duration_f64(LAST_TRY))
     }
 
     /// After an update of the spreads. No neighbour is told of what it alone has reported.
     pub(super) fn tell_of_waiting(&mut self, now: Instant) {
-        if !self.is_waiting {
+        if !self.strategy.time.is_waiting() {
             return;
         }
         let awaited = Vec::from_iter((0..self.peers.len()).filter(|&port| self.waits_on(port, now)));
@@ -54,6 +45,6 @@ impl Iteration {
     }
 
     fn long_paused_at(&self, port: Port) -> Option<Instant> {
-        Some(self.peers[port].paused_since?.max(self.started_at) + LONG_PAUSE)
+        Some(self.peers[port].paused_since?.max(self.strategy.time.at_age(Duration::ZERO)) + LONG_PAUSE)
     }
 }

@@ -10,7 +10,6 @@ use feederwide_model::{Estimate, Forecast, Instant, KW_PER_MW, Power, Session};
 use feederwide_sim::Options;
 use feederwide_solver::{Method, Solver};
 use std::path::Path;
-use std::time::Duration;
 
 const SESSION: Session = Session(1);
 const SOURCE: usize = 0;
@@ -62,7 +61,6 @@ impl Example {
             estimate: solver.estimate().balanced().unwrap(),
             ranges: &[],
             spread: solver.spread(),
-            age: Duration::ZERO,
             tactics: feederwide_certificate::Tactics::USUAL,
         }
     }

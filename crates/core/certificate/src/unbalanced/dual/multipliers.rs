@@ -10,7 +10,6 @@
 
 use super::form::Form;
 use super::{Bus, complex};
-use crate::LATE;
 use feederwide_model::{Branch, Connection, Device, Phasors, rectangular};
 use nalgebra::{DMatrix, DVector};
 
@@ -36,8 +35,8 @@ const BINDING_RATING: f64 = 0.1;
 
 /// The rounds of a search. Each tries a step in every direction, and the step is halved if none is better.
 const ROUNDS: usize = 8;
-/// A session that is late has time for more.
-const LATE_ROUNDS: usize = 32;
+/// A [thorough](crate::Tactics::is_thorough) vote has time for more.
+const THOROUGH_ROUNDS: usize = 32;
 /// After each round, a wide search goes on in the same direction with at most this many strides, each twice the last.
 const WIDE_STRIDES: usize = 6;
 
@@ -162,7 +161,7 @@ impl Cut<'_> {
             return Some(form);
         }
         let mut steps = self.steps(size);
-        let rounds = if self.bus.own.age < LATE { ROUNDS } else { LATE_ROUNDS };
+        let rounds = if self.bus.own.tactics.is_thorough { THOROUGH_ROUNDS } else { ROUNDS };
         let strides = if self.bus.own.tactics.searches_widely { WIDE_STRIDES } else { 0 };
         let mut moves = |change: &mut DVector<f64>, step: &DVector<f64>| {
             let Some(other) = self.form_at(&(&*change + step)) else { return false };

@@ -2,10 +2,10 @@
 //!
 //! A limit's condition travels inwards with the votes, and is found to fail only where enough of the tree is known. The bus
 //! that finds so tells the branch from which the condition came, and each bus there tells those beyond it. Their limits that
-//! nearly bind then [declare](feederwide_model::Spread::shortfall) a step more, until the condition holds. That moves no
+//! nearly bind then [declare](feederwide_model::Approach::shortfall) a step more, until the condition holds. That moves no
 //! setpoint, and no other branch hears of it.
 
-use feederwide_model::{Instant, Port, Spread};
+use feederwide_model::{Approach, Instant, Port};
 use std::time::Duration;
 
 /// Until this age of a session, most conditions fail only because the iterate has not settled.
@@ -45,7 +45,7 @@ impl Shortfall {
     pub fn due(&self) -> Option<Instant> {
         self.failing
             .iter()
-            .any(|&origin| self.steps(origin) < Spread::MOST_SHORTFALL)
+            .any(|&origin| self.steps(origin) < Approach::MOST_SHORTFALL)
             .then_some(self.next_step_at)
     }
 
@@ -65,7 +65,7 @@ impl Shortfall {
     pub fn steps(&self, origin: Option<Port>) -> u8 {
         let passed_on = self.heard.filter(|&(port, _)| Some(port) != origin).map_or(0, |(_, steps)| steps);
         let own = self.asked.iter().filter(|&&asked| asked == origin).count();
-        (own + usize::from(passed_on)).min(Spread::MOST_SHORTFALL.into()) as u8
+        (own + usize::from(passed_on)).min(Approach::MOST_SHORTFALL.into()) as u8
     }
 }
 
@@ -93,6 +93,6 @@ mod tests {
     fn what_is_heard_goes_on_outwards_but_never_back_nor_beyond_the_most() {
         let mut shortfall = Shortfall::new(Instant::default());
         shortfall.hear(0, u8::MAX);
-        assert_eq!(steps(&shortfall), [Spread::MOST_SHORTFALL, 0, Spread::MOST_SHORTFALL]);
+        assert_eq!(steps(&shortfall), [Approach::MOST_SHORTFALL, 0, Approach::MOST_SHORTFALL]);
     }
 }

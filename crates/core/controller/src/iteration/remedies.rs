@@ -1,0 +1,67 @@
+//! Carries out what the [strategy](crate::strategy) decides.
+
+use super::{Iteration, Stepping};
+use crate::pace::Urgency;
+use crate::strategy::{Remedy, Situation, TimeLeft};
+use crate::voting::Failing;
+use feederwide_model::{Instant, Site};
+
+impl Iteration {
+    pub fn time_left(&self) -> &TimeLeft {
+        &self.strategy.time
+    }
+
+    /// Takes what has failed the last attempt to vote.
+    pub fn set_failing(&mut self, failing: Failing, now: Instant) {
+        self.strategy.set_failing(failing, self.solver.approach().is_insistent(), self.time_scale, now);
+    }
+
+    /// When it next acts on that.
+    pub fn shortfall_due(&self, urgency: Urgency) -> Option<Instant> {
+        self.strategy.advice_due().filter(|_| urgency == Urgency::SessionOpen)
+    }
+
+    /// Applies those that are due in an open session. Returns when the next is.
+    pub(super) fn apply_remedies(&mut self, site: &Site, urgency: Urgency, now: Instant) -> Option<Instant> {
+        if urgency != Urgency::SessionOpen {
+            return None;
+        }
+        let situation =
+            Situation { site, is_swept: self.stepping != Stepping::Alone, has_ranges: self.has_ranges() };
+        while let Some(remedy) = self.strategy.take_remedy(situation, now) {
+            self.apply(remedy, site);
+        }
+        self.strategy.next_remedy_at(situation)
+    }
+
+    fn apply(&mut self, remedy: Remedy, site: &Site) {
+        match remedy {
+            Remedy::NarrowEdges if !self.solver.narrow_edges() => return,
+            Remedy::NarrowEdges | Remedy::ReviewRanges { is_late: false } => {}
+            Remedy::ResetMultipliers => self.solver.reset_multipliers(),
+            Remedy::SoftenLimits => self.solver.soften_limits(),
+            Remedy::ReviewRanges { is_late: true } => self.keep_to_parts(site),
+        }
+        self.needs_step = true;
+    }
+
+    fn has_ranges(&self) -> bool {
+        self.problem.as_ref().filter(|_| !self.devices.is_assuming).is_some_and(|problem| {
+            !problem.left_out.is_empty()
+                || problem.half_circles().next().is_some()
+                || !self.spreads.own().is_none()
+        })
+    }
+
+    /// Turns to one part of each battery with two rates.
+    fn keep_to_parts(&mut self, site: &Site) {
+        let Some(problem) = self.problem.as_ref().filter(|problem| problem.half_circles().next().is_some())
+        else {
+            return;
+        };
+        for device in problem.half_circles() {
+            self.devices.keep_to_part_near(device, self.solver.setpoints()[device]);
+        }
+        self.pose_again(site);
+    }
+}

@@ -1,0 +1,219 @@
+//! Decides how a bus goes about its session: which remedies it tries, and when.
+//!
+//! [`Strategy`] is a pure state machine. It is told what the proof has found and how much [time is left](TimeLeft). It answers
+//! with an [`Approach`] for the solver, and with [`Remedy`]s that the iteration carries out once. Nothing here bears on safety.
+
+mod inexact;
+mod shortfall;
+mod time_left;
+pub(crate) mod timetable;
+
+pub(crate) use time_left::TimeLeft;
+
+use crate::voting::Failing;
+use feederwide_model::{Approach, Instant, LATE, Port, RoomPrice, Site};
+use inexact::Inexact;
+use shortfall::Shortfall;
+use std::time::Duration;
+use timetable::{
+    DEEP_STRAINED_PREMIUM, INSISTING, RANGE_PATIENCE, REVIEWS, SECOND_TRY, STEP_PATIENCE, SWEPT_BY,
+    SWEPT_CROSSINGS, THIRD_TRY,
+};
+
+/// Insisting ends early if the relaxation has been [inexact] for as long in the solver's time, and at least for this long.
+const LEAST_INSISTING: Duration = Duration::from_secs(2);
+
+/// Something that the iteration does once, in a session that stays open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    /// A margin that holds comes to rest a corner's width inside its edge, which can cost more than 1% of an optimum near zero.
+    NarrowEdges,
+    /// At rest, one limit can bear all of the multiplier, and there may be no lower bound at such uneven prices.
+    /// While the multipliers rise, all the limits that are near share it.
+    ResetMultipliers,
+    /// Sweeps of a balanced block can come to rest in the same way. Soft limits share the multiplier.
+    SoftenLimits,
+    /// The next of the [`REVIEWS`]. A [`LATE`] one also turns to one part of each battery with two rates.
+    ReviewRanges { is_late: bool },
+}
+
+/// What decides which remedies are of any use to a bus.
+#[derive(Clone, Copy)]
+pub(crate) struct Situation<'a> {
+    pub site: &'a Site,
+    /// Whether it is stepped in a block.
+    pub is_swept: bool,
+    /// Whether ranges or half circles bear on it.
+    pub has_ranges: bool,
+}
+
+/// One bus's strategy.
+#[derive(Clone, Debug)]
+pub(crate) struct Strategy {
+    pub time: TimeLeft,
+    tried: Tried,
+    shortfall: Shortfall,
+    inexact: Inexact,
+    /// Whether this session was still open after [`STEP_PATIENCE`].
+    is_slow: bool,
+    /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
+    may_be_slow: bool,
+}
+
+/// The remedies of one session so far.
+#[derive(Clone, Copy, Debug, Default)]
+struct Tried {
+    has_narrowed: bool,
+    resets: usize,
+    has_softened: bool,
+    /// The place of the last of the [`REVIEWS`].
+    review: usize,
+}
+
+impl Strategy {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            time: TimeLeft::new(now),
+            tried: Tried::default(),
+            shortfall: Shortfall::new(now),
+            inexact: Inexact::default(),
+            is_slow: false,
+            may_be_slow: false,
+        }
+    }
+
+    /// It is told whether the last session `was_committed`, and whether the steppers are searching for other positions.
+    pub fn begin_session(&mut self, was_committed: bool, is_searching: bool, now: Instant) {
+        self.may_be_slow = (std::mem::take(&mut self.is_slow) && was_committed) || is_searching;
+        self.time.begin_session(now);
+        self.tried = Tried::default();
+    }
+
+    /// For each forecast of the session, a provisional one too.
+    pub fn begin_forecast(&mut self, now: Instant) {
+        (self.shortfall, self.inexact) = (Shortfall::new(now), Inexact::default());
+        self.tried.has_narrowed = false;
+    }
+
+    /// Takes whether the tree of an open session waits for a bus. When that ends, it tries anew for the whole room.
+    pub fn set_waiting(&mut self, is_waiting: bool, is_open: bool, now: Instant) {
+        if self.time.is_waiting() && !is_waiting && is_open {
+            self.time.resume(now);
+            self.tried.review = 0;
+        }
+        self.time.set_waiting(is_waiting);
+    }
+
+    /// Takes the first remedy of an open session that is due.
+    pub fn take_remedy(&mut self, situation: Situation, now: Instant) -> Option<Remedy> {
+        let (_, remedy) = self.pending(situation).find(|(due, _)| *due <= now)?;
+        match remedy {
+            Remedy::NarrowEdges => self.tried.has_narrowed = true,
+            Remedy::ResetMultipliers => self.tried.resets += 1,
+            Remedy::SoftenLimits => self.tried.has_softened = true,
+            Remedy::ReviewRanges { .. } => self.tried.review += 1,
+        }
+        Some(remedy)
+    }
+
+    /// When the next one is.
+    pub fn next_remedy_at(&self, situation: Situation) -> Option<Instant> {
+        self.pending(situation).map(|(due, _)| due).min()
+    }
+
+    /// The next remedy of each kind, with its time. A deep tree would not come to rest again after most.
+    fn pending(&self, situation: Situation) -> impl Iterator<Item = (Instant, Remedy)> + use<> {
+        let (Situation { site, is_swept, has_ranges }, time, tried) = (situation, self.time, self.tried);
+        let narrows = !tried.has_narrowed && !time.is_deep && site.softness.has_margin();
+        let resets: &[_] = if site.wiring.is_some() { &[SECOND_TRY, THIRD_TRY] } else { &[SECOND_TRY] };
+        let reset = resets.get(tried.resets).filter(|_| time.is_ample(SECOND_TRY));
+        let softens = !tried.has_softened && is_swept && !time.is_deep && site.wiring.is_none();
+        let softening =
+            time.crossing.filter(|_| softens).map(|crossing| SWEPT_BY + crossing * SWEPT_CROSSINGS);
+        let review = REVIEWS.get(tried.review + 1).filter(|_| has_ranges);
+        [
+            narrows.then_some((SECOND_TRY, Remedy::NarrowEdges)),
+            reset.map(|&age| (age, Remedy::ResetMultipliers)),
+            softening.map(|age| (age, Remedy::SoftenLimits)),
+            review
+                .map(|next| (time.postponed(next.from), Remedy::ReviewRanges { is_late: next.from == LATE })),
+        ]
+        .into_iter()
+        .flatten()
+        .map(move |(age, remedy)| (time.at_age(age), remedy))
+    }
+
+    /// When the steppers of an open session give up their new positions.
+    pub fn retreat_at(&self) -> Instant {
+        self.time.at_age(STEP_PATIENCE)
+    }
+
+    /// Notes whether that time `has_come`, and returns whether they are to retreat.
+    pub fn is_too_late_to_step(&mut self, has_come: bool) -> bool {
+        self.is_slow |= has_come;
+        self.is_slow && !self.may_be_slow
+    }
+
+    /// What the solver is to do about the ranges.
+    pub fn approach(&self) -> Approach {
+        let age = REVIEWS[self.tried.review].from;
+        let insists = !self.time.is_deep && self.time.settles_within(INSISTING) && !self.inexact.is_known();
+        Approach {
+            room_price: match age {
+                _ if age < INSISTING && insists => RoomPrice::Insistent,
+                _ if age > LATE && self.time.settles_within(age) => RoomPrice::Cheap,
+                _ => RoomPrice::Usual,
+            },
+            shortfall: if age < RANGE_PATIENCE {
+                self.shortfall.steps(None)
+            } else {
+                Approach::MOST_SHORTFALL
+            },
+        }
+    }
+
+    /// The multiple of the proof's estimated allowance that the bus keeps room for.
+    pub fn caution(&self, site: &Site) -> f64 {
+        let review = REVIEWS[self.tried.review];
+        let applies = self.time.settles_within(review.from) && site.wiring.is_none();
+        if applies && self.shortfall.steps(None) == 0 { review.caution } else { REVIEWS[0].caution }
+    }
+
+    /// The premium below which an inverter is taken to keep the cap that its case gives it.
+    pub fn strained_premium(&self) -> f64 {
+        let premium = REVIEWS[self.tried.review].strained_premium;
+        if self.time.is_deep { premium.min(DEEP_STRAINED_PREMIUM) } else { premium }
+    }
+
+    /// Whether the session has reached its first review of the ranges.
+    pub fn has_reviewed(&self) -> bool {
+        self.tried.review > 0
+    }
+
+    /// Takes what has failed the last attempt to vote, in a solver that `is_insistent` and runs at this `time_scale`.
+    pub fn set_failing(&mut self, failing: Failing, is_insistent: bool, time_scale: u32, now: Instant) {
+        self.shortfall.set_failing(failing.origins);
+        let settling = self.time.settling().filter(|_| failing.is_inexact && is_insistent);
+        self.inexact.follow(settling.map(|time| time.max(INSISTING / time_scale).max(LEAST_INSISTING)), now);
+    }
+
+    /// When it next acts on that.
+    pub fn advice_due(&self) -> Option<Instant> {
+        self.shortfall.due().into_iter().chain(self.inexact.due()).min()
+    }
+
+    /// Does so. Returns whether its approach or its advice has changed.
+    pub fn advise_if_due(&mut self, is_open: bool, now: Instant) -> bool {
+        (is_open && self.shortfall.step_if_due(now)) | self.inexact.conclude_if_due(now)
+    }
+
+    /// Takes the advice of the neighbour on `port`.
+    pub fn hear(&mut self, port: Port, advice: u8) {
+        self.shortfall.hear(port, self.inexact.hear(advice));
+    }
+
+    /// Its own advice for that neighbour.
+    pub fn advice(&self, port: Port) -> u8 {
+        self.inexact.tell(self.shortfall.steps(Some(port)))
+    }
+}

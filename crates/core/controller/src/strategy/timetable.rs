@@ -1,0 +1,93 @@
+//! What a session that stays open tries, and from which age.
+
+use feederwide_certificate::Tactics;
+use feederwide_model::LATE;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Until this age, a tree that has time for a second try gives up no room on a guess that its cost cannot be proved.
+pub(super) const INSISTING: Duration = Duration::from_secs(10);
+/// The age at which a small tree resets its multipliers, and narrows the corners of its margins.
+pub(super) const SECOND_TRY: Duration = Duration::from_secs(25);
+/// From this age on, each limit that nearly binds declares the greatest shortfall, in place of caution. Best effort assumes its devices instead.
+pub(crate) const RANGE_PATIENCE: Duration = Duration::from_secs(35);
+/// A session that is still open after this long is tried without the steppers' new positions, unless the last commit was as slow.
+pub(super) const STEP_PATIENCE: Duration = Duration::from_secs(35);
+/// An unbalanced tree resets its multipliers once more, after any stepper has retreated.
+pub(super) const THIRD_TRY: Duration = STEP_PATIENCE.saturating_add(Duration::from_secs(1));
+/// From then on, a policy that may commit without the 1% has all the doubt that the limits allow. No margin may stop it.
+pub(crate) const GIVING_UP_COST: Duration = Duration::from_secs(50);
+
+/// The sweeps of a block have come to rest by this age of a session, plus the time for news to cross the tree so often.
+pub(super) const SWEPT_BY: Duration = Duration::from_secs(4);
+pub(super) const SWEPT_CROSSINGS: u32 = 6;
+
+/// How a session treats its ranges, from some age on.
+#[derive(Clone, Copy)]
+pub(super) struct Review {
+    pub from: Duration,
+    /// What the proof needs beyond the linear circuit's room is only estimated, and costs some of the 1%. A balanced bus keeps this
+    /// multiple of the estimate. Each change unsettles an unbalanced iterate, so that declares its [shortfall](super::shortfall) instead.
+    pub caution: f64,
+    /// The premium, in typical prices, below which an inverter is taken to keep the cap that its case gives it. Wasting power pays
+    /// at about -1, so that the cost cannot be proved.
+    pub strained_premium: f64,
+}
+
+pub(super) const REVIEWS: [Review; 6] = [
+    Review { from: Duration::ZERO, caution: 1.0, strained_premium: f64::NEG_INFINITY },
+    Review { from: Duration::from_secs(5), caution: 1.0, strained_premium: -20.0 },
+    Review { from: INSISTING, caution: 1.5, strained_premium: -5.0 },
+    Review { from: LATE, caution: 2.0, strained_premium: -1.0 },
+    Review { from: Duration::from_secs(22), caution: 3.0, strained_premium: -1.0 },
+    Review { from: RANGE_PATIENCE, caution: 1.0, strained_premium: -1.0 },
+];
+/// A deep tree's prices swing for longer, so no lesser premium tells it anything.
+pub(super) const DEEP_STRAINED_PREMIUM: f64 = -5.0;
+
+/// The ages from which a session's votes are made otherwise.
+///
+/// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
+/// further tries and the last resort begin with the usual ones.
+pub(crate) const STAGES: [(Duration, Tactics); 11] = [
+    (Duration::from_secs(10), widening(7.0, softening(narrowing(PAIRING)))),
+    (LATE, searching(Tactics::USUAL)),
+    (Duration::from_secs(19), widening(1.0, turning(1.0, softening(doubting(3.0))))),
+    (Duration::from_secs(22), widening(2.5, turning(1.8, doubting(8.0)))),
+    (Duration::from_secs(25), widening(7.0, Tactics::USUAL)),
+    (Duration::from_secs(31), widening(11.0, PAIRING)),
+    (Duration::from_secs(35), Tactics::USUAL),
+    (Duration::from_secs(41), widening(2.5, searching(narrowing(doubting(3.0))))),
+    (Duration::from_secs(43), widening(1.0, narrowing(doubting(8.0)))),
+    (Duration::from_secs(45), widening(7.0, Tactics::USUAL)),
+    (GIVING_UP_COST, doubting(50.0)),
+];
+const PAIRING: Tactics = Tactics { pairs_legs: true, ..Tactics::USUAL };
+
+/// On an unbalanced feeder, what relieves one phase can take another past its limit. So each stage that begins in this time
+/// rounds coarse steps in another way.
+pub(crate) const OTHER_ROUNDINGS: Range<Duration> = Duration::from_secs(19)..Duration::from_secs(35);
+
+const fn doubting(edge_doubts: f64) -> Tactics {
+    Tactics { edge_doubts, ..Tactics::USUAL }
+}
+
+const fn softening(tactics: Tactics) -> Tactics {
+    Tactics { softens_legs: true, ..tactics }
+}
+
+const fn turning(strength: f64, tactics: Tactics) -> Tactics {
+    Tactics { turning_legs: Some(strength), ..tactics }
+}
+
+const fn narrowing(tactics: Tactics) -> Tactics {
+    Tactics { narrows_regions: true, ..tactics }
+}
+
+const fn widening(spreads_per_pu: f64, tactics: Tactics) -> Tactics {
+    Tactics { spreads_per_pu, ..tactics }
+}
+
+const fn searching(tactics: Tactics) -> Tactics {
+    Tactics { searches_widely: true, ..tactics }
+}
