@@ -51,7 +51,7 @@ pub struct Args {
     /// What the meters read: plant, which takes --weather and a case with curves; none; or erratic, drawn from the seed.
     #[arg(long, value_name = "SOURCE", default_value_t)]
     meters: Meters,
-    /// Take a host to the next release, whose wire format differs, or back again, each time that it restarts.
+    /// Take a host from the last release's wire version to this build's, or back, each time that it restarts.
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,

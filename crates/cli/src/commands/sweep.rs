@@ -81,7 +81,7 @@ pub struct Args {
     // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
     meters: bool,
-    /// Take a host to the next release, whose wire format differs, or back again, each time that it restarts.
+    /// Take a host from the last release's wire version to this build's, or back, each time that it restarts.
     // For its gain and when to give it, see `Options::upgrades` and journal/formats.md.
     #[arg(long)]
     upgrades: bool,

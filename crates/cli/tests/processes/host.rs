@@ -85,7 +85,7 @@ impl Host {
     /// Starts it, and waits for its API. It is the daemon itself, unless the bundle is for a test bench.
     pub fn start(&self) {
         let is_for_bench =
-            ["record_dir", "next_release"].iter().any(|key| self.read("node.toml").contains(key));
+            ["record_dir", "last_release"].iter().any(|key| self.read("node.toml").contains(key));
         let program = if is_for_bench { "node" } else { "feederwided run" };
         self.spawn(&mut self.bench.command(&format!("{program} {}", self.bundle)));
     }

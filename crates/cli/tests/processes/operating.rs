@@ -2,7 +2,7 @@
 
 use crate::host::run_session;
 use crate::support::{Bench, Running, assert_says, wait_until};
-use feederwide_controller::WIRE_VERSION;
+use feederwide_controller::FRAMING;
 use feederwide_node::STORE_VERSION;
 use serde_json::Value;
 use std::io::{Read, Write};
@@ -109,16 +109,13 @@ fn a_neighbour_of_another_version_is_named() {
     let host = Bench::new(1).one_host();
     host.start_logged();
     let neighbour = host.bus(0)["links"][0]["neighbour"].as_u64().unwrap() as u8;
-    let newer = WIRE_VERSION + 1;
+    let newer = FRAMING + 1;
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     stranger.send_to(&[newer << 4, 0, neighbour, 9, 9], &host.address).unwrap();
     wait_until("it is counted", || host.metric(r#"datagrams_dropped_total{why="other_version"}"#) == 1.0);
     wait_until("it is logged", || host.read("log").contains("\"theirs\""));
     let line = host.log().pop().unwrap();
-    assert!(
-        line["neighbour"] == neighbour && line["theirs"] == newer && line["ours"] == WIRE_VERSION,
-        "{line}"
-    );
+    assert!(line["neighbour"] == neighbour && line["theirs"] == newer && line["ours"] == FRAMING, "{line}");
 }
 
 #[test]
@@ -129,7 +126,7 @@ fn status_blames_another_version_for_a_silent_link_until_the_neighbour_is_upgrad
     let buses: Value = serde_json::from_str(&hosts[0].text("/v1/buses")).unwrap();
     let [own, neighbour] =
         [&buses[0]["bus"], &buses[0]["links"][0]["neighbour"]].map(|bus| bus.as_u64().unwrap() as u8);
-    let older = [(WIRE_VERSION - 1) << 4, own, neighbour];
+    let older = [(FRAMING - 1) << 4, own, neighbour];
     UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&older, &hosts[0].address).unwrap();
     let status = || bench.output(&format!("feederwided status {}", hosts[0].address));
     wait_until("it says so", || String::from_utf8_lossy(&status().stdout).contains("another wire version"));

@@ -1,11 +1,12 @@
-//! A fleet that goes over to the next release host by host, and back.
+//! A fleet that goes over from the last wire version to this one host by host, and back.
 
 use crate::host::{Host, buses};
 use crate::inverters::Chain;
 use crate::support::wait_until;
-use feederwide_controller::WIRE_VERSION;
+use feederwide_controller::{WIRE_VERSION, WireVersions};
 
-const NEXT_RELEASE: &str = "next_release = true\n";
+const LAST_RELEASE: &str = "last_release = true\n";
+const LAST_VERSION: u8 = WireVersions::LAST_RELEASE.newest;
 
 /// Each host restarts once it has the forecast of a session, and every session must still reach the devices.
 fn upgrade_and_roll_back(options: &str) {
@@ -14,11 +15,12 @@ fn upgrade_and_roll_back(options: &str) {
     for (bus, host) in hosts.iter().enumerate() {
         let devices = if has_standbys { 0..2 } else { bus.saturating_sub(1)..bus };
         host.drive(&chain.inverters.units("127.0.0.1", devices));
+        host.edit("node.toml", |text| LAST_RELEASE.to_owned() + &text);
     }
     crate::host::start_all(hosts);
     chain.run_session(1, &[0, 1, 2]);
     let mut number = 1;
-    for (is_upgrade, version) in [(true, WIRE_VERSION + 1), (false, WIRE_VERSION)] {
+    for (is_upgrade, version) in [(true, WIRE_VERSION), (false, LAST_VERSION)] {
         for (place, host) in hosts.iter().enumerate() {
             number += 1;
             let session = 2 - number % 2;
@@ -28,13 +30,13 @@ fn upgrade_and_roll_back(options: &str) {
             };
             give(host);
             host.edit("node.toml", |text| {
-                if is_upgrade { NEXT_RELEASE.to_owned() + &text } else { text.replace(NEXT_RELEASE, "") }
+                if is_upgrade { text.replace(LAST_RELEASE, "") } else { LAST_RELEASE.to_owned() + &text }
             });
             host.restart();
             hosts.iter().filter(|other| other.address != host.address).for_each(give);
             chain.watch_until("both follow", || chain.sessions() == [Some(session); 2]);
             // One host of the earlier release holds the whole tree back.
-            let in_tree = if is_upgrade && place + 1 < hosts.len() { WIRE_VERSION } else { version };
+            let in_tree = if is_upgrade && place + 1 < hosts.len() { LAST_VERSION } else { version };
             wait_until("all have applied it, and agree on the version", || {
                 let all = buses(hosts);
                 all.len() == 3

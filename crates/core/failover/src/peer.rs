@@ -511,12 +511,12 @@ mod tests {
     #[test]
     fn a_host_that_is_rolled_back_is_written_to_in_its_version_at_once() {
         let (mut now, mut ends) = (Instant::default(), [Process::new(0, 1), Process::new(1, 2)]);
-        ends.iter_mut().for_each(|end| end.peer.envelope.speaks = WireVersions::REHEARSAL);
         let [a, b] = &mut ends;
         let sent = [(); 3].map(|()| exchange(a, b, &mut now));
-        assert_eq!((sent[2], a.peer.envelope.version), ([(true, true); 2], WireVersions::REHEARSAL.newest));
+        assert_eq!((sent[2], a.peer.envelope.version), ([(true, true); 2], WireVersions::OWN.newest));
 
         let mut earlier = Process::new(1, 3);
+        earlier.peer.envelope.speaks = WireVersions::LAST_RELEASE;
         let is_read = |by: &Process, of: &Process| {
             by.peer.envelope.open(&of.peer.envelope.seal(&Body::Refills(Vec::new())))
         };

@@ -3,7 +3,7 @@
 //! Fields go by position, in postcard's encoding, since a vote has no room for tags. So their order is listed apart from
 //! the types, with [`layout!`](crate::layout!), and both ends must have agreed on the version.
 
-use crate::{KeyReply, KeyRequest, WIRE_VERSION, WireVersions};
+use crate::{KeyReply, KeyRequest, WireVersions};
 use feederwide_model::{BusId, Edition, Epoch, Fingerprint, HostId, Instant, Session, SessionId, UnixTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -44,12 +44,6 @@ impl<P> Writer<P> {
         self.bytes = postcard::to_extend(value, std::mem::take(&mut self.bytes))
             .expect("plain data always serialises");
     }
-
-    /// The field that only the [rehearsal](WireVersions::REHEARSAL) has.
-    #[doc(hidden)]
-    pub fn end_struct(&mut self) {
-        self.bytes.extend(Some(self.version).filter(|&version| version > WIRE_VERSION));
-    }
 }
 
 /// Bytes in one version that have yet to be read.
@@ -83,11 +77,6 @@ impl<'a, P> Reader<'a, P> {
         (value, self.rest) = postcard::take_from_bytes(self.rest).ok()?;
         Some(value)
     }
-
-    #[doc(hidden)]
-    pub fn end_struct(&mut self) -> Option<()> {
-        (self.version <= WIRE_VERSION || self.rest.split_off_first() == Some(&self.version)).then_some(())
-    }
 }
 
 /// Gives, `for` a protocol, the order of structs' fields and the numbers of enums' variants.
@@ -108,15 +97,13 @@ macro_rules! layout {
                 $(if true $(&& out.version >= $version)? {
                     out.put($field);
                 })*
-                out.end_struct();
             }
 
             fn take(input: &mut $crate::Reader<$protocol>) -> Option<Self> {
-                let value = Self {
+                Some(Self {
                     $($field: $(if input.version < $version { Default::default() } else)? { input.take()? },)*
                     $($($unsent: Default::default()),*)?
-                };
-                input.end_struct().map(|()| value)
+                })
             }
         }
         $crate::layout!(for $protocol; $($rest)*);
@@ -285,12 +272,5 @@ mod tests {
             [5, 6].map(read),
             [None, Some(9)].map(|added| Some(News { first: 300, added, last: true }))
         );
-    }
-
-    #[test]
-    fn the_rehearsal_really_differs() {
-        let (own, next) = (WIRE_VERSION, WireVersions::REHEARSAL.newest);
-        let is_read = |(of, by)| Reader::<Protocol>::new(&written(of), by).take_last::<News>().is_some();
-        assert_eq!([(next, next), (next, own), (own, next)].map(is_read), [true, false, false]);
     }
 }

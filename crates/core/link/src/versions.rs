@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The newest version that this build speaks.
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 
 /// The versions that one host speaks. It says so inside its authenticated handshakes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,9 +18,8 @@ impl WireVersions {
     /// Those of this build. A release keeps the newest of the one before, or fleets could not go over host by host.
     pub const OWN: Self = Self { oldest: 6, newest: WIRE_VERSION };
 
-    /// Those of a host with which a test bench stands in for the next release. In its further version, every struct has
-    /// one more field, which this build's own versions cannot read. See journal/formats.md.
-    pub const REHEARSAL: Self = Self { newest: WIRE_VERSION + 1, ..Self::OWN };
+    /// Those of release 0.4.0. A test bench holds a host of this build to them, to mix two versions in one fleet.
+    pub const LAST_RELEASE: Self = Self { oldest: 6, newest: 6 };
 
     /// The newest that both speak.
     pub fn common(self, other: Self) -> Option<u8> {

@@ -36,7 +36,7 @@ pub fn fit_for_bench(
             record_dir: plants.map(|_| RECORD_DIR.into()),
             plant,
             emulation,
-            next_release: false,
+            last_release: false,
         };
         Ok(config.add_to(&bundles[host].dir)?)
     })

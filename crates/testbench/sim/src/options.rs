@@ -34,9 +34,10 @@ pub struct Options {
     pub devices: DeviceOptions,
     /// What the meters read.
     pub meters: Meters,
-    /// Whether each restart takes a host to the next release or back. With an odd seed they all begin on the next.
-    // Gains a test of fleets that mix two wire formats. Off since no release speaks the further one. Turn it on after a
-    // change of the wire. See journal/formats.md.
+    /// Whether each restart takes a host from the last release's wire version to this build's, or back. With an odd seed
+    /// they all begin on this build's.
+    // Gains a test of fleets that mix two wire formats. Off since such a tree does without the newest features. Turn it
+    // on after a change of the wire. See journal/formats.md.
     pub upgrades: bool,
     /// Whether an operator caps some devices, as the seed draws it.
     // Gains a test of orders under every fault, and of the sessions that are solved within them. Off so that seeds draw

@@ -23,10 +23,10 @@ pub struct BenchConfig {
     // simulator's. Off since the node then drops and delays its own datagrams. Turn it on only for a test bench. See
     // journal/many-machines.md.
     pub emulation: Option<EmulationConfig>,
-    /// Whether it also speaks a [further wire version](feederwide_controller::WireVersions::REHEARSAL).
-    // Gains a rehearsal of an upgrade with one build. That has no measured figure. Off since no release speaks that
-    // version. Turn it on only for a test bench. See journal/formats.md.
-    pub next_release: bool,
+    /// Whether it speaks only [the last release's wire versions](feederwide_controller::WireVersions::LAST_RELEASE).
+    // Gains a test of an upgrade with one build. That has no measured figure. Off since its tree then does without the
+    // newest features. Turn it on only for a test bench. See journal/formats.md.
+    pub last_release: bool,
 }
 
 /// Loss and delay to add to the links.
@@ -76,7 +76,7 @@ impl BenchConfig {
             record_dir: Option<PathBuf>,
             emulation: Option<EmulationConfig>,
             #[serde(default)]
-            next_release: bool,
+            last_release: bool,
             devices: Option<toml::Table>,
         }
         #[derive(Deserialize)]
@@ -84,18 +84,18 @@ impl BenchConfig {
         enum Driver {
             Plant(PlantConfig),
         }
-        let Settings { record_dir, emulation, next_release, devices } = toml::from_str(text)?;
+        let Settings { record_dir, emulation, last_release, devices } = toml::from_str(text)?;
         let mut rest: DocumentMut = text.parse()?;
         rest.remove("record_dir");
         rest.remove("emulation");
-        rest.remove("next_release");
+        rest.remove("last_release");
         let mut plant = None;
         if let Some(devices) = devices.filter(|devices| devices.get("driver") == Some(&"plant".into())) {
             let Driver::Plant(config) = devices.try_into()?;
             plant = Some(config);
             rest["devices"] = Table::from_iter([("driver", "advisory")]).into();
         }
-        Ok((Self { record_dir, plant, emulation, next_release }, rest.to_string()))
+        Ok((Self { record_dir, plant, emulation, last_release }, rest.to_string()))
     }
 
     fn join(&self, text: &str) -> Result<String, Box<dyn Error>> {
@@ -103,8 +103,8 @@ impl BenchConfig {
         if let Some(dir) = &self.record_dir {
             settings["record_dir"] = value(dir.display().to_string());
         }
-        if self.next_release {
-            settings["next_release"] = value(true);
+        if self.last_release {
+            settings["last_release"] = value(true);
         }
         if let Some(PlantConfig { address, revert_s, elsewhere, host }) = &self.plant {
             let devices = &mut settings["devices"];
@@ -132,7 +132,7 @@ mod tests {
     fn what_is_added_can_be_taken_out_again() {
         let elsewhere = [("elm:8400".into(), vec![feederwide_model::BusId(3)])].into();
         let config = BenchConfig {
-            next_release: true,
+            last_release: true,
             record_dir: Some("record".into()),
             plant: Some(PlantConfig {
                 address: "ash:8400".into(),

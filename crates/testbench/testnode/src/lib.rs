@@ -27,7 +27,7 @@ use std::path::Path;
 /// Reads the bundle in `dir`, and makes the parts that its settings ask for. No file is written yet.
 pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
     let (mut bundle, config) = BenchConfig::read(dir)?;
-    let speaks = if config.next_release { WireVersions::REHEARSAL } else { WireVersions::OWN };
+    let speaks = if config.last_release { WireVersions::LAST_RELEASE } else { WireVersions::OWN };
     let mut extensions = Extensions { speaks, ..Extensions::default() };
     if let Some(emulation) = config.emulation {
         let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use crate::pair::{KEY, Pair, URGENT, millis};
 use feederwide_channel::Profile;
-use feederwide_link::{Key, LinkKeys, WIRE_VERSION};
+use feederwide_link::{FRAMING, Key, LinkKeys};
 
 const NEW_KEY: Key = Key([9; 32]);
 const ROTATION: [LinkKeys; 4] = [
@@ -129,7 +129,7 @@ fn a_flood_of_replayed_hellos_does_not_crowd_out_news_on_a_slow_link() {
     }
     let recording = pair.ends[1].tap.clone();
     pair.offer(0, 0, b"news", millis(20));
-    let hellos = recording.iter().filter(|datagram| datagram[0] == WIRE_VERSION << 4);
+    let hellos = recording.iter().filter(|datagram| datagram[0] == FRAMING << 4);
     for hello in hellos.cycle().take(3000) {
         pair.deliver(0, hello);
         pair.run(millis(1));

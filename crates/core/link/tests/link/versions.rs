@@ -23,7 +23,7 @@ fn a_value_reaches_each_incarnation_in_the_newest_version_that_both_speak() {
     for (oldest, newest) in [(7, 9), (6, 7), (5, 6)] {
         restart(&mut pair, 1, oldest, newest);
     }
-    assert_eq!(pair.values(1), [[6], [8], [7], [6]]);
+    assert_eq!(pair.values(1), [[7], [8], [7], [6]]);
 }
 
 #[test]

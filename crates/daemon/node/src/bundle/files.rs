@@ -94,7 +94,7 @@ fn test_bench_setting(text: &str) -> Option<&'static str> {
     let driver = settings.get("devices").and_then(|devices| devices.get("driver")?.as_str());
     let found = [
         ("`record_dir`", settings.contains_key("record_dir")),
-        ("`next_release`", settings.contains_key("next_release")),
+        ("`last_release`", settings.contains_key("last_release")),
         ("`[emulation]`", settings.contains_key("emulation")),
         ("`driver = \"plant\"`", driver == Some("plant")),
     ];

@@ -306,8 +306,8 @@ impl Machine {
         let saved = self.buses.iter().map(|bus| (bus.id, bus.read_disk(self.world.bug, queue))).collect();
         let (probe, reading) = (Probe::new(&self.buses, self.world.bug), self.read(now));
         let mut config = self.bundle();
-        if self.world.has_upgrades && !(self.world.seed ^ u64::from(self.deaths)).is_multiple_of(2) {
-            config.settings.speaks = feederwide_controller::WireVersions::REHEARSAL;
+        if self.world.has_upgrades && (self.world.seed ^ u64::from(self.deaths)).is_multiple_of(2) {
+            config.settings.speaks = feederwide_controller::WireVersions::LAST_RELEASE;
         }
         let host = Host::boot(config, saved, self.random.random(), probe, reading, &mut queue.outputs);
         let buses = self.config.buses.iter().map(|bus| bus.site.bus).collect();
