@@ -1,7 +1,7 @@
 //! What neighbours tell each other about their iterates.
 
 use crate::scenarios::SunSample;
-use crate::wire::{Reader, Writer};
+use crate::wire::{Reader, Writer, version_6};
 use feederwide_model::SessionId;
 use feederwide_solver::{Message, SpreadMessage};
 
@@ -10,6 +10,7 @@ const TYPICAL_BYTES: usize = 80;
 
 /// The value of the iterate lane.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are the large one")]
 pub(crate) enum IterateMessage {
     /// The sender has just booted, and cannot yet speak for what lies behind it.
     Unknown,
@@ -22,13 +23,15 @@ pub(crate) enum IterateMessage {
     Iterate(SessionId, Message, Option<SunSample>, SpreadMessage),
 }
 
-/// How a value begins on the wire. In the last three kinds the solver's message follows.
+/// How a value begins on the wire. In the last four kinds the solver's message follows.
 pub(crate) enum Head {
     Unknown,
     Cold,
     Paused,
     Iterate(SessionId),
     SampledIterate(SessionId, [u8; SunSample::BYTES]),
+    /// Only in version 6.
+    SpreadIterateOf6(SessionId, Option<[u8; SunSample::BYTES]>, version_6::Spread),
     SpreadIterate(SessionId, Option<[u8; SunSample::BYTES]>, SpreadMessage),
 }
 
@@ -45,8 +48,14 @@ impl IterateMessage {
             Self::Unknown => Head::Unknown,
             Self::Cold => Head::Cold,
             Self::Paused => Head::Paused,
-            Self::Iterate(session, _, sample, ref spread) if !spread.is_empty() || spread.shortfall > 0 => {
-                Head::SpreadIterate(session, sample.map(SunSample::to_bytes), spread.clone())
+            Self::Iterate(session, _, sample, ref spread)
+                if !spread.is_empty() || spread.shortfall > 0 || spread.is_inexact =>
+            {
+                let sample = sample.map(SunSample::to_bytes);
+                match wire_version {
+                    6 => Head::SpreadIterateOf6(session, sample, version_6::Spread::of(spread)),
+                    _ => Head::SpreadIterate(session, sample, spread.clone()),
+                }
             }
             Self::Iterate(session, _, None, _) => Head::Iterate(session),
             Self::Iterate(session, _, Some(sample), _) => Head::SampledIterate(session, sample.to_bytes()),
@@ -59,7 +68,7 @@ impl IterateMessage {
         out.bytes
     }
 
-    pub fn decode(bytes: &[u8], wire_version: u8) -> Option<Self> {
+    pub fn decode(bytes: &[u8], wire_version: u8, is_from_parent: bool) -> Option<Self> {
         let mut input = Reader::new(bytes, wire_version);
         let (session, sample, spread, rest) = match (input.take()?, input.rest) {
             (Head::Unknown, []) => return Some(Self::Unknown),
@@ -69,7 +78,12 @@ impl IterateMessage {
             (Head::SampledIterate(session, sample), rest) => {
                 (session, Some(sample), SpreadMessage::default(), rest)
             }
-            (Head::SpreadIterate(session, sample, spread), rest) => (session, sample, spread, rest),
+            (Head::SpreadIterateOf6(session, sample, spread), rest) if wire_version == 6 => {
+                (session, sample, spread.read(&Message::decode(rest)?, is_from_parent), rest)
+            }
+            (Head::SpreadIterate(session, sample, spread), rest) if wire_version > 6 => {
+                (session, sample, spread, rest)
+            }
             _ => return None,
         };
         let sample = match sample {

@@ -38,10 +38,9 @@ pub(crate) struct Message {
 impl Message {
     const NO_NEWS: Self = Self { per_mille: 0, age_ms: u16::MAX, is_import: false };
 
-    /// Before version 6, every overload is taken for one by export.
     fn encode(&self, wire_version: u8) -> Vec<u8> {
         let mut out = Writer::after(Vec::new(), wire_version);
-        out.put(if self.is_import && wire_version < 6 { &Self::NO_NEWS } else { self });
+        out.put(self);
         out.bytes
     }
 }

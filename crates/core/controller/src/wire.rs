@@ -6,6 +6,8 @@
 //! - Send a new variant, or rely on a new field, only once [the tree has its version](crate::tree_wide::TreeWide::wire_version).
 //! - Remove one only when no release that is still spoken to sends it.
 
+pub(crate) mod version_6;
+
 use crate::devices::Driving;
 use crate::iterate_message::Head;
 use crate::overloads;
@@ -20,7 +22,7 @@ use feederwide_agreement::{
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::{Layout, layout};
 use feederwide_model::{Policy, Violation};
-use feederwide_solver::{Method, SpreadMessage, Withdrawals};
+use feederwide_solver::{Method, Numbers, SpreadMessage, Staleness, Withdrawals};
 
 /// The protocol between adjacent buses.
 pub(crate) enum Lanes {}
@@ -96,17 +98,10 @@ layout! {
     enum Driving { 0 NoDevices, 1 Driven, 2 Advisory };
 }
 
-/// Version 6 has no number for a bus that cannot save. That goes as a silent bus whose varint ends with a needless group of
-/// zeros, so a release that does not know it names the same bus as silent. The longest varint has no room for that.
 impl Layout<Lanes> for Reason<Objection> {
     fn put(&self, out: &mut Writer) {
         match *self {
-            Self::Unsaved(bus) if bus.0 >> 63 == 0 => {
-                out.put(&(0_u8, bus));
-                out.bytes.last_mut().into_iter().for_each(|last| *last |= 0x80);
-                out.bytes.push(0);
-            }
-            Self::Silent(bus) | Self::Unsaved(bus) => out.put(&(0_u8, bus)),
+            Self::Silent(bus) => out.put(&(0_u8, bus)),
             Self::NoForecast(bus) => out.put(&(1_u8, bus)),
             Self::OtherNetwork(bus) => out.put(&(2_u8, bus)),
             Self::NetworkChanged(bus) => out.put(&(3_u8, bus)),
@@ -115,19 +110,15 @@ impl Layout<Lanes> for Reason<Objection> {
             Self::Superseded => out.put(&6_u8),
             Self::OutOfTime => out.put(&7_u8),
             Self::OutOfTouch => out.put(&8_u8),
+            Self::Unsaved(bus) if out.version == 6 => version_6::put_unsaved(bus, out),
+            Self::Unsaved(bus) => out.put(&(9_u8, bus)),
         }
     }
 
     fn take(input: &mut Reader) -> Option<Self> {
         Some(match input.take::<u8>()? {
-            0 => {
-                let (before, bus) = (input.rest, input.take()?);
-                if matches!(before[..before.len() - input.rest.len()], [_, .., 0]) {
-                    Self::Unsaved(bus)
-                } else {
-                    Self::Silent(bus)
-                }
-            }
+            0 if input.version == 6 => version_6::take_silent_or_unsaved(input)?,
+            0 => Self::Silent(input.take()?),
             1 => Self::NoForecast(input.take()?),
             2 => Self::OtherNetwork(input.take()?),
             3 => Self::NetworkChanged(input.take()?),
@@ -136,6 +127,7 @@ impl Layout<Lanes> for Reason<Objection> {
             6 => Self::Superseded,
             7 => Self::OutOfTime,
             8 => Self::OutOfTouch,
+            9 if input.version > 6 => Self::Unsaved(input.take()?),
             _ => return None,
         })
     }
@@ -165,7 +157,7 @@ layout! {
 
     plain ClockId, Offset, Sum;
 
-    struct Announcement { settings, header, named, void, clocks, round, answers, wire_version } unsent { curves };
+    struct Announcement { settings, header, named, void, clocks, round, answers, wire_version, curves since 7 };
 
     struct Settings { method, policy };
 
@@ -173,7 +165,7 @@ layout! {
 
     enum Policy { 0 Strict, 1 SafeButUnproved, 2 BestEffort };
 
-    struct SessionHeader { session, energy_price, loss_price, issued, edition } unsent { jump_factor };
+    struct SessionHeader { session, energy_price, loss_price, issued, edition, jump_factor since 7 };
 
     struct Report { reading, sample, has_leapt };
 }
@@ -182,13 +174,18 @@ layout! {
 layout! {
     for Lanes;
 
-    plain SpreadMessage;
+    plain Numbers, Staleness;
 
-    enum Head {
-        0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample), 5 SpreadIterate(session, sample, spread),
+    struct SpreadMessage {
+        any, held, corners, at_devices_pu, steps, path_impedance, stale, withdrawals, is_partial, shortfall, is_inexact,
     };
 
-    struct overloads::Message { per_mille, age_ms, is_import since 6 };
+    enum Head {
+        0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample),
+        5 SpreadIterateOf6(session, sample, spread), 6 SpreadIterate(session, sample, spread),
+    };
+
+    struct overloads::Message { per_mille, age_ms, is_import };
 }
 
 #[cfg(test)]
@@ -199,18 +196,6 @@ mod tests {
     fn length<T: Layout<Lanes>>() -> Option<usize> {
         let bytes = |length: usize| [vec![1; length - 1], vec![0]].concat();
         (1..200).find(|&length| Reader::new(&bytes(length), 6).take_last::<T>().is_some())
-    }
-
-    #[test]
-    fn a_bus_that_cannot_save_is_a_silent_one_to_an_earlier_release() {
-        for bus in [0, 127, 128, u64::MAX >> 1].map(feederwide_model::BusId) {
-            for reason in [Reason::<Objection>::Unsaved(bus), Reason::Silent(bus)] {
-                let mut out = Writer::after(Vec::new(), 6);
-                out.put(&reason);
-                assert_eq!(Reader::new(&out.bytes, 6).take_last(), Some(reason));
-                assert_eq!(Reader::new(&out.bytes, 6).take_last(), Some((0_u8, bus)));
-            }
-        }
     }
 
     /// If this fails, a field has been added without `since`, or has been removed.

@@ -1,6 +1,6 @@
 //! The types that hold either formulation. A site's `wiring` decides which.
 
-use crate::line_end::LineEnd;
+use crate::line_end::{LineEnd, LineMessage};
 use crate::{Method, balanced, unbalanced};
 use feederwide_model::{Declaration, Device, PhaseEstimate, Port, Site};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,14 @@ pub enum Message {
 impl Message {
     /// The size of a balanced one on the wire, which no unbalanced one has.
     pub const BALANCED_BYTES: usize = balanced::Message::BYTES;
+
+    /// How many phases its line has at the parent's end.
+    pub fn phases(&self) -> usize {
+        match self {
+            Self::Balanced(_) => 1,
+            Self::Unbalanced(message) => LineMessage::<12>::phases(message),
+        }
+    }
 
     /// Appends the wire form.
     pub fn encode(&self, out: &mut Vec<u8>) {

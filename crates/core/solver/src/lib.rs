@@ -42,4 +42,4 @@ pub use cold_start::empty_forecast;
 pub use formulation::{Estimate, Message};
 pub use method::{Method, UnknownMethod};
 pub use session::Solver;
-pub use spread::{OperatingPoint, SpreadMessage, Spreads, WIDE_PU, Withdrawals};
+pub use spread::{Numbers, OperatingPoint, SpreadMessage, Spreads, Staleness, WIDE_PU, Withdrawals};

@@ -11,7 +11,7 @@
 //! setpoints keep the limits there.
 //!
 //! With best effort, a session that runs out of time *assumes* that point, proves the limits only there, and marks the device.
-//! So does a bus whose ranges are very wide. No other policy assumes anything, unless the tree still has a host of release 0.3.0.
+//! So does a bus whose ranges are very wide. No other policy assumes anything.
 
 use super::{Devices, State};
 use crate::{DeviceCondition, Lingering};

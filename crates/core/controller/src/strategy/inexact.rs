@@ -6,9 +6,6 @@
 use feederwide_model::Instant;
 use std::time::Duration;
 
-/// It travels as this bit of a [shortfall](feederwide_solver::SpreadMessage::shortfall).
-const BIT: u8 = 0x80;
-
 /// One bus's part in that, for one session.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Inexact {
@@ -38,14 +35,8 @@ impl Inexact {
         self.is_known
     }
 
-    /// Takes a neighbour's `shortfall`, and returns its steps.
-    pub fn hear(&mut self, shortfall: u8) -> u8 {
-        self.is_known |= shortfall & BIT != 0;
-        shortfall & !BIT
-    }
-
-    /// The shortfall to tell of, with so many `steps`.
-    pub fn tell(&self, steps: u8) -> u8 {
-        steps | (BIT * u8::from(self.is_known))
+    /// Takes a neighbour's word.
+    pub fn hear(&mut self, is_inexact: bool) {
+        self.is_known |= is_inexact;
     }
 }

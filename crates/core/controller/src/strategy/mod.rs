@@ -208,12 +208,13 @@ impl Strategy {
     }
 
     /// Takes the advice of the neighbour on `port`.
-    pub fn hear(&mut self, port: Port, advice: u8) {
-        self.shortfall.hear(port, self.inexact.hear(advice));
+    pub fn hear(&mut self, port: Port, (steps, is_inexact): (u8, bool)) {
+        self.shortfall.hear(port, steps);
+        self.inexact.hear(is_inexact);
     }
 
     /// Its own advice for that neighbour.
-    pub fn advice(&self, port: Port) -> u8 {
-        self.inexact.tell(self.shortfall.steps(Some(port)))
+    pub fn advice(&self, port: Port) -> (u8, bool) {
+        (self.shortfall.steps(Some(port)), self.inexact.is_known())
     }
 }

@@ -88,7 +88,10 @@ pub(crate) struct Digest(pub [u8; 4]);
 impl Digest {
     pub fn of(settings: &Settings, header: &SessionHeader, wire_version: u8) -> Self {
         let mut out = Writer::after(vec![wire_version], wire_version);
-        out.put(&(*settings, (*header, header.jump_factor)));
+        out.put(&(*settings, *header));
+        if wire_version == 6 {
+            out.put(&header.jump_factor);
+        }
         let hash = blake3::hash(&out.bytes);
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }

@@ -39,13 +39,13 @@ pub(super) struct Change {
 
 impl Change {
     /// The two of a cut of so many `phases` travel as so many.
-    pub fn numbers_for(phases: usize) -> usize {
+    fn numbers_for(phases: usize) -> usize {
         8 * phases
     }
 
     /// Those that a neighbour has `told` of.
     fn told(told: &SpreadMessage, phases: usize) -> Option<[Self; 2]> {
-        let numbers = told.aside(phases);
+        let numbers = told.corners.all();
         let mut all = numbers.get(..Self::numbers_for(phases))?.chunks(2 * phases).map(super::vector);
         let mut next =
             || all.next().zip(all.next()).map(|(linear, more)| Self { linear, exact: linear + more });

@@ -8,10 +8,9 @@
 //! δV_j = A_j - Z_j δI_j          A_c = A_j - Z_j (δI_j without δI_c)
 //! ```
 //!
-//! The terms of each sum are of different devices, so their boxes add up exactly. `A_c` and `Z_j` follow the box of `δV_j` in
-//! the message. Without them, that box stands for `A_c` and the path begins anew, which gives the sum of the lines' boxes.
+//! The terms of each sum are of different devices, so their boxes add up exactly. `A_c` follows the box of `δV_j` in
+//! the message, which has `Z_j` too. Without them, that box stands for `A_c` and the path begins anew, which gives the sum of the lines' boxes.
 
-use super::message::ASIDE_UNIT;
 use super::{Circuit, LegBoxes, OperatingPoint, SpreadMessage, through};
 use feederwide_model::{Complex, Zonotope, padded};
 
@@ -23,7 +22,7 @@ pub(super) struct Path {
     /// `A_j`.
     pub of_others: Extents,
     /// `Z_j`.
-    impedance: Complex,
+    pub impedance: Complex,
     voltage: Complex,
 }
 
@@ -36,30 +35,24 @@ impl Path {
         currents: &Zonotope,
     ) -> Self {
         let mut of_others = LegBoxes::default();
-        let upstream;
-        (of_others[0], upstream) = match above.any.all()[..] {
-            [_, _, _, _, ahead, back, left, right, r, x] => ([ahead, back, left, right], Complex::new(r, x)),
-            [ahead, back, left, right] => ([ahead, back, left, right], Complex::ZERO),
-            _ => Default::default(),
+        of_others[0] = above.any.all().last_chunk().copied().unwrap_or_default();
+        let upstream = match above.path_impedance.all()[..] {
+            [r, x] => Complex::new(r, x),
+            _ => Complex::ZERO,
         };
         let of_others =
             through(&circuit.ratio, &of_others, point.parent_voltage.as_slice(), point.voltage.as_slice())[0];
         let line = padded::phasors(&(circuit.impedance * padded::vector(&[Complex::ONE])))[0];
-        let path = Self {
-            whole: of_others,
-            of_others,
-            impedance: upstream * ASIDE_UNIT + line,
-            voltage: point.voltage[0],
-        };
+        let path =
+            Self { whole: of_others, of_others, impedance: upstream + line, voltage: point.voltage[0] };
         let own = path.drop(currents);
         Self { whole: std::array::from_fn(|side| of_others[side] + own[side]), ..path }
     }
 
-    /// `A_c` and `Z_j`, for the `child` that has said this.
-    pub fn numbers_for(&self, child: &SpreadMessage) -> [f64; 6] {
-        let (its, Complex { re, im }) = (self.drop(&child.any.as_generators(1)), self.impedance / ASIDE_UNIT);
-        let [ahead, back, left, right] = std::array::from_fn(|side| (self.whole[side] - its[side]).max(0.0));
-        [ahead, back, left, right, re, im]
+    /// `A_c`, for the `child` that has said this.
+    pub fn numbers_for(&self, child: &SpreadMessage) -> Extents {
+        let its = self.drop(&child.any.as_generators(1));
+        std::array::from_fn(|side| (self.whole[side] - its[side]).max(0.0))
     }
 
     fn drop(&self, currents: &Zonotope) -> Extents {

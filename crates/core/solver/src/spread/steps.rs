@@ -4,7 +4,6 @@
 //! silent device that can be most of a swing. So a few steps travel whole too. Towards the source, a bus lists its own and then
 //! each child's. Away from it, those of the receiver's subtree come last.
 
-use super::corners::Change;
 use super::{Child, Circuit, SpreadMessage};
 use feederwide_model::Zonotope;
 use std::ops::Range;
@@ -79,7 +78,7 @@ fn told(heard: &SpreadMessage, phases: usize) -> Option<Zonotope> {
     if !heard.has_ranges() {
         return Some(Zonotope::default());
     }
-    let numbers = heard.aside(phases);
-    let steps = numbers.get(Change::numbers_for(phases) + 1..)?.chunks_exact(2 * phases).take(MOST_STEPS);
+    let numbers = heard.steps.all();
+    let steps = numbers.chunks_exact(2 * phases).take(MOST_STEPS);
     Some(Zonotope::from_iter(steps.map(super::vector))).filter(|steps| !steps.is_zero())
 }
