@@ -2,7 +2,7 @@
 
 use crate::scenarios::SunSample;
 use crate::wire::{Reader, Writer, version_6};
-use feederwide_model::SessionId;
+use feederwide_model::{Advice, SessionId};
 use feederwide_solver::{Message, SpreadMessage};
 
 /// A balanced feeder's iterates fit this.
@@ -49,7 +49,7 @@ impl IterateMessage {
             Self::Cold => Head::Cold,
             Self::Paused => Head::Paused,
             Self::Iterate(session, _, sample, ref spread)
-                if !spread.is_empty() || spread.shortfall > 0 || spread.is_inexact =>
+                if !spread.is_empty() || spread.advice != Advice::default() =>
             {
                 let sample = sample.map(SunSample::to_bytes);
                 match wire_version {

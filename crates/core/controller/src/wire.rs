@@ -21,7 +21,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Obstacle, Summary};
 use feederwide_link::{Layout, layout};
-use feederwide_model::{Policy, Violation};
+use feederwide_model::{Advice, Policy, Violation};
 use feederwide_solver::{Method, Numbers, SpreadMessage, Staleness, Withdrawals};
 
 /// The protocol between adjacent buses.
@@ -177,8 +177,10 @@ layout! {
     plain Numbers, Staleness;
 
     struct SpreadMessage {
-        any, held, corners, at_devices_pu, steps, path_impedance, stale, withdrawals, is_partial, shortfall, is_inexact,
+        any, held, corners, at_devices_pu, steps, path_impedance, stale, withdrawals, is_partial, advice,
     };
+
+    struct Advice { shortfall, room_cuts, restarts };
 
     enum Head {
         0 Unknown, 1 Cold, 2 Paused, 3 Iterate(session), 4 SampledIterate(session, sample),

@@ -41,3 +41,14 @@ pub enum RoomPrice {
     /// Only cheap room is kept.
     Cheap,
 }
+
+/// What one bus tells a neighbour to do otherwise, for what a proof has found. In a session each part only grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    /// The [shortfall](Approach::shortfall) of the receiver, and of all beyond it.
+    pub shortfall: u8,
+    /// By how many steps the whole tree lowers its [`RoomPrice`].
+    pub room_cuts: u8,
+    /// How often the sender has begun the session again without its guesses, as the whole tree then must.
+    pub restarts: u8,
+}

@@ -5,7 +5,7 @@ use feederwide_channel::{LinkLayout, Profile};
 use feederwide_faults::{DiskDamage, Effect, Fault, Script, Trigger, Who};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate, generate_region, region_depth};
-use feederwide_model::{DeviceKind, Session};
+use feederwide_model::{BusId, Device, DeviceId, DeviceKind, Session};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -15,7 +15,7 @@ const BUSES: usize = 1200;
 const MACHINES: usize = 20;
 const OFFLINE_SHARE: f64 = 0.05;
 
-/// What makes a session hard. All have the real layout, `bursty` links and standbys.
+/// What makes a session hard. All have the real layout and `bursty` links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString, strum::VariantArray)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Hardship {
@@ -25,6 +25,8 @@ pub enum Hardship {
     UnseenInverters,
     /// The same, but their caps were read, so long before the second session that those are no longer trusted.
     AgedCaps,
+    /// The same inverters have no caps, so the second session has no solution until they come back, 3 s after its forecast.
+    ReturningInverters,
     /// Two sites are dark from before the first commit, so their devices may do anything.
     DarkSites,
     /// The site with the weakest service is.
@@ -40,11 +42,14 @@ impl Hardship {
     pub fn scenario(self, seed: u64) -> (Case, Options) {
         let mut random = Pcg64Mcg::seed_from_u64(seed);
         let mut case = self.case(seed);
+        let is_dark = self.has_dark_sites();
         let mut options = Options {
             links: Profile::Bursty,
             layout: LinkLayout::Real,
             machines: Some(MACHINES),
-            failover: true,
+            // Standbys would take most of the time to simulate.
+            failover: is_dark,
+            witnesses: !is_dark,
             period: Duration::from_secs(if self == Self::AgedCaps { 920 } else { 75 }),
             seed,
             ..Options::default()
@@ -52,7 +57,10 @@ impl Hardship {
         if self == Self::WeakNeutrals {
             return (case, options);
         }
-        let devices = Vec::from_iter(case.network().devices().iter().map(|(_, device)| device.id));
+        let inverters = overloading_inverters(&case);
+        let mut devices = Vec::from_iter(case.network().devices().iter().map(|(_, device)| device.id));
+        devices
+            .retain(|&id| self != Self::ReturningInverters || inverters.iter().all(|one| one.device != id));
         let offline = devices.choose_multiple(&mut random, (OFFLINE_SHARE * devices.len() as f64) as usize);
         let mut faults =
             vec![lasting(1, 0.0, Who::Devices(offline.copied().collect()), Effect::Unreachable {})];
@@ -68,10 +76,12 @@ impl Hardship {
                     options.machine_of(&case).expect("the machines suit the case")[weakest_bus(&case)];
                 faults.push(lasting(1, 0.0, Who::Machine(machine), darkness));
             }
-            Self::UnseenInverters | Self::AgedCaps => {
-                let inverters;
-                (case, inverters) = with_overloading_inverters(case, &mut random);
-                faults.push(lasting(1, 0.0, inverters, Effect::Unreachable {}));
+            Self::UnseenInverters | Self::AgedCaps | Self::ReturningInverters => {
+                let returns = self == Self::ReturningInverters;
+                case = with_weak_lines(case, &inverters, !returns, &mut random);
+                let who = Who::Devices(inverters.iter().map(|one| one.device).collect());
+                let lost = lasting(1, 0.0, who, Effect::Unreachable {});
+                faults.push(if returns { Fault { after_s: 30.0, for_s: Some(48.0), ..lost } } else { lost });
             }
         }
         let lead_in_s = (self != Self::UnseenInverters).then_some(40.0);
@@ -79,8 +89,12 @@ impl Hardship {
         (case, options)
     }
 
+    fn has_dark_sites(self) -> bool {
+        matches!(self, Self::DarkSites | Self::DarkWeakSite | Self::CutOffSites)
+    }
+
     fn case(self, seed: u64) -> Case {
-        let needs_sun = matches!(self, Self::UnseenInverters | Self::AgedCaps | Self::WeakNeutrals);
+        let needs_sun = !(self == Self::Offline || self.has_dark_sites());
         let start_hour = if needs_sun || seed.is_multiple_of(2) { 12.0 } else { 18.25 };
         let recipe = Recipe { sessions: 2, start_hour, seed, ..Recipe::default() };
         match self {
@@ -103,7 +117,7 @@ fn phases(case: &Case, bus: usize) -> f64 {
 
 /// The bus at which one device can move the voltage most.
 fn weakest_bus(case: &Case) -> usize {
-    let swing_pu = |&(bus, device): &(usize, feederwide_model::Device)| {
+    let swing_pu = |&(bus, device): &(usize, Device)| {
         let path = std::iter::successors(Some(bus), |&bus| case.parent(bus));
         let lines = path.filter_map(|bus| case.sites()[bus].line);
         lines.map(|line| line.r_pu.hypot(line.x_pu)).sum::<f64>() * device.s_max_mva / phases(case, bus)
@@ -113,26 +127,38 @@ fn weakest_bus(case: &Case) -> usize {
     weakest.expect("a region has devices").0
 }
 
-/// Rates the lines of the two leaves with the most sun to spare at 62 to 95% of that. At their caps they keep those ratings.
-fn with_overloading_inverters(case: Case, random: &mut Pcg64Mcg) -> (Case, Who) {
-    let conditions = case.conditions(Session(2));
-    let mut spare = Vec::new();
-    for (&(bus, device), range) in case.network().devices().iter().zip(&conditions.ranges) {
-        let (load, is_alone) = (conditions.loads[bus], case.network().devices_at(bus).len() == 1);
+/// One that is alone at a leaf.
+struct Inverter {
+    bus: BusId,
+    device: DeviceId,
+    /// What it would export on each phase.
+    spare_mw: f64,
+}
+
+/// The two with the most sun to spare, of those that their caps keep to less than half of that.
+fn overloading_inverters(case: &Case) -> Vec<Inverter> {
+    let (network, conditions, mut all) = (case.network(), case.conditions(Session(2)), Vec::new());
+    for (&(bus, device), range) in network.devices().iter().zip(&conditions.ranges) {
+        let is_alone = network.devices_at(bus).len() == 1 && network.links(bus).len() == 1;
+        let load = conditions.loads[bus];
         let spare_mw = range.p_ref - load.p;
         let is_safe = load.p.hypot(load.q).max(device.fallback_mw.unwrap_or(spare_mw)) < 0.5 * spare_mw;
-        if device.kind == DeviceKind::Solar && is_alone && is_safe && case.network().links(bus).len() == 1 {
-            spare.push((spare_mw / phases(&case, bus), case.sites()[bus].bus, device.id));
+        if device.kind == DeviceKind::Solar && is_alone && is_safe {
+            let spare_mw = spare_mw / phases(case, bus);
+            all.push(Inverter { bus: case.sites()[bus].bus, device: device.id, spare_mw });
         }
     }
-    spare.sort_by(|one, other| other.0.total_cmp(&one.0));
-    spare.truncate(2);
-    let case = case.with_each_bus(|spec| {
-        if let Some((&(spare_pu, ..), (_, line))) =
-            spare.iter().find(|one| one.1 == spec.bus).zip(spec.feed.as_mut())
-        {
-            line.i_max_pu = Some(spare_pu * random.random_range(0.62..0.95) / spec.v_max_pu);
-        }
-    });
-    (case, Who::Devices(spare.iter().map(|one| one.2).collect()))
+    all.sort_by(|one, other| other.spare_mw.total_cmp(&one.spare_mw));
+    all.truncate(2);
+    all
+}
+
+/// Rates the lines of these `inverters` at 62 to 95% of their sun.
+fn with_weak_lines(case: Case, inverters: &[Inverter], keep_caps: bool, random: &mut Pcg64Mcg) -> Case {
+    case.with_each_bus(|spec| {
+        let Some(inverter) = inverters.iter().find(|one| one.bus == spec.bus) else { return };
+        let (_, line) = spec.feed.as_mut().expect("a leaf has a line");
+        line.i_max_pu = Some(inverter.spare_mw * random.random_range(0.62..0.95) / spec.v_max_pu);
+        spec.devices[0].fallback_mw.take_if(|_| !keep_caps);
+    })
 }

@@ -2,6 +2,7 @@
 
 use super::{Iteration, Stepping};
 use crate::pace::Urgency;
+use crate::steppers::Steering;
 use crate::strategy::{Remedy, Situation, TimeLeft};
 use crate::voting::Failing;
 use feederwide_model::{Instant, Site};
@@ -43,6 +44,33 @@ impl Iteration {
             Remedy::ReviewRanges { is_late: true } => self.keep_to_parts(site),
         }
         self.needs_step = true;
+    }
+
+    /// Takes the newest wire version that all the hosts of its tree speak.
+    pub fn set_tree_version(&mut self, wire_version: u8) {
+        self.strategy.takes_advice = wire_version >= 7;
+    }
+
+    /// After it has taken back a guess in an open session.
+    pub(super) fn note_withdrawn_guess(&mut self) {
+        if self.solver.miss().is_some() {
+            self.strategy.refute_guesses();
+        }
+    }
+
+    /// Begins the session again without its guesses, if any bus has found that they leave it no solution.
+    pub(super) fn go_back_if_refuted(&mut self, site: &Site, urgency: Urgency, now: Instant) {
+        let Some(problem) = self.problem.as_ref().filter(|_| self.strategy.take_going_back()) else { return };
+        if urgency == Urgency::SessionOpen {
+            for one in &problem.left_out {
+                self.devices.turn_back(one);
+                self.devices.take_in(one);
+            }
+            self.devices.steppers.iter_mut().for_each(Steering::retreat);
+        }
+        self.solver.go_back(now);
+        self.pose_again(site);
+        self.resume(now);
     }
 
     fn has_ranges(&self) -> bool {

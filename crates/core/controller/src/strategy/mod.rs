@@ -3,6 +3,7 @@
 //! [`Strategy`] is a pure state machine. It is told what the proof has found and how much [time is left](TimeLeft). It answers
 //! with an [`Approach`] for the solver, and with [`Remedy`]s that the iteration carries out once. Nothing here bears on safety.
 
+mod guesses;
 mod inexact;
 mod shortfall;
 mod time_left;
@@ -11,7 +12,8 @@ pub(crate) mod timetable;
 pub(crate) use time_left::TimeLeft;
 
 use crate::voting::Failing;
-use feederwide_model::{Approach, Instant, LATE, Port, RoomPrice, Site};
+use feederwide_model::{Advice, Approach, Instant, LATE, Port, RoomPrice, Site};
+use guesses::Attempt;
 use inexact::Inexact;
 use shortfall::Shortfall;
 use std::time::Duration;
@@ -51,6 +53,9 @@ pub(crate) struct Situation<'a> {
 #[derive(Clone, Debug)]
 pub(crate) struct Strategy {
     pub time: TimeLeft,
+    /// Whether every host of the tree knows all the [`Advice`]. One of release 0.4.0 does not.
+    pub takes_advice: bool,
+    attempt: Attempt,
     tried: Tried,
     shortfall: Shortfall,
     inexact: Inexact,
@@ -74,6 +79,8 @@ impl Strategy {
     pub fn new(now: Instant) -> Self {
         Self {
             time: TimeLeft::new(now),
+            takes_advice: false,
+            attempt: Attempt::default(),
             tried: Tried::default(),
             shortfall: Shortfall::new(now),
             inexact: Inexact::default(),
@@ -86,7 +93,7 @@ impl Strategy {
     pub fn begin_session(&mut self, was_committed: bool, is_searching: bool, now: Instant) {
         self.may_be_slow = (std::mem::take(&mut self.is_slow) && was_committed) || is_searching;
         self.time.begin_session(now);
-        self.tried = Tried::default();
+        (self.tried, self.attempt) = Default::default();
     }
 
     /// For each forecast of the session, a provisional one too.
@@ -181,7 +188,7 @@ impl Strategy {
 
     /// The premium below which an inverter is taken to keep the cap that its case gives it.
     pub fn strained_premium(&self) -> f64 {
-        let premium = REVIEWS[self.tried.review].strained_premium;
+        let premium = REVIEWS[self.tried.review.max(usize::from(!self.may_guess()))].strained_premium;
         if self.time.is_deep { premium.min(DEEP_STRAINED_PREMIUM) } else { premium }
     }
 
@@ -207,14 +214,36 @@ impl Strategy {
         (is_open && self.shortfall.step_if_due(now)) | self.inexact.conclude_if_due(now)
     }
 
-    /// Takes the advice of the neighbour on `port`.
-    pub fn hear(&mut self, port: Port, (steps, is_inexact): (u8, bool)) {
-        self.shortfall.hear(port, steps);
-        self.inexact.hear(is_inexact);
+    /// Takes the `advice` of the neighbour on `port`. Returns whether the iterate that came with it is for the same problem.
+    pub fn hear(&mut self, port: Port, advice: Advice) -> bool {
+        self.shortfall.hear(port, advice.shortfall);
+        self.inexact.hear(advice.room_cuts > 0);
+        self.attempt.hear(advice.restarts) || !self.takes_advice
     }
 
     /// Its own advice for that neighbour.
-    pub fn advice(&self, port: Port) -> (u8, bool) {
-        (self.shortfall.steps(Some(port)), self.inexact.is_known())
+    pub fn advice(&self, port: Port) -> Advice {
+        Advice {
+            shortfall: self.shortfall.steps(Some(port)),
+            room_cuts: self.inexact.is_known().into(),
+            restarts: self.attempt.restarts,
+        }
+    }
+
+    /// Whether its session may still be solved for a [guess](guesses).
+    pub fn may_guess(&self) -> bool {
+        self.attempt.restarts == 0
+    }
+
+    /// A guess has been taken back during the search for the nearest miss.
+    pub fn refute_guesses(&mut self) {
+        if self.takes_advice {
+            self.attempt.refute();
+        }
+    }
+
+    /// Whether the bus is now to begin again without its guesses.
+    pub fn take_going_back(&mut self) -> bool {
+        self.attempt.take_restart()
     }
 }

@@ -34,8 +34,12 @@ pub(super) struct Review {
     pub strained_premium: f64,
 }
 
+/// No [guess](super::guesses) at a silent device is worth a greater premium than this, in typical prices. That is over three times
+/// the price of room, and far below where a multiplier counts as having run away.
+pub(crate) const DEAREST_GUESS: f64 = 100.0;
+
 pub(super) const REVIEWS: [Review; 6] = [
-    Review { from: Duration::ZERO, caution: 1.0, strained_premium: f64::NEG_INFINITY },
+    Review { from: Duration::ZERO, caution: 1.0, strained_premium: -DEAREST_GUESS },
     Review { from: Duration::from_secs(5), caution: 1.0, strained_premium: -20.0 },
     Review { from: INSISTING, caution: 1.5, strained_premium: -5.0 },
     Review { from: LATE, caution: 2.0, strained_premium: -1.0 },

@@ -7,7 +7,7 @@ use crate::tree_wide::Announcement;
 use crate::voting::Objection;
 use feederwide_agreement::Reason;
 use feederwide_link::layout;
-use feederwide_model::BusId;
+use feederwide_model::{Advice, BusId};
 use feederwide_solver::{Message, Numbers, SpreadMessage, Staleness, Withdrawals};
 
 /// A bus that cannot save goes as a silent one whose varint ends with a needless group of zeros. The longest varint has
@@ -93,7 +93,7 @@ impl Spread {
             stale: message.stale,
             withdrawals: message.withdrawals,
             is_partial: message.is_partial,
-            shortfall: message.shortfall | (INEXACT * u8::from(message.is_inexact)),
+            shortfall: message.advice.shortfall | (INEXACT * u8::from(message.advice.room_cuts > 0)),
         }
     }
 
@@ -115,8 +115,11 @@ impl Spread {
             stale: self.stale,
             withdrawals: self.withdrawals,
             is_partial: self.is_partial,
-            shortfall: self.shortfall & !INEXACT,
-            is_inexact: self.shortfall & INEXACT != 0,
+            advice: Advice {
+                shortfall: self.shortfall & !INEXACT,
+                room_cuts: u8::from(self.shortfall & INEXACT != 0),
+                ..Advice::default()
+            },
         }
     }
 }
@@ -154,8 +157,7 @@ mod tests {
             at_devices_pu: numbers(&[3.0]),
             steps: numbers(&[4.0; 2]),
             path_impedance: numbers(&[5.0, 6.0]),
-            shortfall: 2,
-            is_inexact: true,
+            advice: Advice { shortfall: 2, room_cuts: 1, ..Advice::default() },
             ..SpreadMessage::default()
         };
         let sent = Spread::of(&message);
@@ -177,7 +179,7 @@ mod tests {
         // Towards the source, ten numbers are five edges of cones.
         assert_eq!(Spread::of(&message).read(&iterate, false).any, sent.any);
         let read = sent.read(&iterate, true);
-        assert_eq!((read.shortfall, read.is_inexact), (2, true));
+        assert_eq!(read.advice, message.advice);
         assert!(parts(read).iter().zip(parts(message)).all(|(read, sent)| is_near(read, &sent.all())));
     }
 }

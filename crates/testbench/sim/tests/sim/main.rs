@@ -18,6 +18,7 @@ mod failover;
 mod fairness;
 mod flows;
 mod giving_way;
+mod hard;
 mod hosts;
 mod kept;
 mod lookahead;
