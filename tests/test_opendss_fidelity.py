@@ -412,3 +412,34 @@ def test_a_relative_path_is_read_from_the_working_folder(circuit, monkeypatch):
     expected_kw = from_opendss(master).forecast.p_kw.sum()
     monkeypatch.chdir(master.parent)
     assert from_opendss(master.name).forecast.p_kw.sum() == expected_kw
+
+
+STREET = """new circuit.street basekv=33 pu=1.04
+new transformer.t buses=[sourcebus busbar] conns=[delta wye] kvs=[33 0.433] kvas=[100 100] taps=[1.025 1]
+new line.l bus1=busbar bus2=home r1=0.1 x1=0.1 r0=0.1 x0=0.1 length=1
+new load.home bus1=home.1 phases=1 kv={rated} kw=1 vminpu=0.5 vmaxpu=1.5
+{bases}"""
+
+
+@pytest.mark.parametrize(
+    "bases, rated, nominal_v, is_noted",
+    [
+        ("calcvoltagebases", 0.23, 230, True),  # OpenDSS takes 34.5 kV and 480 V
+        ("", 0.23, 230, True),
+        ("set voltagebases=[33]\ncalcvoltagebases", 0.24, 240, True),
+        ("set voltagebases=[34.5 0.4]\ncalcvoltagebases", 0.23, 400 / 3**0.5, True),
+        ("set voltagebases=[33 0.4]\ncalcvoltagebases", 0.24, 400 / 3**0.5, False),
+        ("set voltagebases=[33 0.433]\ncalcvoltagebases", 0.23, 433 / 3**0.5, False),
+    ],
+)
+def test_limits_are_shares_of_a_voltage_that_the_equipment_is_rated_for(tmp_path, bases, rated, nominal_v, is_noted):
+    master = tmp_path / "street.dss"
+    master.write_text(STREET.format(bases=bases, rated=rated))
+    case = from_opendss(master, v_min_pu=0.9, v_max_pu=1.15)
+    engine = dss.NewContext()
+    engine.Text.Commands([f'redirect "{master}"', "solve"])
+    volts = dict(zip(engine.Circuit.AllNodeNames(), engine.Circuit.AllBusVMag()))
+    v_pu = case.power_flow().merge(case.buses, on="bus").query("phase == 1").set_index("name")["v_pu"]
+    assert volts["home.1"] / v_pu["home"] == pytest.approx(nominal_v, rel=1e-3)
+    assert volts["sourcebus.1"] / v_pu["sourcebus"] == pytest.approx(33e3 / 3**0.5, rel=1e-3)
+    assert has_note(case, "base voltage") == is_noted

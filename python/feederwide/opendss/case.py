@@ -2,6 +2,7 @@
 
 import csv
 import io
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -92,7 +93,7 @@ def read_circuit(circuit, master, band, rated, steppers):
     if "line" in rated and UNRATED_LINE not in rated:
         if lines := dict.fromkeys(rating.name for element in network.elements for rating in element.ratings if rating.kind == UNRATED_LINE):
             notes.append(f"{some(lines)}: has OpenDSS's default of 400 A, and so no limit on its current. If that is its rating, give ratings=True")
-    notes += [*network.notes(), *notes_on_devices(customers)]
+    notes += [*notes_on_bases(circuit, network), *network.notes(), *notes_on_devices(customers)]
     return Imported(tree, customers, notes, solved, network.may_differ, [line.name for line in network.opened], [*network.mismatches(rated), *neutrals, *mismatches_of_devices(customers)]), out
 
 
@@ -143,6 +144,16 @@ def notes_on_left_out(circuit, band):
             f"{some(names)}: left out, and must be off while setpoints are in force. "
             f"With them on, the devices inject {injected.real:.1f} kW and {injected.imag:.1f} kvar"
         )
+
+
+def notes_on_bases(circuit, network):
+    buses = defaultdict(list)
+    for name in network.parts:
+        buses[circuit.bases[name]].append(name)
+    for (stated, taken), names in buses.items():
+        if stated != taken:
+            problem = f"nothing there is rated for its base voltage of {stated * 3**0.5:.4g} kV" if stated else "has no base voltage"
+            yield f"bus {some(names)}: {problem}, so its limits are shares of the {taken * 3**0.5:.4g} kV that its equipment is rated for"
 
 
 def read_coordinates(engine, tree):

@@ -9,6 +9,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import LEAST_KVA, MOST_KVA
+from .bases import read_bases
 from .sandbox import confined, explained
 
 DEVICE_CLASSES = ("pvsystem", "generator", "storage")
@@ -41,6 +42,9 @@ class Circuit:
         try:
             engine.Text.Command(f'redirect "{Path(master).resolve()}"')
             self._hold_switches()
+            self.bases = read_bases(self)
+            """Each bus's base voltage in the file, and here."""
+            engine.Text.Commands([f"setkvbase bus={quoted(bus)} kvln={kv!r}" for bus, (_, kv) in self.bases.items()])
         except DSSException as error:
             raise InputError(str(master), None, f"OpenDSS cannot run it: {explained(error)}") from None
         self.switched_off = [name for _, name in self.each(*CUSTOMER_CLASSES) if is_switched_off(engine)]
