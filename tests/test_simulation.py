@@ -100,3 +100,15 @@ def test_known_issue_coarse_steps_commit_on_an_unbalanced_feeder_that_is_safe_wi
         pytest.fail("the case is no longer safe with idle devices")
     command(*"sim case --out record --links lan --period-s 70 --threads 1 --safe-but-unproved --device-step-w 1000".split(), cwd=tmp_path)
     assert (pd.read_csv(tmp_path / "record/events.csv")["event"] == "decide").sum() == 2
+
+
+@pytest.mark.parametrize("q_share, is_left_out", [(None, False), (1.0, False), (0.0, True)])
+def test_a_device_is_judged_only_by_the_powers_that_are_measured(q_share, is_left_out):
+    case = feederwide.generate(buses=40, depth=10, sessions=3, start_hour=12)
+    prefers = case.forecast.query("session == 1").dropna(subset="device").set_index("device")["p_kw"].sort_index()
+    simulation = Simulation(case, threads=1, links="lan")
+    for _ in range(400):
+        simulation.advance(2)
+        q_kvar = None if q_share is None else q_share * simulation.q_kvar([1] * len(prefers))
+        simulation.measure(pd.DataFrame(columns=["v_pu", "i_pu", "p_kw"]), simulation.orders["p_kw"].fillna(prefers), q_kvar)
+    assert (simulation.finish().sessions["left_out"].iloc[-1] > 0) == is_left_out

@@ -43,14 +43,16 @@ class Simulation:
         with _tables.as_files({"forecast": rows.assign(session=self.next_session)}) as folder:
             self._run.read_forecast(folder / "forecast.csv")
 
-    def measure(self, lines: pd.DataFrame, p_kw: ArrayLike | None = None) -> None:
+    def measure(self, lines: pd.DataFrame, p_kw: ArrayLike | None = None, q_kvar: ArrayLike | None = None) -> None:
         """Gives the buses their meters' readings. Call it about once a second, since each lasts only for five.
 
         `lines` is indexed by bus, and has `v_pu`, and the `i_pu` and `p_kw` of the line into it. Export is negative.
         `p_kw` is what each device injects, in the order of `orders`. Without it, shedding is slower to take effect.
+        `q_kvar` is the same for reactive power. A value that is NaN or not given is not measured.
         """
         buses = zip(lines.index.tolist(), lines[["v_pu", "i_pu", "p_kw"]].to_numpy(float).tolist(), strict=True)
-        devices = () if p_kw is None else zip(self.orders.index.tolist(), np.asarray(p_kw, float).tolist(), strict=True)
+        powers = (np.asarray([np.nan] * len(self.orders) if given is None else given, float).tolist() for given in (p_kw, q_kvar))
+        devices = () if p_kw is None and q_kvar is None else zip(self.orders.index.tolist(), *powers, strict=True)
         self._run.measure(list(buses), list(devices))
 
     def advance(self, seconds: float) -> bool:

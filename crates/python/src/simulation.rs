@@ -55,8 +55,13 @@ impl SteppedRun {
         self.with(py, |_, own| own.read_forecast(&path))
     }
 
-    /// Takes each bus's `v_pu`, `i_pu` and `p_kw`, and each device's `p_kw`.
-    fn measure(&self, py: Python, buses: Vec<(u64, [f64; 3])>, devices: Vec<(u64, f64)>) -> PyResult<()> {
+    /// Takes each bus's `v_pu`, `i_pu` and `p_kw`, and each device's `p_kw` and `q_kvar`.
+    fn measure(
+        &self,
+        py: Python,
+        buses: Vec<(u64, [f64; 3])>,
+        devices: Vec<(u64, f64, f64)>,
+    ) -> PyResult<()> {
         self.with(
             py,
             |case, own| Ok(readings(case, &buses, &devices).map(|readings| own.measure(&readings))),
@@ -112,17 +117,17 @@ impl SteppedRun {
     }
 }
 
-fn readings(case: &Case, buses: &[(u64, [f64; 3])], devices: &[(u64, f64)]) -> PyResult<Readings> {
+fn readings(case: &Case, buses: &[(u64, [f64; 3])], devices: &[(u64, f64, f64)]) -> PyResult<Readings> {
     let (network, mut readings) = (case.network(), Readings::none(case));
     let unknown = |what: &str, number: u64| PyKeyError::new_err(format!("the case has no {what} {number}"));
     for &(bus, [v_pu, i_pu, p_kw]) in buses {
         let index = network.bus_index(BusId(bus)).ok_or_else(|| unknown("bus", bus))?;
         readings.buses[index] = Some(Measurement::balanced(v_pu, i_pu, p_kw / KW_PER_MW));
     }
-    for &(device, p_kw) in devices {
+    for &(device, p_kw, q_kvar) in devices {
         let index = network.device_index(DeviceId(device)).ok_or_else(|| unknown("device", device))?;
         readings.devices[index] =
-            Some(Terminals { power: Power { p: p_kw / KW_PER_MW, q: 0.0 }, v_pu: None });
+            Some(Terminals { power: Power { p: p_kw / KW_PER_MW, q: q_kvar / KW_PER_MW }, v_pu: None });
     }
     Ok(readings)
 }
