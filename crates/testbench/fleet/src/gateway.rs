@@ -162,7 +162,8 @@ impl State {
 
     fn note_changes(&mut self, devices: impl IntoIterator<Item = DeviceId>, now: Instant) {
         for device in devices {
-            let (bus, unit) = self.units.get_mut(&device).expect("it has been served");
+            // One whose site was cut off from the start has never been reached.
+            let Some((bus, unit)) = self.units.get_mut(&device) else { continue };
             for (session, to) in unit.take_steps() {
                 self.logbook.note(Happening::Moved(*bus, device, session, to));
             }
@@ -171,5 +172,23 @@ impl State {
             }
         }
         self.logbook.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_supervisor::Request;
+
+    #[tokio::test]
+    async fn a_site_can_be_cut_off_before_its_devices_have_been_reached() {
+        let folder = tempfile::tempdir().unwrap();
+        let (gateway, _) = start(([127, 0, 0, 1], 0).into(), folder.path(), "plant").unwrap();
+        let (bus, device) = (BusId(1), DeviceId(1));
+        let call =
+            |host| Call { from: HostId(host), bus, device, start: 0, cap_mw: None, request: Request::Read };
+        gateway.isolate(HostId(0), Some([bus].into()));
+        assert!(gateway.state().serve(&[call(1)])[0].is_none());
+        assert!(gateway.state().serve(&[call(0)])[0].is_some());
     }
 }
