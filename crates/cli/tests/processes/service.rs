@@ -74,7 +74,7 @@ fn of_two_copies_either_may_stop_with_no_session_lost_or_doubled() {
 fn a_new_token_is_on_the_disk_before_the_service_listens() {
     let bench = Bench::new(1);
     let taken = std::net::TcpListener::bind((bench.one_host().ip(), 0)).unwrap();
-    let options = ["-y", "-e", "trace=fsync,renameat2,linkat,bind"].map(String::from);
+    let options = ["-q", "-y", "-e", "trace=fsync,renameat2,linkat,bind"].map(String::from);
     let line = format!("serve bundles --listen {}", taken.local_addr().unwrap());
     let calls = String::from_utf8(crate::interrupted::traced(&bench, &options, &line).stderr).unwrap();
     let between = calls.split_once("service-token").and_then(|(_, rest)| rest.split_once("bind("));
