@@ -59,6 +59,8 @@ pub struct Args {
     // journal/bugs/forged-history-changed-the-forecast.md.
     #[arg(long)]
     history: bool,
+    #[command(flatten)]
+    loads: MissingLoads,
     /// The time of issue. The default is now, or that of the first copy if this number was published in the last minute.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
@@ -72,8 +74,19 @@ pub struct Args {
     wait_s: u16,
 }
 
+#[derive(clap::Args, Clone, Copy)]
+pub struct MissingLoads {
+    /// Take a bus that has never had a load row for empty, although the case has a load there.
+    // Gains tables without rows of 0, where the case's forecast is only an example. Off since a broken first table is
+    // then proved without its loads: a line was 139% over its rating. Give it if the case has loads that the network
+    // lacks. See journal/bugs/a-table-without-its-loads-was-proved.md.
+    #[arg(long)]
+    pub allow_missing_loads: bool,
+}
+
 pub fn run(args: &Args) -> Result<Exit> {
-    let (fleet, route) = args.hosts.open(args.history || args.outcome).map_err(bad_input)?;
+    let (mut fleet, route) = args.hosts.open(args.history || args.outcome).map_err(bad_input)?;
+    fleet.allows_missing_loads = args.loads.allow_missing_loads;
     let mut tables = args.tables(&fleet).map_err(bad_input)?;
     let mut memory = args.memory().map_err(bad_input)?;
     let forecast = match args.issue(&fleet, &route.clients, &mut tables, &mut memory).map_err(bad_input)? {

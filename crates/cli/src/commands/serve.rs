@@ -1,5 +1,6 @@
 //! `feederwide serve`
 
+use super::publish::MissingLoads;
 use crate::exit::{Exit, bad_input};
 use crate::fleet_access::FleetAccess;
 use anyhow::Result;
@@ -31,6 +32,8 @@ pub struct Args {
     // Likewise.
     #[arg(long)]
     history: bool,
+    #[command(flatten)]
+    loads: MissingLoads,
     /// The time from one session to the next.
     #[arg(long, value_name = "SECONDS", default_value_t = 300, value_parser = clap::value_parser!(u32).range(2..=86_400))]
     period_s: u32,
@@ -51,6 +54,7 @@ pub fn run(args: Args) -> Result<Exit> {
         shares,
         case,
         history: plans_sun,
+        loads,
         period_s,
         keep_days,
         listen,
@@ -58,7 +62,11 @@ pub fn run(args: Args) -> Result<Exit> {
     let (memory, prices) = (hosts.memory_dir(), [energy_price, loss_price]);
     let hosts = std::sync::Arc::new(hosts);
     let same_hosts = hosts.clone();
-    let fleet = Box::new(move || hosts.open(true));
+    let fleet = Box::new(move || {
+        let (mut fleet, route) = hosts.open(true)?;
+        fleet.allows_missing_loads = loads.allow_missing_loads;
+        Ok((fleet, route))
+    });
     feederwide_service::run(Settings {
         whole_fleet: Box::new(move || same_hosts.open_whole()),
         forecasts,

@@ -39,7 +39,7 @@ pub struct Args {
     /// The seconds between questions to each host. By default 1, or 1 for each thousand hosts if that is more.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3600))]
     every_s: Option<u64>,
-    /// The seconds from one forecast to the next. One that is a fifth of this late is shown as overdue.
+    /// The seconds from one forecast to the next, unless they are seen to come more often. One that is a fifth of this late is shown as overdue.
     #[arg(long, value_name = "SECONDS", default_value_t = PERIOD_S, value_parser = clap::value_parser!(u32).range(1..))]
     period_s: u32,
     #[command(flatten)]

@@ -54,7 +54,7 @@ fn a_cap_stays_with_its_inverter_alone_through_a_change_that_asks_no_host() {
 fn known_issue_a_new_service_confirms_a_table_that_lacks_a_load_which_a_node_has_had() {
     let (bench, host) = Bench::with_one_node(1);
     host.run_session(1);
-    let service = Service::start(&bench, &host, "--keep-days 0");
+    let service = Service::start(&bench, &host, "--keep-days 0 --allow-missing-loads");
     let csv = crate::tables::without_first(&bench.read("case/forecast.csv"), str::is_empty);
     let query = format!("?session=2&energy_price=80&loss_price=50&{}", bench.issue_and_trees(0.0));
     let (status, said) = host.post(&query, "text/csv", &csv.replace("\n1,", "\n2,"));

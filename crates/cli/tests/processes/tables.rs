@@ -244,6 +244,23 @@ fn a_load_goes_only_by_a_row_with_0_whichever_client_sends_the_table() {
 }
 
 #[test]
+fn a_first_table_needs_a_row_for_each_load_of_the_case() {
+    let bench = Bench::new(3);
+    let _host = bench.fleet(1, "--links lan").remove(0);
+    let lines = [1, 2, 3].map(|session| publish(&bench, session));
+    let whole = bench.read("session-1.csv");
+    let bus =
+        whole.lines().map(|row| Vec::from_iter(row.split(','))).find(|cells| cells[2].is_empty()).unwrap()[1];
+    (1..=3).for_each(|at| bench.edit(&format!("session-{at}.csv"), |csv| without_first(&csv, str::is_empty)));
+    bench.refuses(&lines[0], &format!("in every session of the case, such as bus {bus}."));
+    assert_says(&bench.succeed(&format!("{} --allow-missing-loads", lines[0])), "count as empty");
+
+    bench.refuses(&lines[1], "--allow-missing-loads");
+    bench.edit("session-2.csv", |csv| format!("{csv}\n2,{bus},,0,0,,"));
+    lines[1..].iter().for_each(|line| drop(bench.succeed(line)));
+}
+
+#[test]
 #[should_panic(expected = "it is refused")]
 fn known_issue_a_node_with_an_empty_disk_takes_a_forecast_that_lacks_a_load() {
     let bench = Bench::new(1);

@@ -26,6 +26,8 @@ pub struct Fleet {
     flex: BTreeSet<DeviceId>,
     /// The buses with supply that have a load in every session of the case.
     pub(crate) loaded: BTreeSet<BusId>,
+    /// Whether a table needs no row for those, until it has had one.
+    pub allows_missing_loads: bool,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -56,7 +58,17 @@ impl Fleet {
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(is_wanted));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
         let loaded = &Roster::read_loaded(dir)? & &buses.iter().map(|wanted| wanted.bus).collect();
-        Ok(Self { places, hosts, buses, unsupplied, batteries, solar, flex, loaded })
+        Ok(Self {
+            places,
+            hosts,
+            buses,
+            unsupplied,
+            batteries,
+            solar,
+            flex,
+            loaded,
+            allows_missing_loads: false,
+        })
     }
 
     /// The same, but that these buses are sent nothing.

@@ -1,7 +1,7 @@
 //! Which buses need a load row. One without consumes nothing, so a broken export would be proved as an empty network.
 
 use crate::Fleet;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use feederwide_model::{BusId, PhaseLoad, Power};
 use feederwide_node::{LoadPlace, Row, RowsWanted, Submission};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Loads {
     present: BTreeSet<LoadPlace>,
     ended: BTreeSet<LoadPlace>,
+    /// The buses that have had only rows with 0.
+    empty: BTreeSet<BusId>,
     /// The buses whose nodes have been seen with no load but those.
     compared: BTreeSet<BusId>,
 }
@@ -25,6 +27,21 @@ impl Loads {
         self.present
             .extend(table.rows.iter().filter(|row| row.has_load()).map(|row| (row.bus, row.connection)));
         self.ended.retain(|place| !self.present.contains(place));
+        self.empty = &(&self.empty | &named) - &self.buses_that_have_had_loads();
+    }
+
+    fn buses_that_have_had_loads(&self) -> BTreeSet<BusId> {
+        self.present.union(&self.ended).map(|place| place.0).collect()
+    }
+
+    /// The buses with loads in the case for which neither this `table` nor an earlier one has a row.
+    fn never_named(&self, fleet: &Fleet, table: &Submission) -> BTreeSet<BusId> {
+        let unnamed = &(&fleet.loaded - &table.buses_with_load_rows()) - &self.empty;
+        if fleet.allows_missing_loads {
+            BTreeSet::new()
+        } else {
+            &unnamed - &self.buses_that_have_had_loads()
+        }
     }
 
     /// Takes in the loads that the nodes have. One that another client has added since ends with the next table, unless the
@@ -70,12 +87,26 @@ impl Loads {
         unnamed
             .map(|(bus, _)| bus)
             .chain(table.buses_with_lost_loads(&within(fleet, &self.present)))
+            .chain(self.never_named(fleet, table))
             .collect()
     }
 
-    /// Refuses a table that has lost a load. One that was taken away gets its row with 0 again, for a host that has missed that.
+    /// Refuses a table that lacks a load of the last one.
+    pub fn refuse_lost(&self, fleet: &Fleet, table: &Submission) -> Result<()> {
+        Ok(table.check_loads(&within(fleet, &self.present))?)
+    }
+
+    /// Likewise for the case's loads. One that was taken away gets its row with 0 again, for a host that has missed that.
     pub fn complete(&self, fleet: &Fleet, table: &mut Submission) -> Result<()> {
-        table.check_loads(&within(fleet, &self.present))?;
+        self.refuse_lost(fleet, table)?;
+        let unnamed = self.never_named(fleet, table);
+        if let Some(bus) = unnamed.first() {
+            bail!(
+                "it has lost its loads at {} buses that have one in every session of the case, such as bus {bus}. \
+                 If that is meant, give them rows with 0, or give --allow-missing-loads",
+                unnamed.len()
+            );
+        }
         let emptied = &within(fleet, &self.ended) - &table.places_with_load_rows();
         let row = |(bus, connection)| Row { bus, connection, q_kvar: Some(0.0), ..Row::default() };
         table.rows.extend(emptied.into_iter().map(row));
@@ -96,15 +127,14 @@ fn within(fleet: &Fleet, places: &BTreeSet<LoadPlace>) -> BTreeSet<LoadPlace> {
 }
 
 impl Fleet {
-    /// Refuses a table that has none of the case's loads, and names those that it lacks otherwise. The case's forecast may
-    /// be only an example.
+    /// Refuses a table that has none of the case's loads, and names those that it is allowed to lack.
     pub(crate) fn compare_loads(&self, table: &Submission) -> Result<Option<String>> {
         let lacking = &self.loaded - &table.buses_with_load_rows();
         if lacking == self.loaded && !self.has_load(table) {
             table.check_loads(&self.loaded.iter().map(|&bus| (bus, None)).collect())?;
         }
         let count = lacking.len();
-        Ok(lacking.first().map(|bus| {
+        Ok(lacking.first().filter(|_| self.allows_missing_loads).map(|bus| {
             format!(
                 "{count} buses with loads in the case have no load row, and count as empty, such as bus {bus}"
             )

@@ -68,7 +68,7 @@ impl<'a> Preparer<'a> {
     pub fn check_after(&self, before: &Submission, csv: &[u8]) -> Result<()> {
         let mut loads = Loads::default();
         loads.note(before);
-        loads.complete(self.fleet, &mut self.by_bus(csv)?)
+        loads.refuse_lost(self.fleet, &self.by_bus(csv)?)
     }
 
     /// Of several tables in one period only the last gets a session, but each can end a load.
