@@ -514,3 +514,45 @@ def test_a_record_without_the_plant_s_files_and_an_unjudged_cost_are_named(run, 
     expect(page.locator("#findings")).to_contain_text("The record does not say what the devices did")
     page.evaluate("DATA.trees[0].sessions[0].unjudged = true; showVerdict()")
     expect(page.locator("#headline")).to_contain_text("Not every promise could be checked")
+
+
+def test_a_limit_binds_at_its_margin(command, visit, tmp_path):
+    case, record = tmp_path / "case", tmp_path / "record"
+    command("generate", case, "--buses", "150", "--depth", "10", "--sessions", "6", "--margins")
+    command("sim", case, "--out", record)
+    command("report", case, record)
+    expect(visit(record, 1).locator("#findings")).to_contain_text(re.compile(r"high voltage bound in \d sessions?, tightest at bus"))
+
+
+def test_under_weather_the_limits_are_judged_by_the_plant(command, visit, tmp_path):
+    case, record = tmp_path / "case", tmp_path / "record"
+    command("generate", case, "--buses", "200", "--depth", "12", "--trees", "2", "--sessions", "6")
+    command("sim", case, "--out", record, "--weather", "clear")
+    command("report", case, record)
+    ends = pd.read_csv(record / "voltages.csv").merge(pd.read_csv(case / "buses.csv"), on="bus")
+    assert len(ends.query("v_pu > v_max_pu + 0.001 or i_pu > 1.005 * i_max_pu")) > 0
+    expect(visit(record, 1).locator("#findings")).to_contain_text("ended with buses out of limits")
+
+
+def test_it_opens_on_the_tree_that_failed_and_names_it(command, visit, tmp_path):
+    case, record = tmp_path / "case", tmp_path / "record"
+    command("generate", case, "--buses", "60", "--depth", "6", "--trees", "2", "--sessions", "1")
+    buses = pd.read_csv(case / "buses.csv", dtype=str)
+    first, second = buses[buses.parent.isna()].bus
+    buses.loc[buses.parent == second, ["v_min_pu", "v_max_pu"]] = ["1.4", "1.5"]
+    buses.to_csv(case / "buses.csv", index=False)
+    command("sim", case, "--out", record, "--links", "lan", check=False)
+    command("report", case, record, check=False)
+
+    page = visit(record, 1)
+    expect(page.locator("#outcome")).to_have_text("failed")
+    expect(page.locator("#findings")).to_contain_text(f"That was session 1 of the tree with source {second}.")
+    expect(page.locator("#findings")).not_to_contain_text("No limit bound")
+    page.locator("#all-trees tbody tr").first.click()
+    expect(page.locator("#outcome")).to_have_text("applied")
+    page.reload()
+    expect(page.locator("#tree option:checked")).to_contain_text(f"Source {first},")
+    expect(page.locator("#outcome")).to_have_text("applied")
+    device = cells(page, "devices")[0]
+    page.locator("#device-search").fill(f"Device {device[0]}")
+    assert cells(page, "devices") == [device]

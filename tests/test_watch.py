@@ -114,12 +114,14 @@ def test_the_fleet_s_table_and_the_search(fleet, page):
     fleet.post(1, range(5))
     expect(page.locator("#trees tbody tr")).to_contain_text(re.compile(r"applied100%session 1, at [\d:]{16}"), **PATIENTLY)
     expect(tile(page, "reachable devices served")).to_have_text("100%")
+    expect(page.locator(".tile", has_text="devices served")).to_contain_text(re.compile(r"in session 1, issued at [\d:]{8}"))
     device = pd.read_csv(fleet.case / "devices.csv", dtype=str).iloc[-1]
     expect(find("17")).to_contain_text("Bus 17,")
     expect(find(f" Device {device.device}")).to_contain_text(f"Bus {device.bus},")
     for nothing in ("bus 12345", "9" * 30, "<b>"):
         find(nothing)
         expect(page.locator("#found")).to_have_text("No such bus, device or host.")
+        expect(page.locator("#chosen")).to_be_hidden()
 
     fleet.nodes[2].kill()
     expect(find(fleet.addresses[2].split(":")[0])).to_contain_text("does not answer", **PATIENTLY)
@@ -259,7 +261,10 @@ def test_the_page_opens_on_a_small_tree_whose_session_has_failed(command, start,
     expect(page.locator("#failure")).to_contain_text(re.compile(r"last failure was session 1.*bus \d+"))
     assert page.evaluate("marks(live.view, live.view.trees[live.view.worst_tree].last_failure).at(-1).label") == "at fault in session 1"
     path, anchor = page.locator("#failure a").get_attribute("href").split("#")
-    assert f"id='{anchor}'" in urllib.request.urlopen(url + path).read().decode()
+    runbook = urllib.request.urlopen(url + path).read().decode()
+    assert f'id="{anchor}"' in runbook and "<td><code>limit</code></td>" in runbook
+    expect(page.locator("#failure")).to_contain_text("The runbook calls that limit.")
+    expect(page.locator("#marks")).to_have_text("a problem")
     page.locator("#tree").select_option(index=0)
     expect_session(page, 1, "applied")
     expect(problem(page, f"tree {small}")).to_be_visible()
@@ -326,7 +331,7 @@ def test_a_device_shows_its_own_setpoint_and_its_order(with_devices, command, st
     expect(search(page, f"device {inverter}")).to_contain_text(f"device {inverter}: released", **PATIENTLY)
     expect(page.locator("#states")).to_have_text("220 waiting for a forecast", **PATIENTLY)
     command("publish", "bundles", "case/forecast.csv", "--session", "1", "--energy-price", "80", "--loss-price", "50", cwd=tmp_path)
-    expect(page.locator("#chosen")).to_contain_text(re.compile(rf"device {inverter}: following, [\d.]+ kW planned. Its bus"), **PATIENTLY)
+    expect(page.locator("#chosen")).to_contain_text(re.compile(rf"device {inverter}: following, [\d.]+ kW and -?[\d.]+ kvar planned. Its bus"), **PATIENTLY)
     command("order", "cap", "bundles", "--kw", "0", "--device", str(inverter), "--reason", "a test", cwd=tmp_path)
     expect(page.locator("#chosen")).to_contain_text("capped at 0.00 kW by an order", **PATIENTLY)
 

@@ -233,7 +233,8 @@ fn in_words(status: &BusStatus, device: DeviceId) -> String {
             if status.is_withheld { "under an order" } else { "handed back by an order" }.to_owned()
         }),
         real.and_then(|real| real.shed_kw).map(|kw| format!("held to {kw:.2} kW")),
-        told.map(|told| format!("{:.2} kW planned", told.p_kw)),
+        real.and_then(|real| real.position).map(|position| format!("at position {position}")),
+        told.map(|told| format!("{:.2} kW and {:.2} kvar planned", told.p_kw, told.q_kvar)),
     ];
     let words = Vec::from_iter(parts.into_iter().flatten()).join(", ");
     if words.is_empty() { "no setpoint".to_owned() } else { words }

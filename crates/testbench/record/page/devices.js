@@ -34,8 +34,9 @@ const DEVICE_COLUMNS = {
 
 /** Devices that were left out come first, and then those at their fallbacks, and then those whose setpoints are furthest from what they prefer. */
 function showDevices(tree, session, frame) {
-  const wanted = $("device-search").value.trim();
-  const isWanted = ([id, bus, kind]) => isIn(tree, bus) && ["", id, DATA.buses[bus].id, kind].includes(wanted);
+  const wanted = $("device-search").value.trim().toLowerCase().replace(/\s+/g, " ");
+  const names = (id, bus, kind) => ["", id, bus, kind, `device ${id}`, `bus ${bus}`];
+  const isWanted = ([id, bus, kind]) => isIn(tree, bus) && names(id, DATA.buses[bus].id, kind).includes(wanted);
   const rows = DATA.devices.flatMap((device, index) => (isWanted(device) ? [deviceRow(frame, session.session, index)] : []));
   const rank = ({ index, p_kw, preferred_kw }) => (frame.left_out.has(index) ? Number.MAX_VALUE : frame.at_fallback.has(index) ? Number.MAX_VALUE / 2 : Math.abs(p_kw - preferred_kw) || 0);
   rows.sort((a, b) => rank(b) - rank(a));

@@ -1,9 +1,10 @@
-// The controls, and the tree and session that they choose. `#session=7` in the address opens that session.
+// The controls, and the tree and session that they choose. `#session=7` in the address opens that session, and `&source=3` that tree.
 
 const view = { tree: null, position: 0, mappedTree: null };
 
 function chooseTree(tree, position) {
   view.tree = tree;
+  $("tree").value = DATA.trees.indexOf(tree);
   showRows("table", TABLE, tree.sessions, (_, position) => chooseSession(position));
   showTakeovers(tree, chooseSession);
   showFairness(tree);
@@ -30,7 +31,7 @@ async function chooseSession(position) {
   showDevices(tree, session, frame);
   $("device-search").oninput = () => showDevices(tree, session, frame);
   view.mappedTree = tree;
-  history.replaceState(null, "", `#session=${session.session}`);
+  history.replaceState(null, "", `#session=${session.session}${DATA.trees.length > 1 ? `&source=${tree.source}` : ""}`);
 }
 
 function showBreaches() {
@@ -38,9 +39,20 @@ function showBreaches() {
   $("breaches").append(...DATA.breaches.map((breach) => make("li", {}, `Broken: ${breach}`)));
 }
 
+function inAddress(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name);
+}
+
+/** The tree in the address, or else the one that applied the fewest sessions. Of several such it is the `largest`, if that is one. */
+function firstTree(largest) {
+  const applied = ({ sessions }) => sessions.filter((session) => outcomeOf(session) === "applied").length;
+  const worst = DATA.trees.reduce((worst, tree) => (applied(tree) < applied(worst) ? tree : worst), largest);
+  return DATA.trees.find(({ source }) => source === inAddress("source")) ?? worst;
+}
+
 /** The session in the address, or else the one that control helped most. */
 function firstPosition({ sessions }) {
-  const asked = sessions.findIndex(({ session }) => location.hash === `#session=${session}`);
+  const asked = sessions.findIndex(({ session }) => String(session) === inAddress("session"));
   const helped = sessions.map((session) => (outcomeOf(session) === "applied" ? session.without?.buses_out_of_limits ?? Infinity : -1));
   return asked >= 0 ? asked : helped.indexOf(extent(helped)[1]);
 }
@@ -59,7 +71,8 @@ function start() {
   $("session").max = DATA.frames.length;
   $("session").oninput = () => chooseSession($("session").value - 1);
   document.getElementsByName("colour").forEach((radio) => (radio.onchange = () => chooseSession(view.position)));
-  chooseTree(largest, firstPosition(largest));
+  const tree = firstTree(largest);
+  chooseTree(tree, firstPosition(tree));
 }
 
 start();

@@ -20,8 +20,8 @@ function showTotals() {
   const solar = (what) => all.reduce((total, session) => total + session[`${what}_kwh`], 0);
   showTiles([
     [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied${applied.some((session) => session.not_applying) ? "" : " everywhere"} in ${DATA.deadline_s} s`],
-    [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
-    [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
+    ...(times.length ? [[`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`]] : []),
+    ...(gaps.some(Number.isFinite) ? [[`${figure(extent(gaps)[1])}%`, "largest certified cost gap"]] : []),
     [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions that end out of limits, without → with control"],
     [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "time out of limits, with control (out of tolerance at any bus)"],
     [`${figure(solar("curtailed"))} kWh`, `solar energy curtailed, of ${figure(solar("available"))} kWh available`],
@@ -49,7 +49,7 @@ function showTrees() {
     "Served, %": ({ sessions }) => String(servedPercent(sessions)),
     "Remark": ({ source, buses }) => (buses ? "" : `not drawn, to keep the page small: ask for it with --trees ${source}`),
   };
-  showRows("all-trees", columns, ALL_TREES);
+  showRows("all-trees", columns, ALL_TREES, (tree) => tree.buses && chooseTree(tree, view.position));
   $("all-trees-part").hidden = ALL_TREES.length < 2;
 }
 

@@ -47,13 +47,19 @@ function circumstances(sessions) {
   ];
 }
 
+function firstOf([{ session, source }, second]) {
+  const tree = ALL_TREES.length > 1 ? ` of the tree with source ${source}` : "";
+  return `${second ? "The first" : "That"} was session ${session}${tree}`;
+}
+
 /** A line for each way in which some of the `sessions` fell short. */
 function shortfalls(sessions) {
-  const reasons = tally(sessions.filter((session) => outcomeOf(session) === "failed").map(whyFailed));
+  const failed = sessions.filter((session) => outcomeOf(session) === "failed");
+  const reasons = tally(failed.map(whyFailed));
   const unnamed = reasons.slice(NAMED_MAX).reduce((total, [, times]) => total + times, 0);
   const number = (test) => sessions.filter(test).length;
   const all = [
-    ...reasons.slice(0, NAMED_MAX).map(([reason, times]) => [times, `failed: ${reason}`]),
+    ...reasons.slice(0, NAMED_MAX).map(([reason, times]) => [times, `failed: ${reason}. ${firstOf(failed.filter((session) => whyFailed(session) === reason))}`]),
     [unnamed, "failed for other reasons"],
     [number((session) => outcomeOf(session) === "late"), "reached some bus after the deadline, or never"],
     [number((session) => outcomeOf(session) === "not run"), "had a forecast that reached no bus"],
@@ -77,6 +83,7 @@ function showVerdict() {
   const promises = DATA.breaches.length ? "A promise was broken." : kept;
   $("verdict").className = DATA.breaches.length ? "bad" : problems.length ? "warn" : "good";
   $("headline").textContent = `${promises} ${figure(applied)} of ${count(sessions.length, "session")} applied in time.`;
-  const lines = [...problems, ...circumstances(sessions), ...(limits.length ? limits : ["No limit bound."]), roomLeft(sessions)];
+  const isFree = !limits.length && sessions.every((session) => session.feasible && !session.unjudged);
+  const lines = [...problems, ...circumstances(sessions), ...limits, isFree && "No limit bound.", roomLeft(sessions)];
   $("findings").replaceChildren(...lines.filter(Boolean).map((line) => make("li", {}, line)));
 }

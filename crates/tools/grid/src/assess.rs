@@ -41,6 +41,8 @@ pub struct Assessment {
     pub voltage_low: Excess<BusId>,
     /// The current above its limit, as a share of the limit.
     pub current: Excess<BusId>,
+    /// Those three again, from the edge of the margin wherever a limit has one.
+    pub edges: [Excess<BusId>; 3],
     /// The worst of the bounds on import, of those on export, and of the targets.
     pub flows: [Option<FlowExcess>; 3],
     /// The setpoint outside its range or circle, in MW or MVA.
@@ -75,17 +77,18 @@ impl Assessment {
         Some(Violation::new(excess.at?, limit, excess.amount))
     }
 
-    /// The kinds of network limit that are reached, to a tenth of their tolerance, or passed.
+    /// The kinds of network limit that are reached, to a tenth of their tolerance, or passed. One with a margin binds from its edge.
     pub fn binding(&self) -> impl Iterator<Item = &'static str> + use<> {
         self.binding_at().map(|(name, _)| name)
     }
 
     /// Each with the bus at which it has the least room, unless the voltage collapses.
     pub fn binding_at(&self) -> impl Iterator<Item = (&'static str, Option<BusId>)> + use<> {
+        let [high, low, current] = self.edges;
         let kinds = [
-            ("v_max", self.voltage_high.at, self.voltage_high.amount / tolerance::VOLTAGE_PU),
-            ("v_min", self.voltage_low.at, self.voltage_low.amount / tolerance::VOLTAGE_PU),
-            ("i_max", self.current.at, self.current.amount / tolerance::CURRENT_SHARE),
+            ("v_max", high.at, high.amount / tolerance::VOLTAGE_PU),
+            ("v_min", low.at, low.amount / tolerance::VOLTAGE_PU),
+            ("i_max", current.at, current.amount / tolerance::CURRENT_SHARE),
         ];
         let flows =
             self.flows.into_iter().flatten().map(|flow| (flow.name(), Some(flow.bus), flow.tolerances));
@@ -156,6 +159,10 @@ impl Limited {
     fn excess(&self) -> f64 {
         self.cost.kind.excess(self.cost.limit.at, self.magnitude)
     }
+
+    fn beyond_edge(&self) -> f64 {
+        self.cost.kind.excess(self.cost.margin.unwrap_or(self.cost.limit).at, self.magnitude)
+    }
 }
 
 impl Problem<'_> {
@@ -174,16 +181,20 @@ impl Problem<'_> {
                 voltage_high,
                 voltage_low,
                 current,
+                edges: [Excess::UNBOUNDED; 3],
                 flows: [None; 3],
                 device,
             };
         };
         let limited = self.limited(|at, kind| magnitudes(&state, at, kind));
-        let [voltage_high, voltage_low, current] = Limit::ALL.map(|kind| {
-            Excess::worst(
-                limited.iter().filter(|one| one.cost.kind == kind).map(|one| (one.excess(), one.bus)),
-            )
-        });
+        let worst_of_each = |excess: fn(&Limited) -> f64| {
+            Limit::ALL.map(|kind| {
+                Excess::worst(
+                    limited.iter().filter(|one| one.cost.kind == kind).map(|one| (excess(one), one.bus)),
+                )
+            })
+        };
+        let [voltage_high, voltage_low, current] = worst_of_each(Limited::excess);
         let charge =
             |tolerances| limited.iter().map(|one| one.cost.of(one.magnitude, tolerances)).sum::<f64>();
         let beyond_farthest = limited.iter().map(|Limited { cost, magnitude, .. }| {
@@ -199,6 +210,7 @@ impl Problem<'_> {
             voltage_high,
             voltage_low,
             current,
+            edges: worst_of_each(Limited::beyond_edge),
             flows,
             device,
         }

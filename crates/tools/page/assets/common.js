@@ -60,7 +60,7 @@ function showTiles(tiles) {
 /** Fills a table. `columns` maps each heading to a function that gives a row's cell. A click calls `choose(row, position)`. */
 function showRows(id, columns, rows, choose) {
   const cells = (row) => Object.values(columns).map((cell) => make("td", {}, cell(row)));
-  const line = (row, position) => make("tr", { onclick: () => choose?.(row, position) }, ...cells(row));
+  const line = (row, position) => make("tr", choose ? { className: "choice", onclick: () => choose(row, position) } : {}, ...cells(row));
   const head = make("tr", {}, ...Object.keys(columns).map((name) => make("th", {}, name)));
   $(id).replaceChildren(make("thead", {}, head), make("tbody", {}, ...rows.map(line)));
 }

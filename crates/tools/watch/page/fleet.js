@@ -23,6 +23,13 @@ function servedShare(served) {
   return served?.reachable ? `${Math.floor((1000 * served.devices) / served.reachable) / 10}%` : "–";
 }
 
+/** Which sessions a share of the devices is about. Each may be long past. */
+function whenServed(trees) {
+  const [oldest, other] = trees.filter(({ served, outcome }) => served && outcome !== "no_answer").map(({ served }) => served).sort((a, b) => a.issued_unix_ms - b.issued_unix_ms);
+  const issued = live.view.unix_ms === null ? "" : `, ${other ? "the oldest " : ""}issued at ${moment(oldest.issued_unix_ms)}`;
+  return `in ${other ? "each tree's last session" : `session ${oldest.number}`}${issued}`;
+}
+
 function lastApplied({ last_applied: last }) {
   if (!last) return "none seen";
   if (live.view.unix_ms === null) return `session ${last.session}`;
@@ -46,7 +53,7 @@ const TREE_COLUMNS = {
 
 function showTrees({ trees, order, shown }) {
   showRows("trees", TREE_COLUMNS, order.map((nth) => ({ ...trees[nth], nth })), ({ nth }) => pick(nth));
-  $("trees").tBodies[0].rows[order.indexOf(shown)].className = "chosen";
+  $("trees").tBodies[0].rows[order.indexOf(shown)].classList.add("chosen");
 }
 
 function showFailure(failure) {
@@ -55,7 +62,7 @@ function showFailure(failure) {
   const { session, issued_unix_ms: issued, cause, reason } = failure;
   const link = make("a", { href: `runbook#${RUNBOOK[cause] ?? "a-session-keeps-failing"}`, target: "_blank" }, "What to do");
   const when = live.view.unix_ms === null ? "" : `, issued at ${moment(issued)}`;
-  $("failure").replaceChildren(`This tree's last failure was session ${session}${when}${failure.is_in_doubt ? ", in doubt" : ""}: ${reason ?? "no reason was given"}. `, link);
+  $("failure").replaceChildren(`This tree's last failure was session ${session}${when}${failure.is_in_doubt ? ", in doubt" : ""}: ${reason ?? "no reason was given"}. ${cause ? `The runbook calls that ${cause}. ` : ""}`, link);
 }
 
 /** Takes a number or a host's address, perhaps after `bus`, `device` or `host`. Returns what it may mean, each as for `choose`. */
@@ -76,5 +83,7 @@ $("search").onsubmit = async (event) => {
   const found = await lookUp($("sought").value).catch(() => null);
   const others = (found ?? []).slice(1).map((other) => make("button", { type: "button", onclick: () => choose(other) }, `or ${other.label}`));
   $("found").replaceChildren(...(found?.length ? others : [found ? "No such bus, device or host." : "The search got no answer."]));
+  live.chosen = null;
   if (found?.length) choose(found[0]);
+  else show();
 };

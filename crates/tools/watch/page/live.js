@@ -7,6 +7,7 @@ const LONGEST_PAUSE_MS = 3000;
 const TIMELINE_S = 600;
 const NAMED_MARKS_MAX = 6;
 const CHOSEN = "#8a4fc7";
+const MARKS = [["a problem", COLOURS.failed], ["its host does not answer", INK], ["chosen", CHOSEN]];
 const SHARD_ROWS_MAX = 100;
 const LISTED_BUSES_MAX = 300;
 
@@ -47,6 +48,7 @@ const showTimelinePlot = makePlot("timeline", { height: 150, xLabel: "seconds be
 
 /** Calls `draw` unless the part already shows this content. So the map is not redrawn between sessions. */
 function ifChanged(part, content, draw) {
+  if (live.isPressed && ["trees", "problems", "shards"].includes(part)) return;
   const text = JSON.stringify(content);
   if (live.drawn.get(part) !== text) draw(content);
   live.drawn.set(part, text);
@@ -119,7 +121,7 @@ function tiles({ hosts: numbered, trees, problems, powers }) {
   const ordered = numbered.reduce((sum, host) => sum + host.ordered_devices, 0);
   return [
     ...(ordered ? [[figure(ordered), "devices under an operator's order"]] : []),
-    ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served${gap ? `; more is not known, since ${gap}` : ""}`]] : gap ? [["?", `devices served: ${gap}`]] : []),
+    ...(served.reachable ? [[servedShare(served), `of ${figure(served.reachable)} reachable devices served ${whenServed(trees)}${gap ? `; more is not known, since ${gap}` : ""}`]] : gap ? [["?", `devices served: ${gap}`]] : []),
     ...(trees.length > 1 ? [[`${figure(applied)} of ${figure(trees.length)}`, "trees are on a current session"]] : []),
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
     ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
@@ -209,6 +211,8 @@ function showMap(marks) {
   const colours = Object.keys(STATES).map(colourOfState);
   const { states, first_bus: first } = live.view;
   const scene = mapScene(live.tree, { colours, colourOf: (bus) => colourOfState(states[bus - first]), marks, describe });
+  const shown = new Set(marks.filter(({ bus }) => isIn(live.tree, bus)).map(({ colour }) => colour));
+  showKey("marks", MARKS.filter(([, colour]) => shown.has(colour)));
   showMapPlot(scene, { keepsZoom: live.mappedTree === live.tree });
   live.mappedTree = live.tree;
 }
@@ -284,13 +288,17 @@ async function refresh() {
     $("lost").textContent = `The program that serves this page does not answer.${since}`;
   }
   $("lost").hidden = view !== null;
+  showHeading([view ? "live" : "not live"], SIZE);
   if (view && view.instance !== DATA.instance) return location.reload();
   setTimeout(refresh, REFRESH_MS);
   if (view) take(view);
   else show();
 }
 
-const depth = extent(DATA.trees.map((tree) => tree.depth))[1];
-showHeading(["live"], { buses: DATA.trees.at(-1).buses[1], depth, devices: DATA.devices });
+const SIZE = { buses: DATA.trees.at(-1).buses[1], depth: extent(DATA.trees.map((tree) => tree.depth))[1], devices: DATA.devices };
+showHeading([], SIZE);
+// A row that is replaced between the press and the release gets no click.
+onpointerdown = () => (live.isPressed = true);
+onpointerup = onpointercancel = onblur = oncontextmenu = () => (live.isPressed = false);
 live.tree = offerTrees((tree) => pick(DATA.trees.indexOf(tree)));
 refresh();

@@ -10,6 +10,7 @@ mod chosen;
 mod outcome;
 mod poll;
 mod problems;
+mod rhythm;
 mod server;
 mod trees;
 mod view;

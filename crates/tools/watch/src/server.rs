@@ -19,6 +19,7 @@ use axum::{Json, Router};
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_page::{BusData, Page, TreeData};
+use pulldown_cmark::{Options, Parser, html};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::net::{IpAddr, SocketAddr};
@@ -72,15 +73,19 @@ fn page(case: &Case, title: &str, instance: u64) -> String {
 
 /// A control room may have no other way to the manual. Each heading has the anchor that it has in the book.
 fn runbook() -> String {
-    let line = |line: &str| {
-        let text = line.replace('&', "&amp;").replace('<', "&lt;");
-        let Some(heading) = text.strip_prefix("## ") else { return text + "\n" };
-        format!("<h2 id='{}'>{heading}</h2>", heading.to_lowercase().replace(' ', "-").replace('\'', ""))
+    let anchored = |line: &str| match line.strip_prefix("## ") {
+        Some(heading) => {
+            format!("{line} {{#{}}}\n", heading.to_lowercase().replace(' ', "-").replace('\'', ""))
+        }
+        None => format!("{line}\n"),
     };
-    let text = String::from_iter(include_str!("../../../../docs/operate/runbook.md").lines().map(line));
-    format!(
-        "<!doctype html><meta charset=utf-8><title>Runbook</title><body style='white-space: pre-wrap; font: 14px/1.5 monospace'>{text}"
-    )
+    let text = String::from_iter(include_str!("../../../../docs/operate/runbook.md").lines().map(anchored));
+    let mut html = String::from(include_str!("../page/runbook.html"));
+    html::push_html(
+        &mut html,
+        Parser::new_ext(&text, Options::ENABLE_TABLES | Options::ENABLE_HEADING_ATTRIBUTES),
+    );
+    html
 }
 
 pub fn routes(
@@ -119,7 +124,7 @@ async fn view(State(server): State<Arc<Server>>, Query(which): Query<Which>) -> 
 
 async fn find(State(server): State<Arc<Server>>, Query(Sought { number }): Query<Sought>) -> Response {
     let network = &server.fleet.network;
-    let device = network.device_index(DeviceId(number)).map(|at| network.devices()[at].0);
+    let device = network.sites().iter().position(|site| site.equipment().any(|own| own == DeviceId(number)));
     fresh(json!({ "bus": network.bus_index(BusId(number)), "device": device }))
 }
 

@@ -1,6 +1,7 @@
 //! How each tree's newest session stands, and what is remembered of the earlier ones.
 
 use crate::outcome::{Outcome, is_overdue};
+use crate::rhythm::Rhythm;
 use crate::view::{Answers, phase_in};
 use feederwide_controller::{Cause, Phase};
 use feederwide_grid::Tree;
@@ -27,6 +28,8 @@ pub struct TreeView {
     /// Whether the next one should have come.
     #[serde(skip)]
     pub is_overdue: bool,
+    #[serde(skip)]
+    rhythm: Rhythm,
     /// When that is to be issued.
     pub next_due_unix_ms: Option<u64>,
     /// What most buses give as the reason that it failed, or as what it is waiting for.
@@ -69,6 +72,8 @@ pub struct Failure {
 pub struct Served {
     #[serde(skip)]
     session: SessionId,
+    number: Session,
+    issued_unix_ms: u64,
     /// The devices that had its setpoints by the deadline, or when it was first seen if that was later.
     pub devices: usize,
     /// All but those that their buses reported to be out of reach.
@@ -91,7 +96,8 @@ impl Answers<'_> {
         } else {
             Some(wall - newest.issued())
         };
-        let (period, age) = (self.fleet.period, self.fleet.period.and(age));
+        let rhythm = before.map_or_else(Rhythm::default, |it| it.rhythm).after(newest);
+        let (period, age) = (self.fleet.period.map(|most| rhythm.period(most)), self.fleet.period.and(age));
         let is_overdue = age.zip(period).is_some_and(|(age, period)| is_overdue(age, period));
         let last_applied = last_applied(applied().max(), before, wall);
         let is_unapplied = |session: SessionId| {
@@ -126,6 +132,7 @@ impl Answers<'_> {
             age,
             lead: period.map_or(Duration::ZERO, |_| newest.issued() - wall),
             is_overdue,
+            rhythm,
             next_due_unix_ms: period
                 .filter(|_| newest > SessionId(0))
                 .map(|it| newest.issued_ms() + it.as_millis() as u64),
@@ -166,7 +173,13 @@ impl Answers<'_> {
     }
 
     fn served(&self, tree: &Tree, session: SessionId) -> Served {
-        let mut served = Served { session, devices: 0, reachable: 0 };
+        let mut served = Served {
+            session,
+            number: session.number(),
+            issued_unix_ms: session.issued_ms(),
+            devices: 0,
+            reachable: 0,
+        };
         for bus in tree.buses.clone() {
             let standing = self.buses[bus].map(|(_, standing)| standing);
             let devices = self.fleet.network.sites()[bus].devices.len();
@@ -202,7 +215,15 @@ fn last_applied(
     new.or(known)
 }
 
+/// The bus that has only found the cause is not at fault.
 fn bus_named_in(reason: &str) -> Option<BusId> {
+    let reason = reason.split("(found by bus ").next()?;
     let number = |rest: &str| rest.split(|c: char| !c.is_ascii_digit()).next()?.parse().ok();
     reason.split("bus ").skip(1).find_map(number).map(BusId)
+}
+
+#[test]
+fn a_bus_that_has_only_found_the_cause_is_not_blamed() {
+    assert_eq!(bus_named_in("no setpoints were found that keep all the limits (found by bus 0)"), None);
+    assert_eq!(bus_named_in("the voltage at bus 7 is too low (found by bus 0)"), Some(BusId(7)));
 }

@@ -79,6 +79,7 @@ pub struct HostView {
     pub address: String,
     /// Nothing until the first question to it has an outcome.
     pub answers: Option<bool>,
+    /// In the tree that has most of its buses.
     pub first_bus: usize,
     /// A host has none if it is retired, or if none of them has supply. The page then leaves it out.
     pub buses: usize,
@@ -286,6 +287,7 @@ impl<'a> Answers<'a> {
         // A standby that is cut off counts all the others as failed, so the holder's own count comes first.
         let counts = || group.iter().filter_map(|&(member, shard)| Some((member, shard.failures_tolerated?)));
         let own_count = counts().find(|&(member, _)| Some(member) == holder).map(|(_, count)| count);
+        let by_tree = buses.chunk_by(|&a, &b| self.fleet.network.tree_of(a) == self.fleet.network.tree_of(b));
         HostView {
             address: self.fleet.hosts[host].clone(),
             answers: match *self.readings[host] {
@@ -293,7 +295,7 @@ impl<'a> Answers<'a> {
                 Reading::Answer { .. } => Some(true),
                 Reading::Silence { .. } => Some(false),
             },
-            first_bus: buses.first().copied().unwrap_or(0),
+            first_bus: by_tree.max_by_key(|own| own.len()).map_or(0, |own| own[0]),
             buses: buses.len(),
             holder,
             ordered_devices: self.readings[host].summary().map_or(0, |it| it.node.ordered_devices),

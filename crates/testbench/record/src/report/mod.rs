@@ -225,13 +225,15 @@ fn read_excursions(folder: &Path) -> Result<Option<Excursions>, InputError> {
 }
 
 /// Puts what the plant has recorded in place of the replay's `ends`. The replay's stay for a session that was cut short, whose
-/// devices were still on their way, and under weather, where the page shows the planned points.
+/// devices were still on their way. Under weather only the voltages and currents are taken, since savings are of the planned points.
 fn take_recorded_ends(case: &Case, physics: &mut Physics, has_weather: bool, ends: &mut [Vec<DeviceEnd>]) {
     for (session, ends) in case.sessions().zip(ends) {
         for tree in case.network().trees() {
             let Some(period) = physics.periods.get_mut(&(tree.source, session)) else { continue };
-            if has_weather || period.duration_s < tolerance::DEADLINE.as_secs_f64() {
+            if period.duration_s < tolerance::DEADLINE.as_secs_f64() {
                 (period.outputs, period.buses) = Default::default();
+            } else if has_weather {
+                period.outputs.clear();
             }
             for (end, &(output, is_off)) in ends[tree.devices.clone()].iter_mut().zip(&period.outputs) {
                 *end = DeviceEnd { control: if is_off { Control::Off } else { end.control }, output };
