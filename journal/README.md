@@ -19,6 +19,9 @@ Some figures came from programs that are not in the repository, or no longer are
 | `feederwide bench`, `best_effort.py`, `blame.py`, `public_feeders.py`, `closed_loop.py` | ran the benchmarks | at `071e2f39`, as the entries call them |
 | variables such as `K_name=value` | chose among the options of an experiment | at the commit that the entry names |
 
+## The whole job
+- [Where the time goes](where-the-time-goes.md): the region at full size, beside the least time that its links allow.
+
 ## Finding the setpoints
 - [The baseline, and another solver](baseline.md): the textbook method and distopf, against which the solver is measured.
 - [The solver](solver.md): why a bus tells its neighbour how its whole side would respond, and what keeps that stable.
