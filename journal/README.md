@@ -49,6 +49,7 @@ Some figures came from programs that are not in the repository, or no longer are
 ## Agreeing on them
 - [Votes and the commit](votes.md): why there are no rounds of voting, and how late the decision may be made.
 - [Blocks](blocks.md): solving a host's connected buses in sweeps, with no links between them.
+- [Needless work](needless-work.md): rounds within a sweep, votes only after a drift, and refining a session when its proof fails.
 - [The transport](transport.md): sending copies of a datagram to shorten its delay, and what encryption costs.
 
 ## Forecasts and time

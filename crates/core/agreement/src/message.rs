@@ -19,6 +19,8 @@ pub struct Message<S, O> {
     pub session: SessionId,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
     pub dated: bool,
+    /// How often the session has been [refined](crate::Agreement::refine), as far as the sender knows.
+    pub refinements: u8,
     /// Which trees it speaks of. That seldom changes, so the link's encoding is left to send it only when it does.
     pub versions: Versions,
     /// How sessions ended.
@@ -153,6 +155,7 @@ impl<S, O> Default for Message<S, O> {
             recovery_reply: None,
             session: SessionId(0),
             dated: false,
+            refinements: 0,
             versions: Versions::default(),
             outcomes: Outcomes::default(),
             chosen: None,

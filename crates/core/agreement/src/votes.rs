@@ -261,6 +261,11 @@ impl<S: Clone, V> Votes<S, V> {
         }
     }
 
+    /// Whether the session's last attempt came to nothing.
+    pub fn has_abstained(&self) -> bool {
+        matches!(self.attempt, Some((_, false)))
+    }
+
     /// Notes an attempt that came to nothing.
     pub fn abstain(&mut self, now: Instant) {
         (self.change, self.attempt) = (Change::None, Some((now, false)));

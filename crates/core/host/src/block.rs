@@ -4,7 +4,7 @@
 //! host gives them turns:
 //!
 //! - In a *sweep*, each bus that has news takes a step, from the leaves towards the source and then back. That carries
-//!   all news across the block.
+//!   all news across the block. While multipliers have further to go, that *round* is repeated at once.
 //! - In a *wave*, each bus that has something new votes, from the outermost inward. The last vote stands on all the others.
 //!
 //! `journal/blocks.md` has the measurements.
@@ -15,6 +15,8 @@ use feederwide_controller::{BlockPace, Border, StepNeed};
 use feederwide_model::{Instant, Port};
 use std::time::Duration;
 
+/// A sweep has at most so many rounds. What lies beyond the block is only known by its response meanwhile.
+const MOST_ROUNDS: u32 = 4;
 /// Sweeps that only prepare a warm start are this many times as far apart as those of a session.
 const WARM_START_SLOWDOWN: u32 = 6;
 /// After a commit, the wait for each sweep is this, plus so many times the time already spent.
@@ -134,8 +136,13 @@ impl<T: Tap> Host<T> {
     fn sweep(&mut self, index: usize, now: Instant) {
         let block = &mut self.blocks[index];
         let order = std::mem::take(&mut block.order);
-        order.iter().rev().for_each(|&(place, _)| self.step_if_wanted(place, index, now));
-        order.iter().for_each(|&(place, _)| self.step_if_wanted(place, index, now));
+        for round in 1..=MOST_ROUNDS {
+            order.iter().rev().for_each(|&(place, _)| self.step_if_wanted(place, index, now));
+            order.iter().for_each(|&(place, _)| self.step_if_wanted(place, index, now));
+            if round == MOST_ROUNDS || !self.skip_ahead(&order, now) {
+                break;
+            }
+        }
         self.blocks[index].wanted = [Instant::NEVER; 3];
         for &(place, _) in &order {
             if self.steps_wanted[place] < Instant::NEVER {
@@ -144,6 +151,19 @@ impl<T: Tap> Host<T> {
         }
         let block = &mut self.blocks[index];
         (block.order, block.swept_at) = (order, now);
+    }
+
+    /// Lets the solver's time pass at those buses that are not at rest. Returns whether any has use for another round.
+    fn skip_ahead(&mut self, order: &[(usize, Option<Port>)], now: Instant) -> bool {
+        let mut is_wanted = false;
+        for &(place, _) in order {
+            if self.steps_wanted[place] < Instant::NEVER
+                && self.buses[place].running.as_mut().is_some_and(|own| own.controller.skip_ahead(now))
+            {
+                (self.steps_wanted[place], is_wanted) = (now, true);
+            }
+        }
+        is_wanted
     }
 
     fn step_if_wanted(&mut self, place: usize, index: usize, now: Instant) {

@@ -110,7 +110,7 @@ impl<const N: usize> Damping<N> {
         0.02 * scale.typical + self.price_deviation.max((premium - self.mean_premium).norm())
     }
 
-    /// Takes note of a step that came after `elapsed_s`. Returns whether the damping has yet to fade, or an anchor to arrive.
+    /// Takes note of a step that came after `elapsed_s`. Returns whether the damping has yet to fade, and whether an anchor has yet to arrive.
     pub fn update(
         &mut self,
         site: &Site,
@@ -118,9 +118,11 @@ impl<const N: usize> Damping<N> {
         setpoints: &[Power],
         scale: PriceScale,
         elapsed_s: f64,
-    ) -> bool {
-        self.observe_prices(premium, scale, elapsed_s)
-            | self.update_anchors(site, setpoints, scale, elapsed_s)
+    ) -> [bool; 2] {
+        [
+            self.observe_prices(premium, scale, elapsed_s),
+            self.update_anchors(site, setpoints, scale, elapsed_s),
+        ]
     }
 
     fn observe_prices(&mut self, premium: &SVector<f64, N>, scale: PriceScale, elapsed_s: f64) -> bool {

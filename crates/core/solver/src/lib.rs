@@ -22,6 +22,7 @@ mod corner;
 mod damping;
 mod declare;
 mod device;
+mod drift;
 mod feedback;
 mod formulation;
 mod limits;
@@ -39,6 +40,7 @@ mod toll;
 mod unbalanced;
 
 pub use cold_start::empty_forecast;
+pub use drift::Snapshot;
 pub use formulation::{Estimate, Message};
 pub use method::{Method, UnknownMethod};
 pub use session::Solver;

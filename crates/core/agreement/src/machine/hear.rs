@@ -155,6 +155,9 @@ impl<P: Payload> Agreement<P> {
             peer.voted = peer.voted.max(message.session);
         }
         let is_current = message.session == self.session;
+        if is_current {
+            self.refinements = self.refinements.max(message.refinements);
+        }
         // An age tells a bus that the session is new, so it must not outlive the survivor that it came from.
         let is_from_survivor =
             message.recovery_reply.is_some_and(|recovery_reply| recovery_reply.unknown_up_to.is_some());
@@ -238,7 +241,7 @@ impl<P: Payload> Agreement<P> {
             return;
         }
         (self.session, self.heard_at) = (session, Start::at(now));
-        (self.own_start, self.start, self.obstacle) = (None, None, None);
+        (self.own_start, self.start, self.obstacle, self.refinements) = (None, None, None, 0);
         self.peers.iter_mut().for_each(Peer::begin_session);
         self.votes.begin_session();
         if session > self.reported_failure().max(self.switch.released()) {

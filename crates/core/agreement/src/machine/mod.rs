@@ -81,6 +81,8 @@ pub struct Agreement<P: Payload> {
     /// The session of a vote that was found on the disk and offered again. Its forecast may be yet to come.
     recalled_vote: Option<SessionId>,
     votes: Votes<P::Summary, P::Setpoints>,
+    /// How often the session has been [refined](Self::refine).
+    refinements: u8,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
     /// At the centre: the gap of the last attempt, if that was [safe but unproved](Assessment::Unproved).
@@ -182,6 +184,7 @@ impl<P: Payload> Agreement<P> {
             forecasts: Forecasts { trees: boot.trees, ..Forecasts::default() },
             recalled_vote: None,
             votes,
+            refinements: 0,
             obstacle: None,
             unproved: None,
             objection: None,

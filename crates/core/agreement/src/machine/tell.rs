@@ -121,6 +121,7 @@ impl<P: Payload> Agreement<P> {
                 .then(|| self.recovery_reply(port)),
             session: self.session,
             dated: self.start.is_some(),
+            refinements: self.refinements,
             versions,
             outcomes: self.outcomes,
             chosen: self.chosen(port),

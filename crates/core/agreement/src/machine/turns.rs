@@ -79,6 +79,26 @@ impl<P: Payload> Agreement<P> {
             .filter(move |vote| !stays(vote) && (!is_settled || [chosen, latest].contains(&Some(vote.id))))
     }
 
+    /// Whether the buses of a shard hand each other their messages directly, so that the tree may have blocks.
+    pub fn has_instant_links(&self) -> bool {
+        self.has_instant_links
+    }
+
+    /// Asks the whole tree for votes that follow its iterates more closely, for the rest of the session.
+    pub fn refine(&mut self) {
+        (self.refinements, self.dirty) = (self.refinements.saturating_add(1), true);
+    }
+
+    /// How often any bus is known to have done so.
+    pub fn refinements(&self) -> u8 {
+        self.refinements
+    }
+
+    /// Whether its last attempt to vote has come to nothing, in a session that is still open.
+    pub fn is_abstaining(&self) -> bool {
+        self.votes.has_abstained() && !self.is_session_over()
+    }
+
     /// The age of the newest session, if that is known.
     pub fn age(&self, now: Instant) -> Option<Duration> {
         Some(self.start?.age(now))

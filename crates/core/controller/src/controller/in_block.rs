@@ -132,6 +132,13 @@ impl Controller {
             || before != (self.checkpoint_due, self.objection())
     }
 
+    /// Between two rounds of a sweep: lets its solver's time pass. Returns whether it has use for another round.
+    ///
+    /// Some balanced sessions can be proved only while their multipliers rise, so those are not hurried.
+    pub fn skip_ahead(&mut self, now: Instant) -> bool {
+        self.site.wiring.is_some() && self.iteration.skip_ahead(self.voting.urgency(), now)
+    }
+
     /// Whether it has something new to vote for.
     pub fn wants_turn(&self) -> bool {
         self.voting.agreement.wants_turn()
@@ -212,6 +219,16 @@ impl Controller {
     pub(super) fn look_again_at(&self, now: Instant) -> Option<Instant> {
         let has_early = |port| self.voting.has_early_message(port) || self.iteration.has_early_message(port);
         (self.pace.is_some() && (0..self.links.len()).any(has_early)).then(|| now + EARLY_MESSAGE_CHECK)
+    }
+
+    /// Whether the iterate that was saved as the session began will do until the next begins. After a restart, a few sweeps take
+    /// it to where it is now. That does not hold for a cold one, nor for what steppers have learnt.
+    pub(super) fn can_spare_checkpoint(&self) -> bool {
+        self.pace.is_some()
+            && self.is_committed()
+            && self.site.steppers().is_empty()
+            && !self.iteration.is_deep()
+            && !self.iteration.solver().began_cold()
     }
 
     pub(super) fn is_committed(&self) -> bool {

@@ -6,9 +6,6 @@ use crate::pace::Urgency;
 use feederwide_link::Link;
 use feederwide_model::{Instant, Port};
 
-/// A direct link carries smaller news than is worth a datagram.
-pub(super) const LEAST_DIRECT_NEWS: f64 = 0.25;
-
 /// The diameter counts only slow hops, but a soft start needs its sweeps however few those are. It is as long as for so many more.
 pub(super) const SOFT_START_HOPS: u16 = 100;
 
@@ -47,6 +44,15 @@ impl Iteration {
         self.stepping = Stepping::InSweep { time_scale };
     }
 
+    /// Between two rounds of a sweep: lets the solver's time pass, unless it is at rest. Returns whether it has use for another round.
+    ///
+    /// That ends with the rest of the session's [speed-up](crate::time_scale), since one without a solution never comes to rest.
+    pub fn skip_ahead(&mut self, urgency: Urgency, now: Instant) -> bool {
+        let may_skip = !self.is_deep() && self.time_scaler.may_speed_up(urgency, now);
+        self.needs_step |= may_skip && self.solver.skip_ahead();
+        may_skip && self.needs_step
+    }
+
     pub(super) fn step_wanted(&self) -> Option<Instant> {
         if self.needs_step { Some(Instant::default()) } else { self.solver.next_step() }
     }
@@ -69,6 +75,9 @@ impl Iteration {
             StepNeed::Session
         } else if self.strategy.time.is_deep || !is_committed {
             StepNeed::WarmStart
+        } else if self.coarse.share > 0.0 && self.resumed != Some(self.session) {
+            // The next forecast moves the optimum by more than a coarse session has left undone.
+            return None;
         } else {
             StepNeed::Polish
         };

@@ -153,7 +153,10 @@ impl Iterate {
         }
         let is_moving = self.update_multipliers(task, &step, &solved)
             | self.toll.update(task, &self.scales, step.toll, self.point.demand.x, elapsed_s)
-            | self.damping.update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
+            | self
+                .damping
+                .update(site, &self.premium(&step), &self.setpoints, self.scales.prices, elapsed_s)
+                .contains(&true)
             | self.scales.update_margin(budget_share, elapsed_s);
         self.exposure = self.limits.exposure(task, &self.scales, &Leg::BALANCED, self.point.magnitudes());
         self.declared = self.declaration(task, &self.point);

@@ -2,9 +2,11 @@
 
 use crate::{at_bus, clean_sweep, events, passed, sunny, verdicts, with_script};
 use feederwide_channel::{LinkLayout, Profile};
-use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_family::{Member, Quirk};
+use feederwide_grid::generate::{Recipe, Shape, generate, generate_region, region_depth};
 use feederwide_record::Kind;
 use feederwide_sim::{Options, Verdict, as_shipped};
+use std::time::Duration;
 
 fn real(machines: usize, options: Options) -> Options {
     Options { layout: LinkLayout::Real, links: Profile::Bursty, machines: Some(machines), ..options }
@@ -64,7 +66,7 @@ fn a_session_outlasts_a_centre_that_dies_before_its_neighbour_has_caught_up() {
         let script =
             at_bus(0, &format!("session = 1; after_s = {after_s}; for_s = 0.3"), "'kill', disk = 'intact'")
                 + &at_bus(1, "session = 2; after_s = 0.003; for_s = 0.3", "'kill', disk = 'intact'");
-        let period = std::time::Duration::from_secs(70);
+        let period = Duration::from_secs(70);
         let options = Options { links: Profile::Lan, period, ..crate::on_machines(3, &script) };
         assert_eq!(
             crate::unchecked(&sunny(3, 2, 2), &options).1.sessions[1].outcome,
@@ -91,4 +93,44 @@ fn one_wave_takes_the_newest_vote_of_the_source_to_the_centre() {
     let voted_s = of_source.map(|row| row.time_s).fold(0.0, f64::max);
     assert!(decided_s > 0.1, "it takes many waves");
     assert!(decided_s - voted_s < 0.005, "the source voted at {voted_s} s, for a commit at {decided_s} s");
+}
+
+/// Voting after every step takes 4 to 9 votes.
+#[test]
+fn the_buses_of_a_region_vote_again_only_after_a_drift() {
+    let (buses, depth) = (1200, region_depth(1200, 1));
+    let recipe = Recipe { buses, depth, sessions: 3, start_hour: 12.5, seed: 66701, ..Recipe::default() };
+    let options = Options { witnesses: true, period: Duration::from_secs(70), ..Options::default() };
+    let summary = passed(&generate_region(&recipe, 1).unwrap(), &real(10, options)).summary;
+    assert_eq!(verdicts(&summary.sessions), [Verdict::Applied; 3]);
+    let votes =
+        Vec::from_iter(summary.work_by_session[1..].iter().map(|work| work.votes as f64 / buses as f64));
+    assert!(votes.iter().all(|&of_a_bus| of_a_bus < 2.5), "{votes:?}");
+}
+
+/// Coarse votes prove these narrow bands only by chance, after 7 to 22 s.
+#[test]
+fn a_session_that_coarse_votes_cannot_prove_is_refined() {
+    let recipe =
+        Recipe { buses: 300, depth: 40, sessions: 4, seed: 66624, start_hour: 12.5, ..Recipe::default() };
+    let case = Member { recipe, quirks: [Quirk::NarrowBand].into() }.build().unwrap();
+    let options =
+        Options { witnesses: true, period: Duration::from_secs(70), seed: 66624, ..Options::default() };
+    let sessions = passed(&case.unbalanced(66624).with_sized_margins(), &real(6, options)).summary.sessions;
+    assert!(
+        sessions.iter().all(|session| session.decided_s.is_some_and(|after_s| after_s < 9.0)),
+        "{sessions:?}"
+    );
+}
+
+/// It then resumes from the iterate that the session began with.
+#[test]
+fn a_host_that_restarts_between_sessions_is_ready_for_the_next() {
+    let script = crate::script(
+        "session = 2; after_s = 30; for_s = 1; who = { machine = 1 }",
+        "'kill', disk = 'intact'",
+    );
+    let options = Options { period: Duration::from_secs(70), ..with_script(&script) };
+    let sessions = passed(&sunny(90, 20, 3).unbalanced(1), &real(3, options)).summary.sessions;
+    assert!(sessions[2].decided_s.is_some_and(|after_s| after_s < 5.0), "{sessions:?}");
 }
