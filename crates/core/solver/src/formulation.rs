@@ -112,7 +112,7 @@ impl Message {
     pub fn is_plausible(&self) -> bool {
         match self {
             Self::Balanced(message) => balanced::Message::from_bytes(&message.to_bytes()).is_some(),
-            Self::Unbalanced(_) => Self::decode(&self.to_bytes()).is_some(),
+            Self::Unbalanced(message) => unbalanced::Message::is_well_formed(message.as_bytes()),
         }
     }
 

@@ -77,10 +77,15 @@ impl Message {
     /// The wire form.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        let numbers = self.offset.iter().chain(&self.slope).chain(&self.scale_data);
-        let sent =
-            numbers.zip(WIDTHS).flat_map(|(number, width)| number.to_le_bytes().into_iter().skip(4 - width));
-        bytes.iter_mut().zip(sent).for_each(|(place, byte)| *place = byte);
+        let mut numbers = [0.0; NUMBERS];
+        numbers[..3].copy_from_slice(&self.offset);
+        numbers[3..9].copy_from_slice(&self.slope);
+        numbers[9..].copy_from_slice(&self.scale_data);
+        let mut start = 0;
+        for (number, width) in numbers.into_iter().zip(WIDTHS) {
+            bytes[start..start + width].copy_from_slice(&number.to_le_bytes()[4 - width..]);
+            start += width;
+        }
         bytes[Self::BYTES - 1] = self.infeasible.into();
         bytes
     }

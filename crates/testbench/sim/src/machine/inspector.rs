@@ -17,6 +17,9 @@ pub(crate) type IterateDigest = (Session, u64);
 /// only after the copy has reached it, so sharing this between threads cannot change a run.
 pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<(Fingerprint, u64), IterateDigest>>>;
 
+/// The last iterate that was seen on a link, with its wire form.
+type Seen = Option<(Session, Vec<u8>)>;
+
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
 pub(crate) struct Inspector {
@@ -34,8 +37,10 @@ pub(crate) struct Inspector {
     had_caught_up: bool,
     /// The newest session for which any incarnation has been given a provisional forecast.
     provisional: Session,
-    said: Vec<Option<IterateDigest>>,
-    heard: Vec<Option<IterateDigest>>,
+    said: Vec<Seen>,
+    heard: Vec<Seen>,
+    /// Room for the wire form of an iterate.
+    scratch: Vec<u8>,
     pub observations: Vec<Observation>,
 }
 
@@ -73,7 +78,7 @@ impl Inspector {
 
     /// A controller must not take in an iterate from another session than its own.
     pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
-        if let Some(heard) = news(&mut self.heard[port], controller.heard(port)) {
+        if let Some(heard) = news(&mut self.heard[port], controller.heard(port), &mut self.scratch) {
             let (session, _) = iterate(controller);
             if heard.0 != session {
                 self.flag(session, format!("took in an iterate of session {}", heard.0));
@@ -109,7 +114,7 @@ impl Inspector {
         // It may have held an iterate back until it knew the time.
         (0..self.heard.len()).for_each(|port| self.given_datagram(controller, port));
         for port in 0..self.said.len() {
-            if let Some(said) = news(&mut self.said[port], controller.said(port)) {
+            if let Some(said) = news(&mut self.said[port], controller.said(port), &mut self.scratch) {
                 if said.0 != self.session {
                     self.flag(self.session, format!("sent an iterate of session {}", said.0));
                 }
@@ -133,11 +138,15 @@ fn estimate_digest(solver: &Solver) -> u64 {
 }
 
 /// The digest of the iterate on a link, if that is not the `last` that was seen there.
-fn news(last: &mut Option<IterateDigest>, iterate: Option<(Session, &Message)>) -> Option<IterateDigest> {
-    let ((session, message), mut bytes) = (iterate?, Vec::new());
-    message.encode(&mut bytes);
-    let new = (meant(session), digest(&bytes));
-    (last.replace(new) != Some(new)).then_some(new)
+fn news(last: &mut Seen, iterate: Option<(Session, &Message)>, bytes: &mut Vec<u8>) -> Option<IterateDigest> {
+    let (session, message) = iterate.map(|(session, message)| (meant(session), message))?;
+    bytes.clear();
+    message.encode(bytes);
+    if last.as_ref().is_some_and(|(then, former)| *then == session && former == bytes) {
+        return None;
+    }
+    *last = Some((session, bytes.clone()));
+    Some((session, digest(bytes)))
 }
 
 fn digest(bytes: &[u8]) -> u64 {
