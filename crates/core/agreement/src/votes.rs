@@ -66,7 +66,7 @@ impl<S, V> Vote<S, V> {
     }
 
     /// The vote of `neighbour` that this one stands on.
-    pub(crate) fn vote_of(&self, neighbour: BusId) -> Option<VoteRef> {
+    pub fn vote_of(&self, neighbour: BusId) -> Option<VoteRef> {
         let place = self.used.binary_search_by_key(&neighbour, |&(bus, _)| bus).ok()?;
         Some(self.used[place].1)
     }

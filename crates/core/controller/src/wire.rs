@@ -14,7 +14,7 @@ use crate::overloads;
 use crate::tree_wide::{
     Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
 };
-use crate::voting::{Hindrance, Known, Message, Objection, Premises, RangeBasis};
+use crate::voting::{Hindrance, Input, Known, Message, Objection, Premises, RangeBasis};
 use feederwide_agreement::{
     BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
     PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
@@ -90,6 +90,8 @@ layout! {
     struct OfferedVote<(Premises, Summary)> { vote, summary };
 
     struct VoteRef { id, onward };
+
+    struct Input { session, candidate, vote, set };
 
     struct Premises { digest, ranges, driving };
 

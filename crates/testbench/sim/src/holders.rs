@@ -115,9 +115,9 @@ impl Holders {
 
 /// A former copy is judged by these alone. Being cut off, it may call a session failed that its successor commits.
 fn leads_to_orders(what: &HostEvent) -> bool {
-    use EventKind::{Apply, Converged, Decide, Release};
+    use EventKind::{Apply, Converged, Decide, Marked, Release};
     match what {
-        HostEvent::Report(event) => matches!(event.kind, Converged | Decide | Release | Apply),
+        HostEvent::Report(event) => matches!(event.kind, Converged | Decide | Marked | Release | Apply),
         other => matches!(other, HostEvent::Told(_) | HostEvent::Observation(_)),
     }
 }

@@ -2,6 +2,7 @@
 
 mod flows;
 mod frozen_tree;
+mod marks;
 mod ranges;
 mod search;
 #[path = "../silent/mod.rs"]

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 impl FrozenTree {
-    fn silence(&mut self, silent: &Silent) {
+    pub fn silence(&mut self, silent: &Silent) {
         let point = |bus: usize| OperatingPoint {
             voltage: self.estimates[bus].voltage.clone(),
             parent_voltage: self.estimates[bus].parent_voltage.clone(),

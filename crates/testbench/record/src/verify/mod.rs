@@ -8,6 +8,7 @@ mod applied;
 mod completion;
 mod faults;
 mod left_out;
+mod marks;
 mod orders;
 mod ranges;
 mod recovery;

@@ -1,10 +1,10 @@
 //! Judging one session of one tree: its votes, its deadline, its reports and its setpoints.
 
 use super::completion::Completion;
-use super::ranges;
 use super::room::Enclosure;
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
+use super::{marks, ranges};
 use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
@@ -128,7 +128,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             self.check_setpoints(optimum, row);
-            self.check_marks(as_given);
+            self.check_marks(as_given, start_s);
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
@@ -286,13 +286,15 @@ impl SessionCheck<'_> {
     }
 
     /// No limit is exposed by far more than it need be.
-    fn check_marks(&mut self, as_given: Problem) -> Option<()> {
+    fn check_marks(&mut self, as_given: Problem, start_s: f64) -> Option<()> {
         if self.own.exposed.is_empty() {
             return None;
         }
         let enclosure =
             Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?), |_| true)?;
-        let declared = enclosure.overstated(self.own.exposed.iter().copied())?;
+        let unnarrowed = marks::unnarrowed(self.history, self.session, start_s + DEADLINE_S);
+        let narrowed = self.own.exposed.iter().copied().filter(|mark| !unnarrowed.contains(&mark.bus));
+        let declared = enclosure.overstated(narrowed)?;
         self.breach(
             Promise::Converged,
             format!("it declares that {declared:#}, which no left-out device comes near"),

@@ -22,6 +22,7 @@ mod hard;
 mod hosts;
 mod kept;
 mod lookahead;
+mod marks;
 mod meters;
 mod obedience;
 mod orders;

@@ -1,0 +1,111 @@
+//! The marks that a commit works out hold for all that devices may do within their ranges, and say little more.
+
+use crate::frozen_tree::FrozenTree;
+use crate::silent::Silent;
+use crate::{assert_limits_and_cost, feasible_trees, spoil};
+use feederwide_certificate::unbalanced::{Narrowed, Outlook, outlook_of_centre, summarise_with_outlook};
+use feederwide_model::{BusId, Declaration, Limit, Port, Power};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+
+/// The whole tolerances by which each limit is at most passed. One that is left out keeps its tolerance.
+type Excesses = BTreeMap<(BusId, Limit), u16>;
+
+impl FrozenTree {
+    fn outlook(&self, bus: usize, towards: Option<Port>) -> Outlook {
+        let outlook = self.vote(bus, towards, |own, heard| match towards {
+            Some(port) => summarise_with_outlook(own, heard, port).map(|(_, outlook)| outlook),
+            None => Ok(outlook_of_centre(own, heard).unwrap()),
+        });
+        outlook.unwrap()
+    }
+
+    /// Those of the votes, and those of the commit's wave from this `centre`.
+    fn marks(&self, centre: usize) -> [Excesses; 2] {
+        let (mut pending, mut marks) = (vec![(centre, None, Vec::new())], <[Excesses; 2]>::default());
+        while let Some((bus, inward, told)) = pending.pop() {
+            let outlook = self.outlook(bus, inward);
+            let Narrowed { exposure, inputs } = outlook.narrowed(&told).unwrap();
+            for (all, own) in marks.iter_mut().zip([outlook.widest_exposure(), exposure]) {
+                let own = own.unwrap_or(Declaration::default()).violations(self.sites[bus].bus);
+                all.extend(own.iter().map(|one| ((one.bus, one.limit), one.with_tolerance().tolerances())));
+            }
+            let links = self.case.network().links(bus);
+            assert_eq!(inputs.len() + usize::from(inward.is_some()), links.len());
+            pending.extend(inputs.into_iter().map(|(port, set)| (links[port].0, Some(links[port].1), set)));
+        }
+        marks
+    }
+
+    /// What exact power flows reach at the corners that are worst for each kind of limit, and at random ones.
+    fn reached(&self, silent: &Silent, dice: &mut impl Rng) -> Excesses {
+        let problem = self.problem();
+        let worst = Limit::ALL.map(|kind| {
+            silent.worst_outcome(&self.setpoints, |injections: &[Power]| {
+                let truth = problem.assess(injections);
+                [truth.voltage_high, truth.voltage_low, truth.current][kind as usize].amount
+            })
+        });
+        let mut reached = Excesses::new();
+        for injections in (0..60).map(|_| silent.random_outcome(dice, &self.setpoints)).chain(worst) {
+            for one in problem.violations(&injections).into_iter().filter(|one| one.tolerances() > 1) {
+                let known = reached.entry((one.bus, one.limit)).or_default();
+                *known = one.tolerances().max(*known);
+            }
+        }
+        reached
+    }
+}
+
+#[test]
+fn no_corner_passes_a_mark_and_few_marks_are_slack() {
+    let counts = feasible_trees().filter_map(|(mut tree, mut sampler)| {
+        let dice = &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64);
+        let (share, ratings) = (dice.random_range(0.1..0.6), sampler.magnitude(0.05, 1.0));
+        let silent = Silent::random(dice, tree.case.network(), &tree.setpoints, share, ratings);
+        tree.silence(&silent);
+        tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+        spoil(&mut tree, sampler.magnitude(1e-5, 1e-2), &mut sampler);
+        let centre = dice.random_range(0..tree.sites.len());
+        assert_limits_and_cost(&tree, &tree.certify_at(centre).ok()?);
+        let ([wide, narrowed], reached) = (tree.marks(centre), tree.reached(&silent, dice));
+        for (limit, excess) in &reached {
+            for marks in [&wide, &narrowed] {
+                assert!(marks.get(limit) >= Some(excess), "{limit:?} reaches {excess}: {marks:?}");
+            }
+        }
+        let just_marked = reached.iter().filter(|(limit, excess)| narrowed[limit] <= **excess + 1).count();
+        Some([wide.len(), narrowed.len(), reached.len(), just_marked])
+    });
+    let [wide, narrowed, reached, just_marked] =
+        counts.reduce(|| [0; 4], |one, other| std::array::from_fn(|at| one[at] + other[at]));
+    println!("{wide} wide marks, {narrowed} narrowed, {reached} reached, {just_marked} only just");
+    // Marks must often be only just enough, or this would not notice one that is too small.
+    assert!(just_marked >= 25, "{just_marked}");
+    assert!(narrowed < 2 * reached && wide > 2 * narrowed, "{wide} {narrowed} {reached}");
+}
+
+#[test]
+fn no_input_makes_a_bus_panic() {
+    feasible_trees().for_each(|(mut tree, mut sampler)| {
+        let dice = &mut ChaCha8Rng::seed_from_u64(sampler.index(0..1 << 30) as u64);
+        tree.silence(&Silent::random(dice, tree.case.network(), &tree.setpoints, 0.3, 0.05));
+        tree.spreads.iter_mut().for_each(|spread| spread.marks_afterwards = true);
+        let centre = tree.case.network().trees()[0].centre;
+        if tree.certify_at(centre).is_err() {
+            return;
+        }
+        for (port, honest) in tree.outlook(centre, None).narrowed(&[]).unwrap().inputs {
+            let (bus, inward) = tree.case.network().links(centre)[port];
+            let outlook = tree.outlook(bus, Some(inward));
+            assert!(outlook.narrowed(&honest[1..]).is_none());
+            for _ in 0..200 {
+                let mut spoilt = honest.clone();
+                (0..3).for_each(|_| spoilt[dice.random_range(0..honest.len())] = dice.random());
+                outlook.narrowed(&spoilt);
+            }
+        }
+    });
+}

@@ -1,0 +1,65 @@
+//! The commit of an unbalanced feeder works out its marks, and a fault on its way only leaves them wider.
+
+use crate::{at_bus, passed, script, sunny, verdicts, with_script};
+use feederwide_channel::LinkLayout;
+use feederwide_grid::Case;
+use feederwide_model::Violation;
+use feederwide_record::Record;
+use feederwide_sim::Verdict::Applied;
+use feederwide_sim::{Options, Trial};
+
+/// With a third of its devices silent, some of its limits can have no room.
+fn case() -> Case {
+    sunny(60, 12, 2).unbalanced(3)
+}
+
+fn with_silent_devices(more: &str) -> Options {
+    with_script(&(script("who = { share = 0.35 }; session = 1; after_s = 200", "'unreachable'") + more))
+}
+
+fn marks(record: &Record) -> Vec<Violation> {
+    let mut marks =
+        Vec::from_iter(record.exposed.iter().filter(|row| row.session.0 == 2).map(|row| row.violation));
+    marks.sort();
+    marks
+}
+
+/// Near the centre, buses hear of a decision before it is a commit, and the first to apply are on other machines.
+#[test]
+fn every_bus_applies_with_its_narrowed_marks() {
+    let on_machines =
+        Options { machines: Some(5), failover: true, layout: LinkLayout::Real, ..with_silent_devices("") };
+    for options in [with_silent_devices(""), on_machines] {
+        let Trial { summary, record, .. } = passed(&case(), &options);
+        assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+        assert!(!marks(&record).is_empty());
+        assert_eq!(summary.sessions[1].exposed, marks(&record).len());
+    }
+}
+
+/// Its checks try the corners of the ranges against the marks that are left.
+#[test]
+fn a_restart_between_vote_and_commit_leaves_marks_that_are_wide_but_true() {
+    let case = case();
+    let centre = case.network().trees()[0].centre;
+    let narrowed = marks(&passed(&case, &with_silent_devices("")).record);
+    let stop = |after_s: f64| {
+        let buses = case.sites()[centre].neighbours.iter();
+        String::from_iter(
+            buses.map(|bus| at_bus(bus, &format!("session = 2; after_s = {after_s}; for_s = 2"), "'kill'")),
+        )
+    };
+    let decided_s = passed(&case, &with_silent_devices("")).summary.sessions[1].decided_s.unwrap();
+    let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&stop(decided_s + 0.02)));
+    assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+    assert!(marks(&record).len() > narrowed.len(), "{:?}", marks(&record));
+}
+
+/// A bus that restarts afterwards finds them in the record of its commit.
+#[test]
+fn narrowed_marks_outlast_a_restart() {
+    let case = case();
+    let all = script("who = 'all'; session = 2; on = 'release'; after_s = 0.03; for_s = 2", "'kill'");
+    let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&all));
+    assert_eq!(summary.sessions[1].exposed, marks(&record).len());
+}
