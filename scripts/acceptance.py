@@ -111,7 +111,8 @@ def served(name: str, run: Run) -> Iterator[Figure]:
     yield Figure("commits whose cost was not judged", sum(row["unjudged"] for row in run.verdict["sessions"]), most=0)
     yield Figure("served, %", percent_of_reachable(rows, "served"), least=95 if is_area else 99)
     yield Figure("served on the worst tree, %", min(trees), least=95 if is_area else 97)
-    yield Figure("served by a commit with a mark, %", percent_of_reachable(rows, "served_assumed"))
+    yield Figure("served by a commit with a mark, %", percent_of_reachable(rows, "served_exposed"))
+    yield Figure("buses at risk, over all sessions", sum(row["buses_at_risk"] for row in rows))
 
 
 def times(name: str, run: Run) -> Iterator[Figure]:

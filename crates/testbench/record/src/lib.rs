@@ -35,7 +35,7 @@ pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Record,
     RecordedRange, Row, SetpointRow, Sink,
 };
-pub use served::{Served, ServedCounter, ServedRow, served_in};
+pub use served::{Risk, Served, ServedCounter, ServedRow, served_in};
 pub use verify::{
     Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_recovery,
     verify_with_progress,

@@ -6,7 +6,7 @@
 use crate::{Allowances, Kind, Row, Sink};
 use feederwide_grid::{Case, InputError, Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, Limit, Session, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -16,7 +16,7 @@ use std::{fmt, io};
 const NOTICE_S: f64 = 30.0;
 
 /// Devices, each counted once in each session. One that is reachable is served, or has one of four causes not to be.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Served {
     /// Hidden by a fault, and so in no other count.
     pub hidden: u64,
@@ -24,8 +24,11 @@ pub struct Served {
     pub reachable: u64,
     /// Given the session's setpoint by the deadline.
     pub served: u64,
-    /// Of those, by a commit that is marked as assumed: some limit is not proved for all that left-out devices may do.
+    /// Of those, by a commit that proves the limits only for what some left-out device is assumed to do.
     pub served_assumed: u64,
+    /// Of those, by a commit that leaves some limit exposed to left-out devices.
+    #[serde(default)]
+    pub served_exposed: u64,
     /// Of those, by a commit whose cost is not proved.
     pub served_unproved: u64,
     /// Not served, since the session was not committed.
@@ -36,6 +39,59 @@ pub struct Served {
     pub late: u64,
     /// Never given the setpoint that was committed for them.
     pub undelivered: u64,
+    /// What those commits leave exposed.
+    #[serde(flatten)]
+    pub risk: Risk,
+}
+
+/// The limits that left-out devices could break, by the commits' marks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Risk {
+    /// The buses with such a limit, each counted once in each session.
+    pub buses_at_risk: u64,
+    /// The most that a voltage could be beyond its limit.
+    pub voltage_at_risk_pu: f64,
+    /// The same for a current, in percent of its rating.
+    pub current_at_risk_percent: f64,
+}
+
+impl Risk {
+    fn of(marks: &[Violation]) -> Self {
+        let worst = |kinds: &[Limit]| {
+            marks
+                .iter()
+                .filter(|mark| kinds.contains(&mark.limit))
+                .map(|mark| mark.excess())
+                .fold(0.0, f64::max)
+        };
+        Self {
+            buses_at_risk: BTreeSet::from_iter(marks.iter().map(|mark| mark.bus)).len() as u64,
+            voltage_at_risk_pu: worst(&[Limit::VoltageHigh, Limit::VoltageLow]),
+            current_at_risk_percent: (1e3 * worst(&[Limit::Current])).round() / 10.0,
+        }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            buses_at_risk: self.buses_at_risk + other.buses_at_risk,
+            voltage_at_risk_pu: self.voltage_at_risk_pu.max(other.voltage_at_risk_pu),
+            current_at_risk_percent: self.current_at_risk_percent.max(other.current_at_risk_percent),
+        }
+    }
+}
+
+impl fmt::Display for Risk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { buses_at_risk: buses, voltage_at_risk_pu: pu, current_at_risk_percent: percent } = *self;
+        write!(f, "{buses} {} at risk from left-out devices", if buses == 1 { "bus" } else { "buses" })?;
+        match (pu > 0.0, percent > 0.0) {
+            (true, true) => write!(f, ", by up to {pu} pu and {percent}% of a rating"),
+            (true, false) => write!(f, ", by up to {pu} pu"),
+            (false, true) => write!(f, ", by up to {percent}% of a rating"),
+            (false, false) => Ok(()),
+        }
+    }
 }
 
 impl Served {
@@ -51,6 +107,8 @@ impl Served {
             reachable: all.reachable + one.reachable,
             served: all.served + one.served,
             served_assumed: all.served_assumed + one.served_assumed,
+            served_exposed: all.served_exposed + one.served_exposed,
+            risk: all.risk.and(one.risk),
             served_unproved: all.served_unproved + one.served_unproved,
             failed: all.failed + one.failed,
             left_out: all.left_out + one.left_out,
@@ -78,13 +136,14 @@ impl fmt::Display for Served {
             (self.left_out, "left out"),
             (self.late, "late"),
             (self.undelivered, "never told"),
-            (self.served_assumed, "served by commits marked as assumed"),
+            (self.served_assumed, "served by commits that assume devices"),
             (self.served_unproved, "served by unproved commits"),
         ];
         remarks
             .iter()
             .filter(|(count, _)| *count > 0)
-            .try_for_each(|(count, why)| write!(f, "; {count} {why}"))
+            .try_for_each(|(count, why)| write!(f, "; {count} {why}"))?;
+        if self.risk.buses_at_risk > 0 { write!(f, "; {}", self.risk) } else { Ok(()) }
     }
 }
 
@@ -125,6 +184,7 @@ struct Course {
     first_forecast_s: Option<f64>,
     is_committed: bool,
     is_assumed: bool,
+    marks: Vec<Violation>,
     is_unproved: bool,
     /// By the tree's own index. Empty until the first is known.
     devices: Vec<Fate>,
@@ -172,7 +232,7 @@ impl<'a> ServedCounter<'a> {
                 self.course(network.bus_index(row.bus)?, row.session).is_assumed |= row.range?.is_assumed;
             }
             Row::Exposed(row) => {
-                self.course(network.bus_index(row.violation.bus)?, row.session).is_assumed = true
+                self.course(network.bus_index(row.violation.bus)?, row.session).marks.push(row.violation)
             }
             _ => {}
         }
@@ -236,6 +296,8 @@ impl<'a> ServedCounter<'a> {
         }
         count.reachable = tree.devices.len() as u64 - count.hidden;
         count.served_assumed = count.served * u64::from(course.is_assumed);
+        count.served_exposed = count.served * u64::from(!course.marks.is_empty());
+        count.risk = Risk::of(&course.marks);
         count.served_unproved = count.served * u64::from(course.is_unproved);
         ServedRow { source: tree.source, session, last_told_s, devices: count }
     }
@@ -263,7 +325,7 @@ impl<S: Sink> Sink for (ServedCounter<'_>, S) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AssumedRow, EventRow, FaultTimes, Hit, Outage, SetpointRow};
+    use crate::{AssumedRow, EventRow, ExceededRow, FaultTimes, Hit, Outage, SetpointRow};
     use feederwide_grid::generate::{Recipe, generate};
     use feederwide_model::Power;
 
@@ -284,6 +346,14 @@ mod tests {
             counter.see(&Row::Setpoint(SetpointRow { time_s, session, device: place(nth).1, setpoint }));
         }
         counter.see(&Row::Assumed(AssumedRow::new(session, place(6).0, Some(place(6).1))));
+        for (bus, limit, excess) in
+            [(3, Limit::Current, 0.2), (3, Limit::VoltageLow, 0.004), (5, Limit::VoltageHigh, 0.012)]
+        {
+            counter.see(&Row::Exposed(ExceededRow {
+                session,
+                violation: Violation::new(BusId(bus), limit, excess),
+            }));
+        }
         for (nth, from_s, until_s) in
             [(2, 100.0, 269.0), (3, 100.0, 271.0), (4, 359.0, 400.0), (5, 361.0, 400.0)]
         {
@@ -303,7 +373,8 @@ mod tests {
         );
         let expected = [
             "0.00% served: 0 of 9 reachable; 9 in failed sessions",
-            "42.85% served: 3 of 7 reachable; 1 left out; 1 late; 2 never told",
+            "42.85% served: 3 of 7 reachable; 1 left out; 1 late; 2 never told; \
+             2 buses at risk from left-out devices, by up to 0.012 pu and 20% of a rating",
         ];
         assert_eq!(shown, expected);
     }
