@@ -38,6 +38,7 @@ mod session;
 mod spread;
 mod toll;
 mod unbalanced;
+mod window;
 
 pub use cold_start::empty_forecast;
 pub use drift::Snapshot;

@@ -10,13 +10,17 @@
 //! rests up to a width beyond its limit, which would not do for a target, or for a bound of 0 on a large flow.
 //!
 //! A bound keeps room for the [ranges](crate::spread). It gives up only the part of that which the devices cannot make, and is then exposed.
+//! The [window] of a rating is one more bound, with a lower price.
 
 use crate::corner::softplus;
-use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL, keeps_allowance};
+use crate::room::{DECLARED_ALLOWANCES, NEARLY_WASTEFUL, keeps_allowance, price_of_room};
 use crate::scale::Scales;
 use crate::search::fixed_point;
 use crate::session::Task;
-use feederwide_model::{Approach, BusId, FlowBound, FlowExposure, Limit, Swing, Violation};
+use crate::window::{self, WindowState};
+use feederwide_model::{
+    Approach, BusId, FlowBound, FlowExposure, FlowLimit, Limit, Swing, Violation, Window,
+};
 
 /// An excess of this share of the subtree's size doubles the prices in it.
 const SPAN_SHARE: f64 = 0.02;
@@ -49,6 +53,8 @@ const RELIEF_SHARE: f64 = 0.01;
 pub struct Toll {
     /// The most that is aimed at for the import, and for the export.
     most_mw: [f64; 2],
+    /// The greatest toll on each, in typical prices.
+    most_toll: [f64; 2],
     estimate: f64,
     stiffness: f64,
     typical_price: f64,
@@ -58,12 +64,13 @@ impl Toll {
     /// What one more MW costs at this flow. It is negative where export is bounded.
     pub fn at(&self, flow_mw: f64) -> f64 {
         let [import, export] = self.depths(flow_mw).map(|depth| depth.map_or(0.0, softplus));
-        self.typical_price * (ROUNDING_SHARE * (import - export)).clamp(-MOST_TOLL, MOST_TOLL)
+        self.typical_price * (ROUNDING_SHARE * (import - export)).clamp(-self.most_toll[1], self.most_toll[0])
     }
 
     /// The derivative of [`at`](Self::at).
     pub fn slope(&self, flow_mw: f64) -> f64 {
-        if self.at(flow_mw).abs() >= MOST_TOLL * self.typical_price {
+        let toll = self.at(flow_mw);
+        if toll.abs() >= self.most_toll[usize::from(toll < 0.0)] * self.typical_price {
             return 0.0;
         }
         self.depths(flow_mw).into_iter().flatten().map(|depth| self.stiffness / (1.0 + (-depth).exp())).sum()
@@ -94,6 +101,7 @@ pub struct TollState {
     miss: Option<(Limit, f64)>,
     /// For import, and for export.
     rooms: [FlowRoom; 2],
+    pub window: WindowState,
 }
 
 /// What one bound has given up of its room in this session.
@@ -119,9 +127,9 @@ fn swing(Task { spread, approach, .. }: Task, bound: FlowBound) -> Swing {
 }
 
 impl TollState {
-    /// Nothing if the forecast asks nothing of the flow. `unrest` is from 0 to 1.
+    /// Nothing if neither the forecast nor a window asks anything of the flow. `unrest` is from 0 to 1.
     pub fn toll(&self, task: Task, scales: &Scales, unrest: f64) -> Option<Toll> {
-        let limit = task.forecast.flow_limit?;
+        let limit = task.forecast.flow_limit.or(task.spread.window.map(|_| FlowLimit::default()))?;
         let (size, typical_price, margin) = (scales.subtree.size(), scales.prices.typical, scales.inset());
         let mut most_mw = [f64::INFINITY; 2];
         for bound in limit.bounds().filter(|bound| !bound.is_target) {
@@ -132,9 +140,18 @@ impl TollState {
         if let Some(target_mw) = limit.target_mw.map(|mw| mw.min(most_mw[0]).max(-most_mw[1])) {
             most_mw = [target_mw, -target_mw];
         }
+        let mut most_toll = [MOST_TOLL; 2];
+        if let Some(window) = task.spread.window {
+            // The session's own bounds and targets come first.
+            let (own, other) = (way(window.bound), 1 - way(window.bound));
+            if most_mw[own].is_infinite() {
+                most_toll[own] = price_of_room(task.approach);
+            }
+            most_mw[own] = most_mw[own].min(window::aim_mw(task, scales, window).max(-most_mw[other]));
+        }
         let span_mw = SPAN_SHARE * size * (1.0 + WIDENING * unrest);
         let stiffness = (typical_price + self.estimate.abs()) / span_mw;
-        Some(Toll { most_mw, estimate: self.estimate, stiffness, typical_price })
+        Some(Toll { most_mw, most_toll, estimate: self.estimate, stiffness, typical_price })
     }
 
     /// The room that a `bound` keeps for the ranges and for the proof, and what more the proof may need than the cost tolerance pays for.
@@ -211,6 +228,28 @@ impl TollState {
         is_short || is_wasteful || is_cramped
     }
 
+    /// A window that the session's own bounds leave no flow in has given way too.
+    fn review_window(
+        &mut self,
+        task: Task,
+        scales: &Scales,
+        toll: Toll,
+        flow_mw: f64,
+        elapsed_s: f64,
+    ) -> bool {
+        let Some(Window { bound, .. }) = task.spread.window else { return false };
+        let is_shut = toll.most_mw[way(bound)] > bound.most_mw + bound.tolerance_mw / 2.0;
+        let price = if is_shut { bound.kind.sign() * f64::INFINITY } else { toll.at(flow_mw) };
+        self.window.review(task, scales, price, elapsed_s)
+    }
+
+    /// What the proof's whole allowance costs its window, or would.
+    pub fn allowance_price(&self, task: Task) -> f64 {
+        let price =
+            |own: Window| (own.bound.kind.sign() * self.estimate).max(0.0) * window::allowance_mw(task, own);
+        task.spread.window.map_or(0.0, price)
+    }
+
     /// What its bounds on import and on export declare.
     pub fn exposure(&self) -> [Option<FlowExposure>; 2] {
         self.rooms.map(|room| room.exposure)
@@ -218,7 +257,7 @@ impl TollState {
 
     /// Has each bound try again for all of its room.
     pub fn reclaim_room(&mut self) {
-        self.rooms = Default::default();
+        (self.rooms, self.window) = Default::default();
     }
 
     /// After a step that has found this flow under that `toll`. Returns whether it has further to go.
@@ -231,12 +270,13 @@ impl TollState {
         elapsed_s: f64,
     ) -> bool {
         let Some(toll) = toll.filter(|_| flow_mw.is_finite()) else {
-            *self = Self::default();
+            *self = Self { window: self.window, ..Self::default() };
             return false;
         };
         let bounds = task.forecast.flow_bounds().filter(|bound| !bound.is_target);
         let is_short =
             bounds.fold(false, |any, bound| any | self.review_room(task, scales, bound, flow_mw, elapsed_s));
+        let is_short = is_short | self.review_window(task, scales, toll, flow_mw, elapsed_s);
         let lag = toll.at(flow_mw) - self.estimate;
         let most_rise = MOST_RISE_PER_S * (toll.typical_price + self.estimate.abs());
         self.estimate += (2.0 * lag).clamp(-most_rise, most_rise) * elapsed_s.min(0.5);

@@ -40,7 +40,8 @@ impl Problem<'_> {
         self.flow_limits().map(|(at, limit)| (self.sites()[at].bus, limit, self.arriving_mw(state, at)))
     }
 
-    pub(crate) fn arriving_mw(&self, state: &PowerFlow, at: usize) -> f64 {
+    /// The real power that arrives at one bus in `state`.
+    pub fn arriving_mw(&self, state: &PowerFlow, at: usize) -> f64 {
         match state.phases.get(at) {
             Some(phases) => phases.voltage.dotc(&phases.current).re,
             None => state.flow[at].p - self.sites()[at].line.map_or(0.0, |line| line.r_pu * state.l[at]),

@@ -32,6 +32,8 @@ pub struct Room {
     pub legs_pu: [[f64; Limit::ALL.len()]; Leg::PLACES],
     /// For any bounds on its import and its export.
     pub flow_mw: [f64; 2],
+    /// The most that its line may import, and export, if its rating's room is a [window](feederwide_model::Window).
+    pub window_mw: [Option<f64>; 2],
 }
 
 /// A [`Problem`] in which some devices are fixed at their fallbacks.
@@ -129,11 +131,19 @@ impl<'a> Problem<'a> {
     pub fn flow_limits(&self) -> impl Iterator<Item = (usize, FlowLimit)> + use<'a> {
         let (source, has_targets, room) = (self.tree.buses.start, self.has_targets, self.room);
         let (sites, factors) = (self.network.sites(), &self.conditions.jump_factors);
-        self.conditions.flow_limits.range(self.tree.buses.clone()).map(move |(bus, &limit)| {
+        let given = self.conditions.flow_limits.range(self.tree.buses.clone()).map(|(bus, &limit)| {
             let limit = sites[*bus].narrowed_flow(limit, factors.get(bus).copied());
             let limit = limit.narrowed(room.get(bus - source).map_or([0.0; 2], |room| room.flow_mw));
             (bus - source, FlowLimit { target_mw: limit.target_mw.filter(|_| has_targets), ..limit })
-        })
+        });
+        let mut limits = BTreeMap::from_iter(given);
+        for (bus, room) in room.iter().enumerate().filter(|(_, room)| room.window_mw != [None; 2]) {
+            let FlowLimit { import_max_mw, export_max_mw, .. } = limits.entry(bus).or_default();
+            for (most_mw, of_window) in [import_max_mw, export_max_mw].into_iter().zip(room.window_mw) {
+                *most_mw = most_mw.iter().copied().chain(of_window).reduce(f64::min);
+            }
+        }
+        limits.into_iter()
     }
 
     /// The same problem away from the expected point, where a flow need not meet its target.

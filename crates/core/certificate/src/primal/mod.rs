@@ -101,8 +101,7 @@ fn overload(own: &Frozen, delivered: &SpreadFlow, v: TaylorModel) -> Option<Tayl
 /// For each bound on the real power that is `delivered` to the bus, a quantity that is positive if that is out of tolerance.
 fn flow_excesses(own: &Frozen, delivered: SpreadFlow) -> impl Iterator<Item = TaylorModel> {
     let flow = delivered.middle.p.widened(delivered.half_width(crate::plane::Vec2::x()));
-    let bounds =
-        own.forecast.flow_bounds().filter(move |bound| !bound.is_target || delivered.spread.is_none());
+    let bounds = own.flow_bounds().filter(move |bound| !bound.is_target || delivered.spread.is_none());
     bounds.map(move |bound| {
         flow * bound.kind.sign() + -crate::flow::proved_mw(own.spread, bound, delivered.spread.is_some())
     })

@@ -79,6 +79,8 @@ struct Step<'a> {
     /// The demand of the fixed load and the children.
     below: Response,
     toll: Option<Toll>,
+    /// As [`TollState::allowance_price`].
+    window_price: f64,
     elapsed_s: f64,
 }
 
@@ -137,6 +139,7 @@ impl Iterate {
             devices: self.damping.devices(site, forecast, self.scales.prices),
             below: self.ends[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
             toll: self.toll(task),
+            window_price: self.toll.allowance_price(task),
             elapsed_s,
         };
         let before = self.point;
@@ -270,7 +273,7 @@ impl Iterate {
             / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
             miss: self.outlay.miss,
-            room_price: penalties.allowance_price(supply.z, current),
+            room_price: penalties.allowance_price(supply.z, current) + step.window_price,
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
             margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };

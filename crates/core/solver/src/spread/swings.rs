@@ -4,12 +4,17 @@ use super::corners::{Change, Corners};
 use super::steps::Steps;
 use super::{LegBoxes, OperatingPoint, PLAUSIBLE_SHARE};
 use feederwide_model::padded::{self, Vector};
-use feederwide_model::{Complex, Leg, Zonotope};
+use feederwide_model::{Complex, FlowBound, Leg, Limit, MOST_PHASES, Window, Zonotope};
 
 /// No true swing is taken to differ from the linear one by a greater factor.
 const GREATEST_FACTOR: f64 = 1.6;
 /// A corner says too little of a swing that is over this many times its own.
 const MOST_SCALE: f64 = 2.0;
+
+/// A rating needs a window if the ranges can move its flow one way by more than this share of it.
+const REVERSING_SHARE: f64 = 0.8;
+/// A vote proves that its flow is within so many of the rating's tolerances from the window.
+const WINDOW_TOLERANCES: f64 = 2.0;
 
 type Extents = [f64; Zonotope::BOX_NUMBERS];
 
@@ -51,20 +56,74 @@ impl Swings<'_> {
 
     fn of_current(&self, phase: usize, of_others: Option<Extents>) -> f64 {
         let (current, voltage) = (self.point.current[phase], self.point.voltage[phase]);
+        let corner = |direction: Complex| self.current_corner(phase, direction);
+        let farthest = |start: Complex| (0..2).fold(corner(start), |change, _| corner(current + change));
+        let corners = [current, voltage, -voltage, Complex::I * voltage, -Complex::I * voltage].map(farthest);
+        let magnitudes = corners.map(self.current_at(phase, of_others)).map(Reached::magnitude);
+        magnitudes.into_iter().fold(current.norm(), f64::max) - current.norm()
+    }
+
+    /// The window of a line with this `rating`, if it needs one and some flow lies in it.
+    pub fn window(&self, rating: f64, of_others: Option<Extents>) -> Option<Window> {
+        let OperatingPoint { voltage, current, .. } = self.point;
+        let phases = || 0..voltage.len();
+        let way = |phase: usize, kind: Limit| kind.sign() * voltage[phase] / voltage[phase].norm();
+        let extent =
+            |phase, kind| (self.current_corner(phase, way(phase, kind)) * way(phase, kind).conj()).re;
+        let least_extent = |kind| phases().map(|phase| extent(phase, kind)).fold(f64::INFINITY, f64::min);
+        let [kind, other] = match least_extent(Limit::Import) > least_extent(Limit::Export) {
+            true => [Limit::Import, Limit::Export],
+            false => [Limit::Export, Limit::Import],
+        };
+        if least_extent(kind) <= REVERSING_SHARE * rating {
+            return None;
+        }
+        let reached = |phase: usize, kind| {
+            let corner = |across| self.current_corner(phase, way(phase, kind) * Complex::new(1.0, across));
+            [0.0, 1.0, -1.0].map(corner).map(self.current_at(phase, of_others))
+        };
+        let overshoot = |kind| {
+            let each = |phase| reached(phase, kind).map(|at| at.overshoot(rating, way(phase, kind)));
+            phases().flat_map(each).try_fold(f64::NEG_INFINITY, |most, own| Some(own?.max(most)))
+        };
+        let (overshoot, tolerance) =
+            (overshoot(kind).zip(overshoot(other))?, Limit::Current.tolerance() * rating);
+        let mw_per_pu: f64 = voltage.iter().map(|own| own.norm()).sum();
+        let bound = FlowBound {
+            kind,
+            most_mw: kind.sign() * self.point.flow_mw() - overshoot.0 * mw_per_pu,
+            tolerance_mw: WINDOW_TOLERANCES * tolerance * mw_per_pu,
+            is_target: true,
+        };
+        let mut other_way = [0.0; MOST_PHASES];
+        for phase in phases() {
+            let growths = reached(phase, other).map(|at| at.magnitude() - current[phase].norm());
+            other_way[phase] = growths.into_iter().fold(0.0, f64::max) as f32;
+        }
+        (overshoot.0 + overshoot.1 <= 0.0).then_some(Window { bound, mw_per_pu, other_way })
+    }
+
+    fn current_corner(&self, phase: usize, direction: Complex) -> Complex {
+        self.steps.currents.as_ref().unwrap_or(self.currents).corner(phase, direction)
+    }
+
+    /// What the current of a `phase` comes to, for each linear change of it.
+    fn current_at(&self, phase: usize, of_others: Option<Extents>) -> impl Fn(Complex) -> Reached {
+        let (current, voltage) = (self.point.current[phase], self.point.voltage[phase]);
         let [up, down] = self.of_voltage(&Leg { from: phase, ..Leg::BALANCED });
         let of_others = of_others.or(self.steps.of_others().map(|theirs| theirs.extents(phase, voltage)));
         // The same power takes more current at a lower voltage.
-        let at_rise = |change: Complex, rise: f64| {
-            (current + change).norm() / (1.0 + rise / voltage.norm()).max(PLAUSIBLE_SHARE)
+        let at_rise = move |change: Complex, rise: f64| {
+            (current + change) / (1.0 + rise / voltage.norm()).max(PLAUSIBLE_SHARE)
         };
-        let own = |change: Vector| padded::phasors(&change)[phase];
+        let own = move |change: Vector| padded::phasors(&change)[phase];
         let misfits = [0, 1].map(|way| {
             let (Change { linear, exact }, moved) =
                 (self.corners.currents[way], self.corners.voltages[way].exact);
             (current + own(exact)).norm()
-                - at_rise(own(linear), (voltage + own(moved)).norm() - voltage.norm())
+                - at_rise(own(linear), (voltage + own(moved)).norm() - voltage.norm()).norm()
         });
-        let at_corner = |change: Complex| {
+        move |change: Complex| {
             let [more_mw, mw] = [change, current].map(|own| (own * voltage.conj()).re);
             // Its own export raises the voltage, and the others may lower that meanwhile.
             let rise = match of_others {
@@ -79,12 +138,27 @@ impl Swings<'_> {
             // Among many boxes, this corner has little in common with that of the power flow.
             let share =
                 if moved == 0.0 || of_others.is_none() { 0.0 } else { (rise / moved).clamp(0.0, 1.0) };
-            at_rise(change, rise) + share * misfits[way]
-        };
-        let currents = self.steps.currents.as_ref().unwrap_or(self.currents);
-        let corner = |direction: Complex| currents.corner(phase, direction);
-        let farthest = |start: Complex| (0..2).fold(corner(start), |change, _| corner(current + change));
-        let corners = [current, voltage, -voltage, Complex::I * voltage, -Complex::I * voltage].map(farthest);
-        corners.map(at_corner).into_iter().fold(current.norm(), f64::max) - current.norm()
+            Reached { phasor: at_rise(change, rise), misfit: share * misfits[way] }
+        }
+    }
+}
+
+/// A current at one corner of the ranges.
+#[derive(Clone, Copy)]
+struct Reached {
+    phasor: Complex,
+    /// What the exact power flow adds to its magnitude.
+    misfit: f64,
+}
+
+impl Reached {
+    fn magnitude(self) -> f64 {
+        self.phasor.norm() + self.misfit
+    }
+
+    /// How far it must go back against this `way` to keep a `rating`, if that is enough.
+    fn overshoot(self, rating: f64, way: Complex) -> Option<f64> {
+        let (turned, radius) = (self.phasor * way.conj(), rating - self.misfit);
+        (radius > turned.im.abs()).then(|| turned.re - (radius * radius - turned.im * turned.im).sqrt())
     }
 }

@@ -19,6 +19,7 @@ mod switching;
 mod timeline;
 mod verdict;
 mod widths;
+mod windows;
 
 pub(crate) use timeline::{Change, Event, History};
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};

@@ -3,6 +3,7 @@
 //! That judges the cost of a commit which keeps room, and the excesses that it declares where it keeps none.
 
 use super::timeline::SessionHistory;
+use super::windows::{Reversal, reversals};
 use crate::RecordedRange;
 use feederwide_central as central;
 use feederwide_grid::{LegExtremes, Problem, Room};
@@ -21,11 +22,14 @@ const LOOSE_SHARE: f64 = 0.5;
 /// ...and this much more of it for each pu of its voltage's width.
 const LOOSE_SHARE_PER_PU: f64 = 12.0;
 
+/// Other setpoints are sought for a line that the ranges can take this share beyond its rating.
+const NEEDLESS_SHARE: f64 = 0.1;
+
 /// Reactive power moves a flow only through the losses, and may do so either way.
 const REACTIVE_WEIGHTS: [f64; 3] = [0.0, -0.01, 0.01];
 
 /// The injections that lie farthest in this `direction` within their `ranges`.
-fn corner(ranges: &[InjectionRange], direction: Power) -> Vec<Power> {
+pub fn corner(ranges: &[InjectionRange], direction: Power) -> Vec<Power> {
     let farthest = |range: &InjectionRange| {
         let steps = range.steps_from(range.expected);
         (steps.filter(|step| step.p * direction.p + step.q * direction.q > 0.0))
@@ -36,7 +40,11 @@ fn corner(ranges: &[InjectionRange], direction: Power) -> Vec<Power> {
 
 pub struct Enclosure<'a> {
     problem: Problem<'a>,
+    ranges: Vec<InjectionRange>,
+    committed: Vec<Power>,
     buses: Vec<Vec<LegExtremes>>,
+    /// For each bus, or for none.
+    reversals: Vec<Option<Reversal>>,
     /// By how much each bus's bounded flow rises, and falls, in exact power flows at corners of the ranges.
     flows_mw: Vec<[f64; 2]>,
     /// The bounded flows at the expected point, by their buses.
@@ -74,18 +82,74 @@ impl<'a> Enclosure<'a> {
             })
         };
         let flows_mw = problem.sites().iter().map(|site| swings_mw(site.bus)).collect();
-        Some(Self { problem, flows_mw, bounded, buses: problem.enclose_legs(&ranges)? })
+        let (buses, reversals) =
+            (problem.enclose_legs(&ranges)?, reversals(problem, committed, &ranges).unwrap_or_default());
+        Some(Self { problem, ranges, committed: committed.to_vec(), flows_mw, bounded, buses, reversals })
     }
 
     /// The least costs of setpoints that keep room for the ranges wherever the commit does: exactly, and then as its votes may
-    /// have estimated. Each is solved for only if it is asked for.
+    /// have estimated. Any windows that it keeps are tried first. Each is solved for only if it is asked for.
     pub fn least_costs(&self) -> impl Iterator<Item = f64> {
-        [0.0, ESTIMATE_TOLERANCES].into_iter().filter_map(|tolerances| {
-            SLACKS.into_iter().find_map(|slack| {
-                let room = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances, slack)));
-                Some(central::optimum(&self.problem.with_room(&room)).ok()??.cost)
+        let has_windows = self.reversals.iter().flatten().any(Reversal::is_kept);
+        let kinds = [true, false].into_iter().filter(move |with_windows| has_windows || !with_windows);
+        kinds
+            .flat_map(|with_windows| [0.0, ESTIMATE_TOLERANCES].map(|tolerances| (with_windows, tolerances)))
+            .filter_map(|(with_windows, tolerances)| {
+                SLACKS.into_iter().find_map(|slack| {
+                    let room = self.rooms(tolerances, slack, with_windows);
+                    Some(central::optimum(&self.problem.with_room(&room)).ok()??.cost)
+                })
             })
-        })
+    }
+
+    /// The room of each bus, as far as the commit leaves it.
+    fn rooms(&self, tolerances: f64, slack: f64, with_windows: bool) -> Vec<Room> {
+        let mut rooms = Vec::from_iter((0..self.buses.len()).map(|bus| self.room(bus, tolerances, slack)));
+        for (room, reversal) in rooms.iter_mut().zip(&self.reversals) {
+            if let Some(reversal) = reversal.filter(|own| with_windows && own.is_kept()) {
+                reversal.keep_in(room, tolerances - slack);
+            }
+        }
+        rooms
+    }
+
+    /// A line that the ranges can overload by far, although other setpoints keep its rating throughout and take no other limit
+    /// further. Gives its bus, and the share by which it is overloaded. Only the worst that may have such setpoints is tried.
+    pub fn needless_overload(&self) -> Option<(BusId, f64)> {
+        let movable_mw = self.movable_mw();
+        let may_be_needless = |&(bus, own): &(usize, Reversal)| {
+            own.excess() > NEEDLESS_SHARE
+                && own.may_fit()
+                && (movable_mw[bus][0]..movable_mw[bus][1]).contains(&own.needed_mw())
+        };
+        let all = self.reversals.iter().enumerate().filter_map(|(bus, own)| Some((bus, (*own)?)));
+        let (bus, worst) =
+            all.filter(may_be_needless).max_by(|a, b| a.1.excess().total_cmp(&b.1.excess()))?;
+        let mut rooms = self.rooms(0.0, SLACKS[1], true);
+        worst.keep_in(&mut rooms[bus], f64::INFINITY);
+        let other =
+            central::optimum(&self.problem.with_room(&rooms)).ok()?.filter(|found| found.is_exact)?.setpoints;
+        let moved = |(range, &at): (&InjectionRange, &Power)| {
+            if range.is_point() { InjectionRange::point(at) } else { *range }
+        };
+        let ranges = Vec::from_iter(self.ranges.iter().zip(&other).map(moved));
+        let is_cured = reversals(self.problem, &other, &ranges)?[bus].is_none_or(|own| own.is_kept());
+        let excesses = |ranges: &[InjectionRange]| self.problem.enclose(ranges);
+        let is_no_worse = (excesses(&ranges)?.iter().zip(excesses(&self.ranges)?))
+            .all(|(after, before)| after.tolerances <= before.tolerances.max(1.0) + ESTIMATE_TOLERANCES);
+        (is_cured && is_no_worse).then(|| (self.problem.sites()[bus].bus, worst.excess()))
+    }
+
+    /// For each bus, the least and the most that the devices at and beyond it could add to the real power that arrives.
+    fn movable_mw(&self) -> Vec<[f64; 2]> {
+        let mut movable = vec![[0.0; 2]; self.buses.len()];
+        for ((bus, _, range), at) in self.problem.devices().zip(&self.committed) {
+            movable[bus] = [movable[bus][0] + at.p - range.p_max, movable[bus][1] + at.p - range.p_min];
+        }
+        for (bus, parent, _) in self.problem.lines().rev() {
+            movable[parent] = [0, 1].map(|end| movable[parent][end] + movable[bus][end]);
+        }
+        movable
     }
 
     /// What the ranges need at one `bus`, up to so many `tolerances` more than the commit leaves, less some `slack`.

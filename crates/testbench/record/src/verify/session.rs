@@ -9,7 +9,7 @@ use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{
-    Device, DeviceKind, DeviceRange, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation,
+    Device, DeviceKind, DeviceRange, Limit, Power, Resolution, STEEPEST_SLOPE, Session, Setpoint, Violation,
     tolerance,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,6 +129,7 @@ impl SessionCheck<'_> {
             row.money = self.money();
             self.check_setpoints(optimum, row);
             self.check_marks(as_given, start_s);
+            self.check_needless_marks();
             self.check_ranges(as_given.without_targets());
             [row.import_room_kw, row.export_room_kw] = self.room_kw().unwrap_or_default();
             row.curve_error_pu = self.check_curves();
@@ -299,6 +300,20 @@ impl SessionCheck<'_> {
             Promise::Converged,
             format!("it declares that {declared:#}, which no left-out device comes near"),
         );
+        Some(())
+    }
+
+    /// No line is left to a far overload that other setpoints prevent.
+    fn check_needless_marks(&mut self) -> Option<()> {
+        self.own.exposed.iter().find(|mark| mark.limit == Limit::Current)?;
+        let committed = powers(&self.committed_setpoints().ok()?);
+        let (bus, excess) = Enclosure::new(self.own, self.problem, &committed, |range| !range.is_assumed)?
+            .needless_overload()?;
+        let detail = format!(
+            "left-out devices can take the line to bus {bus} {:.0}% over its rating, although other setpoints protect it",
+            100.0 * excess
+        );
+        self.breach(Promise::Converged, detail);
         Some(())
     }
 

@@ -3,8 +3,8 @@
 use crate::obedience::{SOLAR_AND_BATTERY, case_of, losing, small_case};
 use crate::{at_bus, changed, passed, problem_of, script, verdicts, with_script};
 use feederwide_grid::Case;
-use feederwide_model::{FlowLimit, Limit, Power};
-use feederwide_record::Record;
+use feederwide_model::{BusId, FlowLimit, Limit, Power, Session, Violation};
+use feederwide_record::{ExceededRow, Record, verify};
 use feederwide_sim::Verdict::Applied;
 use feederwide_sim::{Options, Trial};
 
@@ -235,16 +235,48 @@ fn known_issue_a_limit_with_its_room_is_exposed_for_what_the_proof_gives_away() 
     );
 }
 
-/// Between 70 and 80 kW from the plant would keep the rating whatever the load does.
+/// Between 70 and 80 kW from the plant keeps the rating of the first line, whatever the load does.
+fn load_that_can_reverse_a_flow(plant_at: u32) -> Case {
+    feeder(
+        "0,,,,,1,1\n1,0,0.02,0.02,0.08,0.9,1.1\n2,1,0.01,0.01,,0.9,1.1",
+        &format!("0,1,flex,200,0,200,100,0\n1,{plant_at},solar,200,0,-15,10,0"),
+        &format!("0,,2000,0,,\n1,0,-150,,-200,0\n{plant_at},1,160,,0,160"),
+    )
+}
+
 #[test]
-#[should_panic(expected = "room is lacking")]
-fn known_issue_a_rating_is_exposed_if_its_room_needs_a_greater_current() {
-    let case = feeder(
-        "0,,,,,1,1\n1,0,0.02,0.02,0.08,0.9,1.1",
-        "0,1,flex,200,0,200,100,0\n1,1,solar,200,0,-15,10,0",
-        "0,,2000,0,,\n1,0,-150,,-200,0\n1,1,160,,0,160",
-    );
-    assert_safe(&case, &committed(&case, &losing(0, 2)), [-0.15, 0.0]);
+fn a_rating_gets_its_room_although_that_needs_a_greater_current() {
+    for case in [1, 2].map(load_that_can_reverse_a_flow) {
+        assert_safe(&case, &committed(&case, &losing(0, 2)), [-0.15, 0.0]);
+    }
+}
+
+/// If the plant stops, the line must carry the load alone. So that must draw less, although the line then exports more.
+#[test]
+fn so_does_one_of_an_unbalanced_feeder_that_could_import_too_much() {
+    let rows = |n| format!("\n{n},0,,1,2000,0,,\n{n},1,0,,130,,0,130\n{n},1,1,,-120,,-120,0");
+    let case = case_of([
+        "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,1,,,,1,1,0\n1,0,1,0.02,0.02,0.08,0.9,1.1,",
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,1,solar,200,0,-15,10,0\n1,1,1,flex,200,0,200,100,0",
+        "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50",
+        &format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw{}",
+            [1, 2, 3].map(rows).concat()
+        ),
+    ]);
+    assert_safe(&case, &committed(&case, &losing(0, 2)), [0.0, 0.13]);
+}
+
+/// This record is that of a tree which keeps no window: the plant gives all its sun, and the line is marked.
+#[test]
+fn a_record_with_a_needless_overload_is_rejected() {
+    let (case, options) = (load_that_can_reverse_a_flow(1), losing(0, 2));
+    let Trial { summary, mut record, .. } = passed(&case, &options);
+    record.setpoints.iter_mut().filter(|row| row.device.0 == 1).for_each(|row| row.setpoint.p = 0.16);
+    let violation = Violation::new(BusId(1), Limit::Current, 1.02);
+    record.exposed = Vec::from([2, 3].map(|session| ExceededRow { session: Session(session), violation }));
+    let breaches = verify(&case, &record, &summary.allowances(&options)).unwrap().breaches;
+    assert!(breaches.iter().any(|one| one.detail.contains("other setpoints protect it")), "{breaches:?}");
 }
 
 #[test]

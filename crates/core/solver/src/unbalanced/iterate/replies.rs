@@ -57,7 +57,8 @@ impl<const D: usize> Iterate<D> {
         self.outlay = Outlay {
             loss_mw: wiring.branch.as_ref().map_or(0.0, |branch| loss_mw(branch, &self.point.demand)),
             margin_price: penalties.margin_price(&self.point.supply, &self.point.demand),
-            room_price: penalties.allowance_price(&self.point.supply, &self.point.demand),
+            room_price: penalties.allowance_price(&self.point.supply, &self.point.demand)
+                + self.toll.allowance_price(task),
             ..self.outlay
         };
         self.scales.restate_own(site, forecast, &self.point.setpoints, self.outlay);
