@@ -93,7 +93,7 @@ layout! {
 
     struct Input { session, candidate, vote, set };
 
-    struct Premises { digest, ranges, driving };
+    struct Premises { digest, ranges, driving, has_no_range since 7 };
 
     enum Known { 0 Unmoved, 1 These(withdrawals), 2 Unsure };
 

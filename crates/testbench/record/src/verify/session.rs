@@ -291,10 +291,17 @@ impl SessionCheck<'_> {
         if self.own.exposed.is_empty() {
             return None;
         }
+        let unnarrowed = marks::unnarrowed(self.history, self.session, start_s + DEADLINE_S);
+        let narrowed =
+            Vec::from_iter(self.own.exposed.iter().copied().filter(|mark| !unnarrowed.contains(&mark.bus)));
+        if self.own.ranges.is_empty() && !narrowed.is_empty() {
+            self.breach(
+                Promise::Converged,
+                "limits are declared to be exposed, although no device was left out",
+            );
+        }
         let enclosure =
             Enclosure::new(self.own, as_given, &powers(&self.committed_setpoints().ok()?), |_| true)?;
-        let unnarrowed = marks::unnarrowed(self.history, self.session, start_s + DEADLINE_S);
-        let narrowed = self.own.exposed.iter().copied().filter(|mark| !unnarrowed.contains(&mark.bus));
         let declared = enclosure.overstated(narrowed)?;
         self.breach(
             Promise::Converged,
@@ -320,12 +327,6 @@ impl SessionCheck<'_> {
     /// The limits hold for whatever the devices that were left out may do, and no curve answers that.
     fn check_ranges(&mut self, as_given: Problem) {
         let Ok(setpoints) = self.committed_setpoints() else { return };
-        if self.own.ranges.is_empty() && !self.own.exposed.is_empty() {
-            self.breach(
-                Promise::Converged,
-                "limits are declared to be exposed, although no device was left out",
-            );
-        }
         if let Some(fault) = ranges::fault(self.own, as_given) {
             self.breach(Promise::Converged, fault);
         }

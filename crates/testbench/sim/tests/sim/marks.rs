@@ -10,7 +10,7 @@ use feederwide_sim::{Options, Trial};
 
 /// With a third of its devices silent, some of its limits can have no room.
 fn case() -> Case {
-    sunny(60, 12, 2).unbalanced(3)
+    sunny(60, 12, 2).with_solar_fallback(0.0015).unbalanced(1)
 }
 
 fn with_silent_devices(more: &str) -> Options {
