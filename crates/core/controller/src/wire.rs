@@ -14,7 +14,7 @@ use crate::overloads;
 use crate::tree_wide::{
     Announcement, ClockId, Digest, Offset, Parameter, Report, SessionHeader, Settings, Sum,
 };
-use crate::voting::{Hindrance, Input, Known, Message, Objection, Premises, RangeBasis};
+use crate::voting::{Hindrance, INPUTS_SINCE, Input, Known, Message, Objection, Premises, RangeBasis};
 use feederwide_agreement::{
     BootStamp, Commit, CostGap, Failure, Informant, KnownCommits, MessageTiming, OfferedVote, Outcomes,
     PathDelay, Proposal, Reason, RecoveryReply, Refusal, Stance, Subtree, Verdict, Versions, VoteId, VoteRef,
@@ -93,7 +93,7 @@ layout! {
 
     struct Input { session, candidate, vote, set };
 
-    struct Premises { digest, ranges, driving, has_no_range since 7 };
+    struct Premises { digest, ranges, driving };
 
     enum Known { 0 Unmoved, 1 These(withdrawals), 2 Unsure };
 
@@ -143,13 +143,17 @@ impl Layout<Lanes> for RangeBasis {
         if *self != Self::default() {
             out.bytes.push(RANGE_BASIS);
             out.put(&(self.known, self.made));
+            if out.version >= INPUTS_SINCE {
+                out.put(&self.has_ranges);
+            }
         }
     }
 
     fn take(input: &mut Reader) -> Option<Self> {
         let Some(rest) = input.rest.strip_prefix(&[RANGE_BASIS]) else { return Some(Self::default()) };
         input.rest = rest;
-        input.take().map(|(known, made)| Self { known, made })
+        let (known, made) = input.take()?;
+        Some(Self { known, made, has_ranges: input.version < INPUTS_SINCE || input.take()? })
     }
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct RangeBasis {
     pub known: Known,
     /// What they have withdrawn themselves.
     pub made: Withdrawals,
+    /// Whether any of their own devices may have a range.
+    pub has_ranges: bool,
 }
 
 impl RangeBasis {
@@ -32,7 +34,11 @@ impl RangeBasis {
             (Known::Unmoved, any) | (any, Known::Unmoved) => Some(any),
             (own, theirs) => (own == theirs).then_some(own),
         };
-        Some(Self { known: known?, made: self.made + other.made })
+        Some(Self {
+            known: known?,
+            made: self.made + other.made,
+            has_ranges: self.has_ranges || other.has_ranges,
+        })
     }
 
     /// For a whole tree: whether no vote counts on a range that is gone.

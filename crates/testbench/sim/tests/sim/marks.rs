@@ -10,7 +10,7 @@ use feederwide_sim::{Options, Trial};
 
 /// With a third of its devices silent, some of its limits can have no room.
 fn case() -> Case {
-    sunny(60, 12, 2).with_solar_fallback(0.0015).unbalanced(1)
+    sunny(60, 12, 3).with_solar_fallback(0.0015).unbalanced(1)
 }
 
 fn with_silent_devices(more: &str) -> Options {
@@ -31,7 +31,7 @@ fn every_bus_applies_with_its_narrowed_marks() {
         Options { machines: Some(5), failover: true, layout: LinkLayout::Real, ..with_silent_devices("") };
     for options in [with_silent_devices(""), on_machines] {
         let Trial { summary, record, .. } = passed(&case(), &options);
-        assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+        assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
         assert!(!marks(&record).is_empty());
         assert_eq!(summary.sessions[1].exposed, marks(&record).len());
     }
@@ -51,7 +51,7 @@ fn a_restart_between_vote_and_commit_leaves_marks_that_are_wide_but_true() {
     };
     let decided_s = passed(&case, &with_silent_devices("")).summary.sessions[1].decided_s.unwrap();
     let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&stop(decided_s + 0.02)));
-    assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+    assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
     assert!(marks(&record).len() > narrowed.len(), "{:?}", marks(&record));
 }
 

@@ -153,8 +153,8 @@ fn no_room_is_kept_for_a_rise_that_the_next_line_undoes() {
 }
 
 /// Three plants share the end of a lateral. The first falls silent, with so many `tiny` ones before it. Each kW of the others is
-/// half a percent of the cost, and 57 are safe.
-fn assert_no_needless_room_on_a_lateral(tiny: u32) {
+/// half a percent of the cost, and 57 are safe. Gives what those are left.
+fn assert_no_needless_room_on_a_lateral(tiny: u32) -> f64 {
     let each_tiny = |row: &dyn Fn(u32) -> String| String::from_iter((3..3 + tiny).map(row));
     let rows = |n| {
         let rows = ["1,,1,38,3,,", "2,,1,19,2,,", "2,0,,80,,0,80", "2,1,,80,,0,80", "2,2,,48,,0,48"];
@@ -181,6 +181,7 @@ fn assert_no_needless_room_on_a_lateral(tiny: u32) {
     let kept_mw: f64 =
         record.setpoints.iter().filter(|row| row.session.0 == 3).map(|row| row.setpoint.p).sum();
     assert!(kept_mw > 0.0565, "the room is needless: {kept_mw}");
+    kept_mw
 }
 
 #[test]
@@ -190,13 +191,16 @@ fn one_unbalanced_range_is_not_credited_as_a_box() {
 
 #[test]
 fn nor_are_the_ranges_of_two_buses() {
-    [1, 9].into_iter().for_each(assert_no_needless_room_on_a_lateral);
+    for tiny in [1, 9] {
+        assert_no_needless_room_on_a_lateral(tiny);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the room is needless")]
 fn known_issue_the_ranges_of_many_unbalanced_devices_are_credited_as_boxes() {
-    assert_no_needless_room_on_a_lateral(10);
+    let [of_steps, of_boxes] = [9, 10].map(assert_no_needless_room_on_a_lateral);
+    assert!(of_boxes > of_steps - 0.001, "the room is needless: {of_boxes} against {of_steps}");
 }
 
 /// The silent plant stops, and the voltage falls by 2%. The same power then takes that much more current.
