@@ -137,10 +137,9 @@ fn a_bound_on_import_keeps_room_for_loads_that_jump() {
     assert!((0.12..0.131).contains(&net_mw), "no room is kept: {net_mw}");
 }
 
-/// Its line could not carry all that it prefers, so it is solved for that, although it has published a limit of 5 kW.
+/// Its line could not carry all that it prefers, but it has published a limit of 5 kW.
 #[test]
-#[should_panic(expected = "it is not expected at its limit")]
-fn known_issue_a_limited_load_that_could_overload_its_own_line_is_expected_at_the_end_of_its_range() {
+fn a_limited_load_that_could_overload_its_own_line_is_expected_at_its_limit() {
     let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
                    0,2,battery,70,0,300,150,30\n1,2,flex,70,0,55,3000,100";
     let case = small_case(None, devices, "2,,5,1,,\n2,0,0,,0,70\n2,1,-60,,-70,-10");
