@@ -29,13 +29,7 @@ impl RangeHalf {
         if own.ranges.is_empty() && own.spread.is_none() && !has_heard_one {
             return Ok(None);
         }
-        let (mut rest, mut upstream) = (Downstream::own_range(own), None);
-        for (_, summary) in heard {
-            match Self::heard(summary).ok_or(Obstacle::Residual)? {
-                Self::Downstream(half) => rest.join(&half),
-                Self::Upstream(half) => upstream = Some(half),
-            }
-        }
+        let (rest, upstream) = Self::gather(own, heard).ok_or(Obstacle::Residual)?;
         // What flows on from here is still as the solver estimates it.
         let mut own = *own;
         let [middle, expected] = [&rest, main].map(|side| side.flow_at(own.estimate.v));
@@ -53,6 +47,18 @@ impl RangeHalf {
                 own.forecast.flow_limit.map(|_| Self::Upstream(half))
             }
         })
+    }
+
+    /// The bus with the subtrees that it has `heard`, and anything upstream.
+    pub fn gather(own: &Frozen, heard: &[(Port, Summary)]) -> Option<(Downstream, Option<Upstream>)> {
+        let (mut rest, mut upstream) = (Downstream::own_range(own), None);
+        for (_, summary) in heard {
+            match Self::heard(summary)? {
+                Self::Downstream(half) => rest.join(&half),
+                Self::Upstream(half) => upstream = Some(half),
+            }
+        }
+        Some((rest, upstream))
     }
 
     fn heard(summary: &Summary) -> Option<Self> {

@@ -19,11 +19,13 @@ mod downstream;
 mod equivalent_load;
 mod flow_spread;
 mod limits;
+mod outlook;
 mod taylor;
 mod upstream;
 mod voltage_range;
 
 pub use downstream::Downstream;
+pub use outlook::Outlook;
 pub use upstream::Upstream;
 
 use crate::Frozen;

@@ -3,7 +3,8 @@
 use crate::frozen_tree::FrozenTree;
 use crate::silent::Silent;
 use crate::{assert_limits_and_cost, feasible_trees, spoil};
-use feederwide_certificate::unbalanced::{Narrowed, Outlook, outlook_of_centre, summarise_with_outlook};
+use feederwide_certificate::Narrowed;
+use feederwide_certificate::unbalanced::{Outlook, outlook_of_centre, summarise_with_outlook};
 use feederwide_model::{BusId, Declaration, Limit, Port, Power};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -59,7 +59,8 @@ fn a_restart_between_vote_and_commit_leaves_marks_that_are_wide_but_true() {
 #[test]
 fn narrowed_marks_outlast_a_restart() {
     let case = case();
-    let some = script("who = { share = 0.3 }; session = 2; on = 'release'; after_s = 0.03; for_s = 2", "'kill'");
+    let some =
+        script("who = { share = 0.3 }; session = 2; on = 'release'; after_s = 0.03; for_s = 2", "'kill'");
     let Trial { summary, record, .. } = passed(&case, &with_silent_devices(&some));
     assert_eq!(summary.sessions[1].exposed, marks(&record).len());
 }

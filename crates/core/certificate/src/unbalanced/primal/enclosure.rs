@@ -7,7 +7,7 @@ use feederwide_model::{Complex, Leg, Zonotope};
 use nalgebra::{Matrix3, Vector2};
 
 /// One disc for each phasor of a variable. The variable's *offset* is its distance from `centre`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Region {
     /// How many phasors it has. The others have no radius.
     pub phases: usize,
@@ -99,7 +99,7 @@ pub fn shrink(radii: &mut PerPhasor, gains: &Matrix3<f64>, room: &[f64]) -> Opti
 
 /// The phasors `value + slope · offset + w`, where each phasor of `w` has a magnitude of at most its `error`. Away from
 /// the expected point, something in `spread` is added too.
-#[derive(Clone, Debug, PartialEq, Add)]
+#[derive(Clone, Debug, Add)]
 pub struct Enclosure {
     pub value: Vector,
     pub slope: Matrix,
