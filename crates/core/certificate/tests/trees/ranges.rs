@@ -4,9 +4,9 @@ use crate::frozen_tree::{FrozenTree, SESSION};
 use crate::silent::Silent;
 use crate::soundness::{TOO_MUCH, audit_every_centre};
 use crate::{for_seeds, random};
-use feederwide_certificate::{Obstacle, Tactics, widening_pu};
+use feederwide_certificate::{Narrowed, Obstacle, Tactics, outlook, widening_pu};
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Complex, ControlMode, InjectionRange, Phasors, Power, Reach, tolerance};
+use feederwide_model::{Complex, ControlMode, Declaration, InjectionRange, Phasors, Power, Reach, tolerance};
 use feederwide_solver::OperatingPoint;
 use rand::Rng;
 
@@ -110,6 +110,45 @@ fn corners_and_inner_points_keep_what_was_proved() {
         1
     });
     assert!(audits > 400, "{audits}");
+}
+
+/// What each bus finds as a commit goes out from this `centre`.
+fn narrowed(tree: &FrozenTree, centre: usize) -> Option<Vec<Declaration>> {
+    tree.bound_cost(centre).ok()?;
+    let mut votes = tree.votes(centre).ok()?;
+    let (mut pending, mut found) = (vec![(centre, Vec::new())], vec![Declaration::default(); votes.len()]);
+    while let Some((bus, told)) = pending.pop() {
+        let Narrowed { exposure, inputs } = tree.at(bus, &votes, outlook).unwrap().narrowed(&told).unwrap();
+        (found[bus], votes[bus]) = (exposure.unwrap_or_default(), None);
+        pending.extend(inputs.into_iter().map(|(port, set)| (tree.case.network().links(bus)[port].0, set)));
+    }
+    Some(found)
+}
+
+/// A limit is put a few tolerances short of its worst corner, and declares 300.
+#[test]
+fn a_commit_narrows_a_mark_to_little_more_than_its_worst_corner() {
+    let close = for_seeds(1500, |dice| {
+        let mut tree = random::tree(dice, 12);
+        tree.loosen();
+        let silent = silence_some(dice, &mut tree);
+        let (bus, limit) = (dice.random_range(tree.buses()), random::limit(dice));
+        let is_limited = |truth: &FrozenTree| bus > 0 && !silent.0.is_empty() && truth.current(bus) > 1e-6;
+        let Some(mut truth) = tree.at_worst(&silent, bus, limit).filter(is_limited) else { return 0 };
+        let lacking = [1.0, 3.0, 20.0][dice.random_range(0..3)];
+        truth.encroach(bus, limit, lacking + 0.01);
+        tree.case = truth.case;
+        tree.spreads[bus].exposure.0.fill(Reach::Beyond(300));
+        let kind = [Obstacle::VoltageHigh, Obstacle::VoltageLow, Obstacle::Current]
+            .iter()
+            .position(|&own| own == limit);
+        let marks = tree.buses().filter_map(|centre| Some(narrowed(&tree, centre)?[bus].0[kind?]));
+        // A mark has the proof's tolerance on top.
+        let marks =
+            marks.inspect(|&mark| assert!(mark >= Reach::Beyond(lacking as u16), "{mark:?} for {lacking}"));
+        marks.filter(|&mark| mark == Reach::Beyond(lacking as u16)).count()
+    });
+    assert!(close > 500, "{close}");
 }
 
 /// By how much a `limit` of `bus` must lie beyond its worst corner to be proved at `centre`, in tolerances.

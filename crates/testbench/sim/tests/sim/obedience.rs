@@ -185,13 +185,12 @@ fn a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read
 /// The battery would take all the sun that the inverter may give, and would then overload the line if that gave less.
 /// It may keep a cap that no bundle knows of, or be dead.
 #[test]
-fn a_lost_inverter_that_may_give_less_breaks_no_limit_unless_it_is_marked() {
+fn a_lost_inverter_that_may_give_less_breaks_no_limit() {
     let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    // Under the higher cap, the proof's allowance for its death costs over 1%. Once the cap is unknown, the session is solved for that.
-    for (case, is_marked) in [(former.clone(), false), (former.clone().with_solar_fallback(0.049), true)] {
+    for case in [former.clone(), former.clone().with_solar_fallback(0.049)] {
         let Trial { record, .. } = passed(&case, &losing_it_and_restarting("empty"));
-        assert_eq!(marks(&record), [is_marked, false]);
+        assert_eq!(marks(&record), [false, false]);
         assert!(record.excursions.iter().all(|row| row.session.0 != 3), "{:?}", record.excursions);
         let battery = record.setpoints.iter().find(|row| row.session.0 == 3).unwrap().setpoint.power();
         for p in [0.0, 0.01, 0.05] {
